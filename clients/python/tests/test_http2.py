@@ -15,9 +15,10 @@ from h2 import events
 from h2.config import H2Configuration
 from h2.connection import H2Connection
 from h2.errors import ErrorCodes
+from h2.exceptions import ProtocolError
 from h2.settings import SettingCodes, Settings
 
-from pindb import AsyncClient, PindbError, RequestOptions
+from pindb import AsyncClient, ChangeQuery, PindbError, RequestOptions
 
 Parameters = ParamSpec("Parameters")
 
@@ -292,3 +293,79 @@ def test_addresses_that_refuse_or_ignore_a_connection_are_skipped(
     ):
         refusing_socket.bind(("127.0.0.1", 0))
         run_coroutine(send_call([refusing_socket.getsockname()[1], full_listener.getsockname()[1]]))
+
+
+@run_in_event_loop
+async def test_only_a_generated_key_for_an_advertised_url_asks_for_the_outcome_of_one_request() -> None:
+    async with start_node(echo_arguments) as node:
+        for route_table in [None, {"urls": [node.url], "partitions": [["0" * 16, 0, None]]}]:
+            node.route_table = route_table
+            async with node.create_client() as client:
+                entity = client.get_entity("Flight", "a")
+                await entity.call_with_options("hold", [], RequestOptions(idempotency_key="a"))
+                await entity.call("hold")
+    assert [call.headers.get("pindb-outcome") for call in node.calls] == [None, None, None, "request"]
+
+
+@run_in_event_loop
+async def test_no_copy_is_sent_during_the_upload_time_of_a_large_body() -> None:
+    def become_silent(_call: Call) -> None:
+        next(node for node in nodes if node.calls).is_silent = True
+
+    async with (
+        start_node(become_silent) as first_node,
+        start_node(become_silent) as second_node,
+        AsyncClient([first_node.url, second_node.url], "token", attempt_timeout_seconds=0.1) as client,
+    ):
+        nodes = [first_node, second_node]
+        call = asyncio.create_task(client.get_entity("Flight", "a").call("upload", "x" * 1_000_000))
+        await asyncio.wait([call], timeout=2)
+        assert call.cancel()
+    assert len(first_node.calls + second_node.calls) <= 1
+
+
+@run_in_event_loop
+async def test_a_large_response_cancels_the_other_attempts() -> None:
+    def answer_copy_first(call: Call) -> None:
+        if len(node.calls) == 2:
+            call.connection.send_headers(call.stream_id, [(":status", "200")])
+            for _ in range(5):
+                call.connection.send_data(call.stream_id, b" " * 16_000)
+            node.calls[0].send_response(200, {"result": "cancelled", "sequence": 1})
+            call.connection.send_data(call.stream_id, b'{"result": "large", "sequence": 1}', end_stream=True)
+
+    async with (
+        start_node(answer_copy_first) as node,
+        node.create_client(attempt_timeout_seconds=0.1) as client,
+    ):
+        node.route_table = {"urls": [node.url], "partitions": [["0" * 16, 0, None]]}
+        assert await client.get_entity("Flight", "a").call("download") == "large"
+
+
+@run_in_event_loop
+async def test_a_copy_of_a_feed_request_replaces_the_previous_copy() -> None:
+    def answer_both_copies(_call: Call) -> None:
+        for index in [1, -1] if len(node.calls) >= 3 else []:
+            with suppress(ProtocolError):
+                node.calls[index].send_response(200, {"changes": [], "cursor": str(index), "has_more": False})
+
+    async with (
+        start_node(answer_both_copies) as node,
+        node.create_client(attempt_timeout_seconds=0.05) as client,
+    ):
+        assert (await client.read_changes(ChangeQuery())).cursor == "-1"
+
+
+@run_in_event_loop
+async def test_a_follower_requests_small_pages_after_a_timeout() -> None:
+    def time_out_first_request(call: Call) -> None:
+        if len(node.calls) == 1:
+            refuse_with(504, retry_after_ms=1_000_000)(call)
+        else:
+            call.send_response(200, {"changes": [], "cursor": "a", "has_more": True})
+
+    async with start_node(time_out_first_request) as node, node.create_client() as client:
+        pages = client.follow_changes(ChangeQuery(limit=3))
+        for _ in range(3):
+            await anext(pages)
+    assert [json.loads(call.body)["limit"] for call in node.calls] == [3, 1, 2, 3]

@@ -170,11 +170,25 @@ def test_parameters_that_would_change_are_refused(params: Any) -> None:
     assert not node.requests
 
 
-def test_only_a_generated_key_asks_for_the_outcome_of_one_request() -> None:
+@pytest.mark.parametrize("first_statement", ["pass", "entity.call('hold')"])
+def test_a_call_at_interpreter_shutdown_fails(first_statement: str) -> None:
+    program = f"""
+import sys, pindb
+def hold_seat():
+    with pindb.Client(sys.argv[1], "token") as client:
+        entity = client.get_entity("Flight", "a")
+        {first_statement}
+        try:
+            yield
+        finally:
+            entity.call("release")
+hold = hold_seat()
+next(hold)
+"""
     with start_node(Reply()) as node:
-        node.entity.call("hold")
-        node.entity.call_with_options("hold", [], RequestOptions(idempotency_key="a"))
-    assert [request.headers.get("pindb-outcome") for request in node.requests] == ["request", None]
+        command = [sys.executable, "-c", program, node.url]
+        output = subprocess.check_output(command, stderr=subprocess.STDOUT, timeout=60)
+    assert b"cannot run at interpreter shutdown" in output
 
 
 def test_a_host_name_is_resolved_after_the_main_thread_has_returned() -> None:

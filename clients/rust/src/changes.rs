@@ -6,10 +6,11 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::task::JoinSet;
 
-use crate::{Client, Error, Method};
+use crate::{Client, Error, ErrorKind, Method};
 
 pub(crate) const CHANGES_PATH: &str = "/v1/changes";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_LIMIT: usize = 100_000;
 
 /// Where a query without a cursor starts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -74,14 +75,17 @@ impl Client {
 
     /// Reads consecutive pages, from `query` on.
     pub fn follow_changes(&self, query: ChangeQuery) -> ChangeFollower {
-        ChangeFollower { client: self.clone(), query, request: JoinSet::new() }
+        let max_limit = query.limit.unwrap_or(MAX_LIMIT);
+        ChangeFollower { client: self.clone(), query, max_limit, request: JoinSet::new() }
     }
 }
 
 /// Requests the next page while its caller processes the current one.
 pub struct ChangeFollower {
     client: Client,
+    /// Its limit is 1 after a timeout, and then doubles with each page up to `max_limit`.
     query: ChangeQuery,
+    max_limit: usize,
     /// Holds at most one task.
     request: JoinSet<Result<ChangePage, Error>>,
 }
@@ -95,7 +99,14 @@ impl ChangeFollower {
                 self.start_request(Duration::ZERO);
                 continue;
             };
-            let page = result.expect("the request's task is never aborted")?;
+            let page = match result.expect("the request's task is never aborted") {
+                Err(error) if error.kind == ErrorKind::Timeout && self.query.limit != Some(1) => {
+                    self.query.limit = Some(1);
+                    continue;
+                }
+                result => result?,
+            };
+            self.query.limit = self.query.limit.map(|limit| limit.saturating_mul(2).min(self.max_limit));
             self.query.cursor = Some(page.cursor.clone());
             self.start_request(if page.has_more { Duration::ZERO } else { POLL_INTERVAL });
             return Ok(page);

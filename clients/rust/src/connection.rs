@@ -106,13 +106,13 @@ async fn upload_body(stream: &mut SendStream<Bytes>, mut body: Bytes, _permit: O
 }
 
 impl Connection {
-    /// Fails with the outcome `not_applied` if the server has stopped accepting streams. `record_progress` follows each
-    /// part of the response's body.
+    /// Fails with the outcome `not_applied` if the server has stopped accepting streams. `record_progress` gets the
+    /// size of each part of the response's body.
     pub async fn send_request(
         mut self,
         request: Request<Bytes>,
         upload_permit: Option<OwnedSemaphorePermit>,
-        record_progress: impl Fn(),
+        record_progress: impl Fn(usize),
     ) -> Result<Response<Bytes>, Error> {
         let ((head, body), start_time) = (request.into_parts(), Instant::now());
         self.activity.lock().record_request_start(start_time);
@@ -140,11 +140,11 @@ impl Connection {
         let mut bytes = body.data().await.transpose().map_err(convert_error)?.unwrap_or_default();
         if !body.is_end_stream() {
             let mut buffer = Vec::from(bytes);
-            record_progress();
+            record_progress(buffer.len());
             while let Some(chunk) = body.data().await.transpose().map_err(convert_error)? {
                 _ = body.flow_control().release_capacity(chunk.len());
                 buffer.extend_from_slice(&chunk);
-                record_progress();
+                record_progress(chunk.len());
             }
             bytes = buffer.into();
         }

@@ -5,6 +5,7 @@
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
@@ -13,8 +14,9 @@ use http::Response;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use crate::changes::CHANGES_PATH;
 use crate::client::Shared;
-use crate::node::{AttemptTimes, Node};
+use crate::node::{AttemptTimes, MAX_SMALL_TRANSFER_BYTES, Node};
 use crate::request::{NO_ENTITY_HASH, Request};
 use crate::retries::Retries;
 use crate::route_table::Route;
@@ -53,10 +55,20 @@ impl Attempt<'_> {
         }
     }
 
-    /// Whether the attempt's node is silent, or has been replaced as the owner.
+    fn get_received_bytes(&self) -> usize {
+        self.times.progress.lock().received_bytes
+    }
+
+    /// Returns `None` unless a large request or response is being transferred.
+    fn get_transfer_deadline(&self) -> Option<Instant> {
+        self.times.progress.lock().transfer_deadline.filter(|deadline| Instant::now() < *deadline)
+    }
+
+    /// Whether the attempt's node is silent outside a transfer, or has been replaced as the owner.
     fn is_stalled(&self, route: Option<&Route>) -> bool {
         let is_replaced = |route: &Route| route.owner.is_some() && !route.is_owner(&self.node);
-        !self.node.is_usable() || (self.is_direct && route.is_some_and(is_replaced))
+        let is_silent = !self.node.is_usable() && self.get_transfer_deadline().is_none();
+        is_silent || (self.is_direct && route.is_some_and(is_replaced))
     }
 }
 
@@ -166,10 +178,20 @@ impl<'a> Delivery<'a> {
     }
 
     fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event<'a>> {
+        // The most bytes of a response that has grown in this poll.
+        let mut downloaded_bytes = 0;
         for index in 0..self.attempts.len() {
+            let previous_bytes = self.attempts[index].get_received_bytes();
             if let Poll::Ready(result) = self.attempts[index].response.as_mut().poll(context) {
                 return Poll::Ready(Event::AttemptEnded(self.attempts.remove(index), result));
             }
+            let received_bytes = self.attempts[index].get_received_bytes();
+            if received_bytes > previous_bytes {
+                downloaded_bytes = downloaded_bytes.max(received_bytes);
+            }
+        }
+        if downloaded_bytes > MAX_SMALL_TRANSFER_BYTES {
+            self.cancel_attempts(0, |attempt| attempt.get_received_bytes() < downloaded_bytes);
         }
         match self.retry_wait.take_if(|wait| wait.as_mut().poll(context).is_ready()) {
             Some(_) => Poll::Ready(Event::RetryDue),
@@ -227,12 +249,20 @@ impl<'a> Delivery<'a> {
         self.attempts.retain(Attempt::is_sent);
         // Any other attempt may be about to finish a long call.
         self.cancel_attempts(1, |attempt| attempt.is_stalled(route));
+        if self.request.path == CHANGES_PATH
+            && let Some(index) = self.attempts.iter().position(|attempt| !attempt.is_stalled(route))
+        {
+            // Each attempt downloads the page from the object store, so only two run.
+            self.cancel_attempts(index + 1, |_| true);
+        }
         let Self { shared, request, entity_hash, start_time, retries: Retries { deadline, .. }, .. } = *self;
         let times = Arc::<AttemptTimes>::default();
         let response = Box::pin({
             let (node, times) = (node.clone(), times.clone());
-            let build_request = move |now| request.build_attempt(&shared.network, deadline - now);
             async move {
+                let build_request = |now| {
+                    request.build_attempt(&shared.network, deadline - now, node.is_advertised.load(Relaxed))
+                };
                 let (lifetime, body_bytes) = (start_time..deadline, request.body.len());
                 node.send_request(entity_hash, lifetime, body_bytes, build_request, &times).await
             }
@@ -337,14 +367,18 @@ impl<'a> Delivery<'a> {
 
     fn copy_overdue_attempt(&mut self, now: Instant) {
         self.schedule_copy(now);
-        // A copy would compete with a response that is arriving.
+        // A copy would compete with an upload, or with a response that is arriving.
         let receive_time =
-            self.attempts.iter().filter_map(|attempt| *attempt.times.receive_time.lock()).max();
+            self.attempts.iter().filter_map(|attempt| attempt.times.progress.lock().receive_time).max();
         let Some(attempt) = self.attempts.last_mut() else { return };
         let Some(&send_time) = attempt.times.send_time.get() else { return };
         let progress_time = send_time.max(receive_time.unwrap_or(send_time));
         if now - progress_time < self.attempt_timeout {
             return self.schedule_copy(progress_time);
+        }
+        if let Some(transfer_deadline) = attempt.get_transfer_deadline() {
+            self.copy_time = transfer_deadline;
+            return;
         }
         attempt.is_overdue = true;
         attempt.replace_connection();

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::pin::pin;
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
@@ -32,13 +33,36 @@ const MAX_HTTP1_CONNECTIONS: usize = 4096;
 const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
 /// Bodies up to this size need no upload permit, since those of all of an entity's streams fit a connection's window.
 const MAX_SMALL_BODY_BYTES: usize = 4 << 10;
+/// Copies of a larger request or response would take a slow link from the attempt that is transferring it.
+pub(crate) const MAX_SMALL_TRANSFER_BYTES: usize = 64 << 10;
+/// Buffers hide an upload's progress and delay the pings behind it, so an upload gets its time at this rate.
+const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 32.0 * 1024.0;
+const MAX_DOWNLOAD_PAUSE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Progress {
+    /// When a part of the response's body last arrived.
+    pub receive_time: Option<Instant>,
+    pub received_bytes: usize,
+    /// Until this time, a large request or response counts as being transferred.
+    pub transfer_deadline: Option<Instant>,
+}
+
+impl Progress {
+    fn record_part(&mut self, byte_count: usize) {
+        let now = *self.receive_time.insert(Instant::now());
+        self.received_bytes += byte_count;
+        if self.received_bytes > MAX_SMALL_TRANSFER_BYTES {
+            self.transfer_deadline = Some(now + MAX_DOWNLOAD_PAUSE);
+        }
+    }
+}
 
 #[derive(Default)]
 pub(crate) struct AttemptTimes {
     /// Empty while the attempt waits for a connection or a stream, and so can be cancelled without any effect.
     pub send_time: OnceLock<Instant>,
-    /// When a part of the response's body last arrived.
-    pub receive_time: parking_lot::Mutex<Option<Instant>>,
+    pub progress: parking_lot::Mutex<Progress>,
 }
 
 #[derive(Clone)]
@@ -95,6 +119,8 @@ pub(crate) struct Node {
     pub url: Uri,
     /// Whether the node is one of `ClientConfig::urls`.
     pub is_configured: bool,
+    /// Whether a route has named the URL. Any other URL may be a load balancer that repeats requests.
+    pub is_advertised: AtomicBool,
     network: Arc<Network>,
     state: watch::Sender<State>,
     queue: StreamQueue,
@@ -118,7 +144,7 @@ pub(crate) fn format_url(base_url: &Uri, path: &str) -> String {
 impl Node {
     pub fn new(url: Uri, is_configured: bool, network: Arc<Network>) -> Arc<Self> {
         let (state, queue) = (watch::Sender::default(), StreamQueue::new(INITIAL_STREAM_LIMIT));
-        Arc::new(Self { url, is_configured, network, state, queue })
+        Arc::new(Self { url, is_configured, is_advertised: AtomicBool::new(false), network, state, queue })
     }
 
     pub fn get_failure_time(&self) -> Option<Instant> {
@@ -186,7 +212,7 @@ impl Node {
         build_request: impl FnOnce(Instant) -> Request<Bytes>,
         times: &AttemptTimes,
     ) -> Result<Response<Bytes>, Error> {
-        let mut permit = self.queue.acquire_permit(entity_hash, lifetime).await;
+        let mut permit = self.queue.acquire_permit(entity_hash, lifetime.clone()).await;
         let upload_permit = match body_bytes > MAX_SMALL_BODY_BYTES {
             true => Some(Box::pin(permit.acquire_upload_permit()).await),
             false => None,
@@ -196,9 +222,15 @@ impl Node {
             Some(transport) => transport,
             None => Box::pin(self.wait_for_transport()).await?,
         };
-        let mut request = build_request(*times.send_time.get_or_init(Instant::now));
+        let send_time = *times.send_time.get_or_init(Instant::now);
+        if body_bytes > MAX_SMALL_TRANSFER_BYTES {
+            let upload_time = Duration::from_secs_f64(body_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
+            let max_upload_time = (lifetime.end - send_time) * 2 / 3;
+            times.progress.lock().transfer_deadline = Some(send_time + upload_time.min(max_upload_time));
+        }
+        let mut request = build_request(send_time);
         *request.uri_mut() = self.resolve_path(std::mem::take(request.uri_mut()))?;
-        let record_progress = || *times.receive_time.lock() = Some(Instant::now());
+        let record_progress = |byte_count| times.progress.lock().record_part(byte_count);
         let result = match transport {
             Transport::Http2(connection) => {
                 connection.send_request(request, upload_permit, record_progress).await
@@ -237,14 +269,14 @@ impl Node {
     async fn send_over_http1(
         &self,
         request: Request<Bytes>,
-        record_progress: impl Fn(),
+        record_progress: impl Fn(usize),
     ) -> Result<Response<Bytes>, Error> {
         let mut source = self.network.http.execute(request.try_into()?).await?;
         let (status, headers) = (source.status(), std::mem::take(source.headers_mut()));
         let mut body = Vec::new();
         while let Some(chunk) = source.chunk().await? {
             body.extend_from_slice(&chunk);
-            record_progress();
+            record_progress(chunk.len());
         }
         let mut response = Response::new(Bytes::from(body));
         (*response.status_mut(), *response.headers_mut()) = (status, headers);

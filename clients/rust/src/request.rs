@@ -25,7 +25,7 @@ const TIMEOUT_PRECISION_BITS: u32 = 6;
 
 pub(crate) struct Request {
     method: Method,
-    path: Uri,
+    pub path: Uri,
     idempotency_key: Option<HeaderValue>,
     /// Whether the caller chose the key, so that an earlier request may have had it.
     pub has_caller_key: bool,
@@ -86,13 +86,18 @@ impl Request {
         Some(String::from_utf8_lossy(self.idempotency_key.as_ref()?.as_bytes()).into_owned())
     }
 
-    pub fn build_attempt(&self, network: &Network, remaining_time: Duration) -> http::Request<Bytes> {
+    pub fn build_attempt(
+        &self,
+        network: &Network,
+        remaining_time: Duration,
+        is_advertised_url: bool,
+    ) -> http::Request<Bytes> {
         let mut headers = HeaderMap::with_capacity(6);
         headers.insert(AUTHORIZATION, network.authorization.clone());
         headers.insert(TIMEOUT_HEADER, compute_timeout_ms(remaining_time).into());
         if let Some(key) = &self.idempotency_key {
             headers.insert(IDEMPOTENCY_KEY_HEADER, key.clone());
-            if !self.has_caller_key {
+            if !self.has_caller_key && is_advertised_url {
                 headers.insert(OUTCOME_HEADER, const { HeaderValue::from_static("request") });
             }
         }

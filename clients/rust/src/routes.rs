@@ -2,6 +2,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use http::Uri;
 use rand::seq::IteratorRandom;
@@ -64,12 +65,10 @@ impl Routes {
         if !uses_tls(&url) && self.configured_nodes.iter().all(|node| uses_tls(&node.url)) {
             return None;
         }
-        Some(
-            self.nodes
-                .entry(url.clone())
-                .or_insert_with(|| Node::new(url, false, self.network.clone()))
-                .clone(),
-        )
+        let node =
+            self.nodes.entry(url.clone()).or_insert_with(|| Node::new(url, false, self.network.clone()));
+        node.is_advertised.store(true, Relaxed);
+        Some(node.clone())
     }
 
     /// Closes the connections to nodes that no route or request refers to.

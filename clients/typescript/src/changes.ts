@@ -1,8 +1,10 @@
 // The change feed.
+import { PindbError } from "./error.ts";
 import { CLUSTER_TARGET } from "./request.ts";
 import type { Transport } from "./transport.ts";
 
 const POLL_INTERVAL_MS = 1000;
+const MAX_LIMIT = 100_000;
 
 export interface ChangeQuery {
   /** The `cursor` of the last page that was processed. */
@@ -64,12 +66,21 @@ export async function readChanges<Event>(
   return { changes, cursor: page.cursor, hasMore: page.has_more };
 }
 
+/** After a timeout, the limit is 1 and then doubles with each page. */
 export async function* followChanges<Event>(
   transport: Transport,
   query: ChangeQuery,
 ): AsyncGenerator<ChangePage<Event>, never> {
-  for (let { cursor } = query; ;) {
-    const page = await readChanges<Event>(transport, { ...query, cursor });
+  for (let { cursor, limit } = query; ;) {
+    let page: ChangePage<Event>;
+    try {
+      page = await readChanges<Event>(transport, { ...query, cursor, limit });
+    } catch (error) {
+      if (!(error instanceof PindbError) || error.kind !== "timeout" || limit === 1) throw error;
+      limit = 1;
+      continue;
+    }
+    limit &&= Math.min(2 * limit, query.limit ?? MAX_LIMIT);
     cursor = page.cursor;
     yield page;
     if (!page.hasMore) await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));

@@ -13,14 +13,14 @@ export interface Connection {
   /** The default of `ClientConfig.maxConcurrentAttempts`. */
   readonly defaultMaxConcurrentAttempts: number;
   /**
-   * Returns a function that cancels the request. It never calls `handleResult` synchronously. `recordProgress` follows
-   * each part of the response's body.
+   * Returns a function that cancels the request. It never calls `handleResult` synchronously. `recordProgress` gets
+   * the size of each part of the response's body.
    */
   sendRequest(
     request: Request,
     remainingMs: number,
     handleResult: ResultHandler,
-    recordProgress: () => void,
+    recordProgress: (byteCount: number) => void,
   ): () => void;
   /** Reports that an attempt has had no response for `attemptTimeoutMs`. */
   recordTimeout?(): void;

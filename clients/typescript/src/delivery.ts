@@ -8,6 +8,7 @@ import type { Route, RouteTable } from "./route-table.ts";
 import { setBackgroundTimeout, type Timer } from "./timer.ts";
 import type { Transport } from "./transport.ts";
 
+const CHANGES_PATH = "/v1/changes";
 const INITIAL_BACKOFF_MS = 20;
 const MAX_BACKOFF_MS = 500;
 /** How long a request waits for its group's first table, before it is sent without a route. */
@@ -18,9 +19,10 @@ const MIN_LOOKUP_INTERVAL_MS = 250;
 /** The standby learns of a failover first. After this age it may be isolated together with the owner. */
 const MAX_STANDBY_LOOKUP_AGE_MS = 2000;
 
-/** Whether the attempt's node is silent, or has been replaced as the owner. */
-function isStalled({ node, isDirect }: Attempt, route: Route | undefined): boolean {
-  return !node.isUsable || (isDirect && route?.owner !== undefined && route.owner !== node);
+/** Whether the attempt's node is silent outside a transfer, or has been replaced as the owner. */
+function isStalled({ node, isDirect, transferDeadline }: Attempt, route: Route | undefined): boolean {
+  const isSilent = !node.isUsable && performance.now() >= transferDeadline;
+  return isSilent || (isDirect && route?.owner !== undefined && route.owner !== node);
 }
 
 function suggestsIsolation(error: PindbError | undefined): boolean {
@@ -146,8 +148,16 @@ export class Delivery {
   #startAttempt(node: Node, route: Route | undefined): void {
     // Any other attempt may be about to finish a long call.
     this.#cancelAttempts((attempt, index) => !attempt.isSent || (index > 0 && isStalled(attempt, route)));
-    const attempt: Attempt = new Attempt(node, this.#request, (result) =>
-      this.#handleResult(attempt, result),
+    if (this.#request.path === CHANGES_PATH) {
+      // Each attempt downloads the page from the object store, so only two run.
+      const copies = this.#attempts.filter((attempt) => !isStalled(attempt, route)).slice(1);
+      this.#cancelAttempts((attempt) => copies.includes(attempt));
+    }
+    const attempt: Attempt = new Attempt(
+      node,
+      this.#request,
+      (result) => this.#handleResult(attempt, result),
+      () => this.#cancelAttempts((other) => other.receivedBytes < attempt.receivedBytes),
     );
     attempt.isDirect = route?.owner === node;
     this.#attempts.push(attempt);
@@ -237,9 +247,10 @@ export class Delivery {
 
   #copyOverdueAttempt(now: number): void {
     const attempt = this.#attempts.at(-1);
-    // A copy would compete with a response that is arriving.
+    // A copy would compete with an upload, or with a response that is arriving.
     const receiveTimes = this.#attempts.map((other) => other.receiveTime);
-    this.#copyTime = Math.max(attempt?.sendTime ?? now, ...receiveTimes) + this.#attemptTimeoutMs;
+    const progressTime = Math.max(attempt?.sendTime ?? now, ...receiveTimes);
+    this.#copyTime = Math.max(progressTime + this.#attemptTimeoutMs, attempt?.transferDeadline ?? -Infinity);
     if (!attempt || now < this.#copyTime) return;
     this.#copyTime = now + this.#attemptTimeoutMs;
     attempt.isOverdue = true;

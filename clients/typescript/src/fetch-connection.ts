@@ -25,7 +25,7 @@ function getCause(error: unknown): unknown {
   return error instanceof Error ? (error.cause ?? error) : String(error);
 }
 
-async function readText(response: globalThis.Response, recordProgress: () => void): Promise<string> {
+async function readText(response: globalThis.Response, recordProgress: (byteCount: number) => void): Promise<string> {
   // The body of another implementation of `fetch` may be no web stream.
   if (!(response.body instanceof ReadableStream)) return response.text();
   const reader = (response.body as ReadableStream<Uint8Array>).getReader();
@@ -33,7 +33,7 @@ async function readText(response: globalThis.Response, recordProgress: () => voi
   let text = "";
   for (let part = await reader.read(); !part.done; part = await reader.read()) {
     text += decoder.decode(part.value, { stream: true });
-    recordProgress();
+    recordProgress(part.value.length);
   }
   return text + decoder.decode();
 }
@@ -47,7 +47,7 @@ export function connectWithFetch(
     request: Request,
     remainingMs: number,
     signal: AbortSignal,
-    recordProgress: () => void,
+    recordProgress: (byteCount: number) => void,
   ): Promise<Response> {
     const { path, body, idempotencyKey } = request;
     const headers = Object.fromEntries([...request.headers, createTimeoutHeader(remainingMs)]);

@@ -46,7 +46,7 @@ interface Stream {
   entityPath: string;
   /** Absent once the stream has ended. */
   handleResult: ResultHandler | undefined;
-  recordProgress: () => void;
+  recordProgress: (byteCount: number) => void;
   unsentBody: Buffer;
   /** The stream's send window, less the server's initial window size. */
   windowOffset: number;
@@ -115,7 +115,7 @@ class Http2Connection implements Connection {
     request: Request,
     remainingMs: number,
     handleResult: ResultHandler,
-    recordProgress: () => void,
+    recordProgress: (byteCount: number) => void,
   ): () => void {
     if (this.#streams.size === 0 && this.#liveness === "responsive") {
       this.#activityTime = performance.now();
@@ -224,7 +224,7 @@ class Http2Connection implements Connection {
           this.#growReceiveWindow(this.#unacknowledgedBytes);
         stream?.chunks.push(removePadding(flags, payload));
         if (stream && flags & Flag.END_STREAM) this.#completeStream(stream);
-        else stream?.recordProgress();
+        else stream?.recordProgress(payload.length);
         return;
       case FrameType.HEADERS: {
         this.#headerFlags = flags;

@@ -11,6 +11,22 @@ const MAX_RECONNECT_INTERVAL_MS = 5000;
 const PROBE_INTERVAL_MS = 100;
 /** Failed attempts replace a connection at most this often. */
 const MIN_CONNECTION_AGE_MS = 1000;
+/** Copies of a larger request or response would take a slow link from the attempt that is transferring it. */
+const MAX_SMALL_TRANSFER_BYTES = 64 * 1024;
+/** Buffers hide an upload's progress and delay the pings behind it, so an upload gets its time at this rate. */
+const MIN_UPLOAD_BYTES_PER_MS = (32 * 1024) / 1000;
+const MAX_DOWNLOAD_PAUSE_MS = 2000;
+
+/** Returns 0 for a small body. */
+function computeUploadTimeMs(body = ""): number {
+  // A UTF-16 code unit takes at most three bytes.
+  const byteCount = 3 * body.length > MAX_SMALL_TRANSFER_BYTES ? new TextEncoder().encode(body).length : 0;
+  return byteCount > MAX_SMALL_TRANSFER_BYTES ? byteCount / MIN_UPLOAD_BYTES_PER_MS : 0;
+}
+
+function removeOutcomeHeader(request: Request): Request {
+  return { ...request, headers: request.headers.filter(([name]) => name !== "pindb-outcome") };
+}
 
 /** The state that a client's nodes share. */
 export interface Network {
@@ -29,6 +45,9 @@ export class Attempt {
   sendTime: number | undefined;
   /** When a part of the response's body last arrived. */
   receiveTime = -Infinity;
+  receivedBytes = 0;
+  /** Until this time, a large request or response counts as being transferred. */
+  transferDeadline = -Infinity;
   /** Whether the route named `node` as the owner when the attempt started. */
   isDirect = false;
   /** Whether `attemptTimeoutMs` has passed, after which the request no longer relies on a response. */
@@ -36,13 +55,16 @@ export class Attempt {
   readonly node: Node;
   readonly #request: Request;
   readonly #handleResult: ResultHandler;
+  readonly #handleDownload: (() => void) | undefined;
   readonly #permit: Permit<Attempt>;
   #cancelStream: (() => void) | undefined;
 
-  constructor(node: Node, request: Request, handleResult: ResultHandler) {
+  /** `handleDownload` follows each further part of a large response. */
+  constructor(node: Node, request: Request, handleResult: ResultHandler, handleDownload?: () => void) {
     this.node = node;
     this.#request = request;
     this.#handleResult = handleResult;
+    this.#handleDownload = handleDownload;
     node.startConnection();
     const lateTime = (request.startTime + request.deadline) / 2;
     this.#permit = node.queue.requestPermit(request.target.path, this, lateTime);
@@ -55,11 +77,13 @@ export class Attempt {
   send(connection: Connection): void {
     this.sendTime = performance.now();
     const remainingMs = this.#request.deadline - this.sendTime;
+    this.transferDeadline =
+      this.sendTime + Math.min(computeUploadTimeMs(this.#request.body), (remainingMs * 2) / 3);
     this.#cancelStream = connection.sendRequest(
-      this.#request,
+      this.node.isAdvertised ? this.#request : removeOutcomeHeader(this.#request),
       remainingMs,
       (result) => this.complete(result),
-      () => (this.receiveTime = performance.now()),
+      (byteCount) => this.#recordProgress(byteCount),
     );
   }
 
@@ -70,6 +94,14 @@ export class Attempt {
 
   cancel(): void {
     if (this.#releasePermit(false)) this.#cancelStream?.();
+  }
+
+  #recordProgress(byteCount: number): void {
+    this.receiveTime = performance.now();
+    this.receivedBytes += byteCount;
+    if (this.receivedBytes <= MAX_SMALL_TRANSFER_BYTES || this.#permit.state === "released") return;
+    this.transferDeadline = this.receiveTime + MAX_DOWNLOAD_PAUSE_MS;
+    this.#handleDownload?.();
   }
 
   #releasePermit(isRefused: boolean): boolean {
@@ -92,6 +124,8 @@ export class Node {
   readonly queue = new StreamQueue<Attempt>((attempt) => this.#sendAttempt(attempt));
   /** When and why the node last failed or became silent, unless it has responded since. */
   failure: { time: number; cause: unknown } | undefined;
+  /** Whether a route has named the URL. Any other URL may be a load balancer that repeats requests. */
+  isAdvertised = false;
   readonly #network: Network;
   #link: Link | undefined;
   #reconnectIntervalMs = 0;

@@ -43,8 +43,10 @@ export class Routes {
     const url = normalizeUrl(text);
     const requiresTls = this.#configuredNodes.every((node) => node.url.startsWith("https:"));
     if (!url || (requiresTls && !url.startsWith("https:"))) return undefined;
-    if (!this.#nodes.has(url)) this.#nodes.set(url, new Node(url, false, this.#network));
-    return this.#nodes.get(url);
+    const node = this.#nodes.get(url) ?? new Node(url, false, this.#network);
+    node.isAdvertised = true;
+    this.#nodes.set(url, node);
+    return node;
   }
 
   /** Forgets the nodes that no route refers to. Their connections close when they are idle. */

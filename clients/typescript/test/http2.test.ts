@@ -276,3 +276,60 @@ test("no copy is sent while a response arrives", async (context) => {
   assert.equal(await createClient(node, { attemptTimeoutMs: 1000 }).getEntity("Flight", "a").read("get"), 7);
   assert.equal(node.calls.length, 1);
 });
+
+test("only a request to an advertised URL asks for the outcome of one request", async (context) => {
+  const node = await startNode(context, succeed);
+  for (const expected of [undefined, "request"]) {
+    const entity = createClient(node).getEntity("Flight", "a");
+    for (const method of ["connect", "hold"]) await entity.call(method);
+    assert.equal(node.calls.at(-1)?.["pindb-outcome"], expected);
+    node.routeTable = { urls: [node.url], partitions: [["0000000000000000", 0, null]] };
+  }
+});
+
+test("no copy is sent during the upload time of a large body", async (context) => {
+  const answerAfterSilence: Handler = async (stream) => {
+    await text(stream);
+    const [node] = nodes.filter(({ calls }) => calls.length > 0);
+    node.isSilent = true;
+    await setTimeout(1000);
+    node.isSilent = false;
+    if (!stream.destroyed) succeed(stream);
+  };
+  const nodes = [await startNode(context, answerAfterSilence), await startNode(context, answerAfterSilence)];
+  const client = createClient(nodes[0], { urls: nodes.map(({ url }) => url), attemptTimeoutMs: 100 });
+  await client.getEntity("Flight", "a").call("upload", "x".repeat(1_000_000));
+  assert.equal(nodes.flatMap(({ calls }) => calls).length, 1);
+});
+
+test("a large response cancels the other attempts", async (context) => {
+  const streams: ServerHttp2Stream[] = [];
+  const node = await startNode(context, (stream) => {
+    if (streams.push(stream.resume()) !== 2) return;
+    streams[0].on("close", () => stream.end('{"result": 7}'));
+    stream.respond();
+    stream.write(" ".repeat(100_000));
+  });
+  assert.equal(await createClient(node, { attemptTimeoutMs: 100 }).getEntity("Flight", "a").call("get"), 7);
+});
+
+test("a copy of a feed request replaces the previous copy", async (context) => {
+  const streams: ServerHttp2Stream[] = [];
+  const node = await startNode(context, (stream) => {
+    if (streams.push(stream.resume()) === 2)
+      stream.on("close", () => respond(streams[0], 200, { changes: [], cursor: "a", has_more: false }));
+  });
+  assert.equal((await createClient(node, { attemptTimeoutMs: 100 }).readChanges({})).cursor, "a");
+});
+
+test("a follower requests small pages after a timeout", async (context) => {
+  const limits: number[] = [];
+  const node = await startNode(context, async (stream, headers) => {
+    const { limit } = JSON.parse(await text(stream)) as { limit: number };
+    if (limits.push(limit) === 1) refuseWith(504, { retry_after_ms: 1e6 })(stream, headers);
+    else respond(stream, 200, { changes: [], cursor: "a", has_more: true });
+  });
+  const pages = createClient(node).followChanges({ limit: 3 });
+  for (let index = 0; index < 3; index++) await pages.next();
+  assert.deepEqual(limits, [3, 1, 2, 3]);
+});

@@ -2,11 +2,10 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Sequence
-from dataclasses import replace
 from typing import Any
 
 from ._base_client import BaseClient
-from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, build_changes_request
+from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, FollowerState, build_changes_request
 from ._delivery import Transport
 from ._errors import CLIENT_CLOSED_MESSAGE, PindbError
 from ._requests import (
@@ -81,10 +80,15 @@ class AsyncClient(BaseClient):
 
     async def follow_changes(self, query: ChangeQuery) -> AsyncIterator[ChangePage]:
         """Yield consecutive pages without end: one a second, possibly empty, at the end of the archive."""
+        state = FollowerState(query)
         while True:
-            page = await self.read_changes(query)
+            try:
+                page = await self.read_changes(state.query)
+            except PindbError as error:
+                state.record_error(error)
+                continue
             yield page
-            query = replace(query, cursor=page.cursor)
+            state.record_page(page)
             if not page.has_more:
                 await asyncio.sleep(POLL_INTERVAL_SECONDS)
 

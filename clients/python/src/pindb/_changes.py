@@ -1,13 +1,16 @@
 """The requests and responses of the change feed."""
 
 import json
-from dataclasses import asdict, dataclass
+from dataclasses import asdict, dataclass, replace
 from operator import itemgetter
 from typing import Any, Literal, NamedTuple
 
+from ._errors import PindbError
 from ._requests import CLUSTER_TARGET, READ_ONLY, Request
 
+CHANGES_PATH = "/v1/changes"
 POLL_INTERVAL_SECONDS = 1
+_MAX_LIMIT = 100_000
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -49,6 +52,24 @@ class ChangePage:
     changes: list[Change]
     cursor: str
     has_more: bool
+
+
+class FollowerState:
+    """Holds the ``query`` of a follower's next page, whose limit is 1 after a timeout and then doubles."""
+
+    def __init__(self, query: ChangeQuery) -> None:
+        self.query = query
+        self._max_limit = query.limit or _MAX_LIMIT
+
+    def record_page(self, page: ChangePage) -> None:
+        limit = self.query.limit and min(2 * self.query.limit, self._max_limit)
+        self.query = replace(self.query, cursor=page.cursor, limit=limit)
+
+    def record_error(self, error: PindbError) -> None:
+        """Raise ``error`` unless a smaller page may succeed."""
+        if error.kind != "timeout" or self.query.limit == 1:
+            raise error
+        self.query = replace(self.query, limit=1)
 
 
 def build_changes_request(query: ChangeQuery) -> Request[ChangePage]:

@@ -3,12 +3,11 @@
 import time
 import weakref
 from collections.abc import Iterator, Sequence
-from dataclasses import replace
 from typing import Any
 
 from ._base_client import BaseClient
-from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, build_changes_request
-from ._errors import CLIENT_CLOSED_MESSAGE
+from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, FollowerState, build_changes_request
+from ._errors import CLIENT_CLOSED_MESSAGE, PindbError
 from ._event_loop import get_process_key
 from ._requests import (
     DEFAULT_OPTIONS,
@@ -84,10 +83,15 @@ class Client(BaseClient):
 
     def follow_changes(self, query: ChangeQuery) -> Iterator[ChangePage]:
         """Yield consecutive pages without end: one a second, possibly empty, at the end of the archive."""
+        state = FollowerState(query)
         while True:
-            page = self.read_changes(query)
+            try:
+                page = self.read_changes(state.query)
+            except PindbError as error:
+                state.record_error(error)
+                continue
             yield page
-            query = replace(query, cursor=page.cursor)
+            state.record_page(page)
             if not page.has_more:
                 time.sleep(POLL_INTERVAL_SECONDS)
 

@@ -35,11 +35,12 @@ class Connection(Protocol):
         request: Request[Any],
         headers: list[Header],
         handle_result: ResultHandler,
-        record_progress: Callable[[], None],
+        record_progress: Callable[[int], None],
     ) -> Callable[[], object]:
         """Return a function that cancels the request.
 
-        ``handle_result`` is never called synchronously. ``record_progress`` follows each part of the body.
+        ``handle_result`` is never called synchronously. ``record_progress`` gets the size of each part of
+        the response's body.
         """
 
     def record_timeout(self) -> None:
@@ -59,7 +60,9 @@ class ConnectionListener(Protocol):
         """The connection accepts no more requests. ``cause`` is None after a graceful shutdown."""
 
 
-def build_headers(request: Request[Any], authorization: str, remaining_seconds: float) -> list[Header]:
+def build_headers(
+    request: Request[Any], authorization: str, remaining_seconds: float, *, is_advertised_url: bool
+) -> list[Header]:
     """Return the headers whose values repeat between requests, which excludes the idempotency key."""
     # The server's deadline is earlier, so that its error, with an exact outcome, arrives in time.
     timeout_ms = max(int(1000 * (remaining_seconds - min(remaining_seconds / 10, 0.25))), 1)
@@ -72,7 +75,7 @@ def build_headers(request: Request[Any], authorization: str, remaining_seconds: 
     ]
     if request.options.is_read_only:
         headers.append(("pindb-read-only", "true"))
-    elif request.options.idempotency_key is None:
+    elif request.options.idempotency_key is None and is_advertised_url:
         headers.append(("pindb-outcome", "request"))
     if request.options.is_quorum_read:
         headers.append(("pindb-read", "quorum"))

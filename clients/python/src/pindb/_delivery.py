@@ -10,6 +10,7 @@ import time
 from collections.abc import Iterable
 from typing import Any, Literal
 
+from ._changes import CHANGES_PATH
 from ._connection import Response
 from ._errors import PindbError
 from ._network import Config, Network
@@ -70,8 +71,9 @@ class Transport:
 
 
 def _is_stalled(attempt: Attempt, route: Route) -> bool:
-    """Whether the attempt's node is silent, or has been replaced as the owner."""
-    return not attempt.node.is_usable or (attempt.is_direct and route.owner not in (None, attempt.node))
+    """Whether the attempt's node is silent outside a transfer, or has been replaced as the owner."""
+    is_silent = not attempt.node.is_usable and time.monotonic() >= attempt.transfer_deadline
+    return is_silent or (attempt.is_direct and route.owner not in (None, attempt.node))
 
 
 # Attempts start only in the state "sending". In "draining", only those that were sent can still succeed.
@@ -188,7 +190,12 @@ class _Delivery:
             for index, attempt in enumerate(self._attempts)
             if not attempt.is_sent or (index > 0 and _is_stalled(attempt, route))
         )
-        attempt = Attempt(node, self._request, self._start_time, self._deadline, self._handle_result)
+        if self._request.path == CHANGES_PATH:
+            # Each attempt downloads the page from the object store, so only two run.
+            self._cancel_attempts([other for other in self._attempts if not _is_stalled(other, route)][1:])
+        attempt = Attempt(
+            node, self._request, self._start_time, self._deadline, self._handle_result, self._handle_download
+        )
         attempt.is_direct = route.owner is node
         self._attempts.append(attempt)
         self._copy_time = time.monotonic() + self._attempt_timeout_seconds
@@ -199,6 +206,11 @@ class _Delivery:
             self._attempts.remove(attempt)
             self._is_outcome_unknown |= attempt.is_sent
             attempt.cancel()
+
+    def _handle_download(self, attempt: Attempt) -> None:
+        self._cancel_attempts(
+            other for other in self._attempts if other.received_bytes < attempt.received_bytes
+        )
 
     def _handle_result(self, attempt: Attempt, response: Response | PindbError) -> None:
         self._attempts.remove(attempt)
@@ -282,10 +294,11 @@ class _Delivery:
         self._copy_time = now + self._attempt_timeout_seconds
         if not self._attempts or (attempt := self._attempts[-1]).send_time is None:
             return
-        # A copy would compete with a response that is arriving.
+        # A copy would compete with an upload, or with a response that is arriving.
         progress_time = max(attempt.send_time, *(other.receive_time for other in self._attempts))
-        if now < progress_time + self._attempt_timeout_seconds:
-            self._copy_time = progress_time + self._attempt_timeout_seconds
+        overdue_time = max(progress_time + self._attempt_timeout_seconds, attempt.transfer_deadline)
+        if now < overdue_time:
+            self._copy_time = overdue_time
             return
         attempt.is_overdue = True
         attempt.node.replace_connection(attempt)

@@ -43,7 +43,7 @@ class Http1Connection:
         request: Request[Any],
         headers: list[Header],
         handle_result: ResultHandler,
-        record_progress: Callable[[], None],
+        record_progress: Callable[[int], None],
     ) -> Callable[[], object]:
         return self._network.start_task(
             self._fetch_response(request, headers, handle_result, record_progress)
@@ -61,7 +61,7 @@ class Http1Connection:
         request: Request[Any],
         headers: list[Header],
         handle_result: ResultHandler,
-        record_progress: Callable[[], None],
+        record_progress: Callable[[int], None],
     ) -> None:
         if request.idempotency_key:
             headers = [*headers, ("idempotency-key", request.idempotency_key)]
@@ -76,7 +76,7 @@ class Http1Connection:
             ) as response:
                 async for chunk in response.aiter_bytes():
                     chunks.append(chunk)
-                    record_progress()
+                    record_progress(len(chunk))
         except (httpx.RequestError, OSError) as cause:
             self._listener.handle_close(cause)
             # Only a connection that never opened is known to have sent nothing.

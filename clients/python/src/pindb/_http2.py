@@ -57,7 +57,7 @@ class _Stream:
     id: int
     entity_path: str
     handle_result: ResultHandler
-    record_progress: Callable[[], None]
+    record_progress: Callable[[int], None]
     unsent_body: memoryview
     chunks: list[bytes]
     # The stream's send window, less the server's initial window size.
@@ -101,7 +101,7 @@ class Http2Connection(asyncio.Protocol):
         request: Request[Any],
         headers: list[Header],
         handle_result: ResultHandler,
-        record_progress: Callable[[], None],
+        record_progress: Callable[[int], None],
     ) -> Callable[[], object]:
         if not self._streams:
             self._activity_time = time.monotonic()
@@ -230,7 +230,7 @@ class Http2Connection(asyncio.Protocol):
                 if flags & _END_STREAM:
                     self._complete_stream(stream)
                 else:
-                    stream.record_progress()
+                    stream.record_progress(len(content))
         elif frame_type == _HEADERS:
             self._header_flags = flags
             self._handle_headers(stream, flags, content[5:] if flags & _PRIORITY else content)

@@ -30,6 +30,11 @@ _MAX_RECONNECT_INTERVAL_SECONDS = 5
 _PROBE_INTERVAL_SECONDS = 0.1
 # Failed attempts replace a connection at most this often.
 _MIN_CONNECTION_AGE_SECONDS = 1
+# Copies of a larger request or response would take a slow link from the attempt that is transferring it.
+_MAX_SMALL_TRANSFER_BYTES = 64 * 1024
+# Buffers hide an upload's progress and delay the pings behind it, so an upload gets its time at this rate.
+_MIN_UPLOAD_BYTES_PER_SECOND = 32 * 1024
+_MAX_DOWNLOAD_PAUSE_SECONDS = 2
 
 
 class Attempt:
@@ -42,12 +47,17 @@ class Attempt:
         start_time: float,
         deadline: float,
         handle_result: Callable[["Attempt", Response | PindbError], None],
+        handle_download: Callable[["Attempt"], None] = lambda _: None,
     ) -> None:
+        """``handle_download`` follows each further part of a large response."""
         self.node = node
         # None while the attempt waits for a connection or a stream, and so can be cancelled without effect.
         self.send_time: float | None = None
         # When a part of the response's body last arrived.
         self.receive_time = -math.inf
+        self.received_bytes = 0
+        # Until this time, a large request or response counts as being transferred.
+        self.transfer_deadline = -math.inf
         # Whether the route named the node as the owner when the attempt started.
         self.is_direct = False
         # Whether attempt_timeout_seconds has passed, after which the request no longer relies on a response.
@@ -56,6 +66,7 @@ class Attempt:
         self._request = request
         self._deadline = deadline
         self._handle_result = handle_result
+        self._handle_download = handle_download
         self._cancel_stream: Callable[[], object] | None = None
         self._has_ended = False
         node.start_connection()
@@ -67,13 +78,23 @@ class Attempt:
 
     def send(self, connection: Connection, authorization: str) -> None:
         self.send_time = time.monotonic()
-        headers = build_headers(self._request, authorization, self._deadline - self.send_time)
+        remaining_seconds = self._deadline - self.send_time
+        if (body_bytes := len(self._request.body or b"")) > _MAX_SMALL_TRANSFER_BYTES:
+            upload_seconds = min(body_bytes / _MIN_UPLOAD_BYTES_PER_SECOND, remaining_seconds * 2 / 3)
+            self.transfer_deadline = self.send_time + upload_seconds
+        headers = build_headers(
+            self._request, authorization, remaining_seconds, is_advertised_url=self.node.is_advertised
+        )
         self._cancel_stream = connection.send_request(
             self._request, headers, self.complete, self._record_progress
         )
 
-    def _record_progress(self) -> None:
+    def _record_progress(self, byte_count: int) -> None:
         self.receive_time = time.monotonic()
+        self.received_bytes += byte_count
+        if self.received_bytes > _MAX_SMALL_TRANSFER_BYTES and not self._has_ended:
+            self.transfer_deadline = self.receive_time + _MAX_DOWNLOAD_PAUSE_SECONDS
+            self._handle_download(self)
 
     def complete(self, result: Response | PindbError) -> None:
         if not self._has_ended:
@@ -102,6 +123,8 @@ class Node:
     def __init__(self, url: str, network: Network) -> None:
         self.url = url
         self.is_configured = url in network.config.urls
+        # Whether a route has named the URL. Any other URL may be a load balancer that repeats requests.
+        self.is_advertised = False
         self.queue: StreamQueue[Attempt] = StreamQueue(self._send_attempt, lambda attempt: attempt.late_time)
         self.link: _Link | None = None
         # Why the node last failed or became silent, unless it has responded since.

@@ -104,6 +104,7 @@ class Routes:
             return None
         if url not in self._nodes:
             self._nodes[url] = Node(url, self._network)
+        self._nodes[url].is_advertised = True
         return self._nodes[url]
 
     def remove_unused_nodes(self) -> None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import queue
+import sys
 import threading
 from collections.abc import Callable
 from contextlib import suppress
@@ -16,8 +17,14 @@ from ._requests import Request
 _ResultHandler = Callable[[bytes | Exception], None]
 
 
+def _check_not_finalizing() -> None:
+    if sys.is_finalizing():
+        raise RuntimeError("the client's thread cannot run at interpreter shutdown; use atexit instead")
+
+
 class TransportThread:
     def __init__(self, config: Config) -> None:
+        _check_not_finalizing()
         self._process_key = get_process_key()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._has_started, self._has_stopped = threading.Event(), threading.Event()
@@ -36,6 +43,7 @@ class TransportThread:
             raise RuntimeError(self._stop_message)
 
     def deliver_request(self, request: Request[Any]) -> bytes | PindbError:
+        _check_not_finalizing()
         # gevent can replace SimpleQueue after this module has been imported.
         results: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
         try:
@@ -58,14 +66,17 @@ class TransportThread:
 
     def request_stop(self) -> None:
         """Fail the unfinished requests and close the connections, without waiting for that."""
-        # A forked child has neither the thread nor the ownership of the connections.
-        if get_process_key() == self._process_key:
+        # A forked child has neither the thread nor the ownership of the connections. At interpreter
+        # shutdown the thread has stopped, possibly while it held the lock.
+        if not sys.is_finalizing() and get_process_key() == self._process_key:
             with self._lock:
                 if not self._stop_message:
                     self._stop_message = CLIENT_CLOSED_MESSAGE
                     self._schedule_callback(self._stop_event.set)
 
     def close(self) -> None:
+        if sys.is_finalizing():
+            return
         self.request_stop()
         if uses_gevent_threads():
             # The thread goes on while other clients share its loop.

@@ -5,7 +5,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pindb_client::{Client, ClientConfig, Entity, Error, ErrorKind, Idempotency, Outcome, RequestOptions};
+use pindb_client::{
+    ChangeQuery, Client, ClientConfig, Entity, Error, ErrorKind, Idempotency, Outcome, RequestOptions,
+};
 
 use crate::scripted_node::{
     Reply, STREAM_LIMIT, connect, create_client, reserve_closed_port, start_http1_node, start_node,
@@ -152,4 +154,36 @@ async fn a_streamed_request_avoids_dead_and_paused_hosts() {
     for _ in 0..10 {
         client.send_until_accepted(build_request).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn no_copy_is_sent_during_the_upload_time_of_a_large_body() {
+    let (owner, standby) = tokio::join!(start_node(&[Reply::Success]), start_node(&[Reply::Success]));
+    owner.set_route(&owner.url, &standby.url);
+    let entity = connect_with_attempt_timeout(&owner.url, Duration::from_millis(100));
+    entity.call_with_options::<u32>("connect", (), &Idempotency::None.into()).await.unwrap();
+    owner.is_paused.send_replace(true);
+    let resume_owner = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        owner.is_paused.send_replace(false);
+    };
+    tokio::join!(entity.call::<u32>("upload", ["x".repeat(1_000_000)]), resume_owner).0.unwrap();
+    assert_eq!((owner.count_requests(), standby.count_requests()), (2, 0));
+}
+
+#[tokio::test]
+async fn a_large_response_cancels_the_other_attempts() {
+    let replies = [Reply::None, Reply::LargeBody, Reply::None];
+    for node in [start_node(&replies).await, start_http1_node(&replies).await] {
+        let entity = connect_with_attempt_timeout(&node.url, Duration::from_millis(100));
+        assert_eq!(entity.call::<u32>("download", ()).await.unwrap(), 7);
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_a_feed_request_replaces_the_previous_copy() {
+    let node = start_node(&[Reply::PageAfterCancellation, Reply::None]).await;
+    let config = ClientConfig::new([&node.url], "token");
+    let client = Client::new(ClientConfig { attempt_timeout: Duration::from_millis(100), ..config }).unwrap();
+    assert!(client.read_changes(&ChangeQuery::default()).await.unwrap().has_more);
 }

@@ -3,9 +3,11 @@
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use pindb_client::{Client, ClientConfig, ErrorKind, Idempotency, Outcome, SqlValue, Statement};
+use pindb_client::{ChangeQuery, Client, ClientConfig, ErrorKind, Idempotency, Outcome, SqlValue, Statement};
 
-use crate::scripted_node::{Reply, connect, reserve_closed_port, start_http1_node, start_node, wait_until};
+use crate::scripted_node::{
+    Reply, connect, create_client, reserve_closed_port, start_http1_node, start_node, wait_until,
+};
 
 #[tokio::test]
 async fn every_attempt_of_a_call_has_the_same_key() {
@@ -123,5 +125,28 @@ async fn no_copy_is_sent_while_a_response_arrives() {
         let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
         assert_eq!(entity.read::<u32>("get", ()).await.unwrap(), 7);
         assert_eq!(node.count_requests(), 1);
+    }
+}
+
+#[tokio::test]
+async fn only_a_request_to_an_advertised_url_asks_for_the_outcome_of_one_request() {
+    let node = start_node(&[Reply::Success]).await;
+    for expected in [false, true] {
+        let entity = connect(&node.url);
+        for method in ["connect", "hold"] {
+            entity.call::<u32>(method, ()).await.unwrap();
+        }
+        assert_eq!(node.requests.lock().last().unwrap().headers.contains_key("pindb-outcome"), expected);
+        node.set_route(&node.url, &node.url);
+    }
+}
+
+#[tokio::test]
+async fn a_follower_requests_small_pages_after_a_timeout() {
+    let node = start_node(&[Reply::FinalTimeout, Reply::Page]).await;
+    let query = ChangeQuery { limit: Some(3), ..ChangeQuery::default() };
+    let mut follower = create_client(&node.url).follow_changes(query);
+    for expected_limit in ["1", "2", "3"] {
+        assert_eq!(follower.read_page().await.unwrap().cursor, expected_limit);
     }
 }

@@ -6,9 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Json;
+use axum::body::Bytes;
 use axum::http::request::Parts;
 use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -17,7 +19,7 @@ use parking_lot::Mutex;
 use pindb_client::{Client, ClientConfig, Entity};
 use serde_json::{Value, json};
 use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::watch;
+use tokio::sync::{oneshot, watch};
 
 pub const STREAM_LIMIT: u32 = 200;
 
@@ -33,6 +35,14 @@ pub enum Reply {
     SlowBody,
     /// Succeeds once the node has received this many calls.
     SuccessAtCount(usize),
+    /// Sends 100 kB, and the rest once the client has cancelled a call that got `Reply::None`.
+    LargeBody,
+    /// An empty page of the change feed, once the client has cancelled a call that got `Reply::None`.
+    PageAfterCancellation,
+    /// An empty page of the change feed, whose cursor is the request's `limit`.
+    Page,
+    /// A 504 whose `Retry-After` rules out a retry.
+    FinalTimeout,
     None,
 }
 
@@ -48,6 +58,8 @@ pub struct ScriptedNode {
     location: Mutex<Option<Value>>,
     /// A paused node accepts connections, as its kernel would, but reads and writes nothing.
     pub is_paused: watch::Sender<bool>,
+    /// The calls that got `Reply::None`. A cancellation closes the channel.
+    unanswered_calls: Arc<Mutex<Vec<oneshot::Sender<()>>>>,
 }
 
 impl ScriptedNode {
@@ -67,7 +79,7 @@ impl ScriptedNode {
             Some(json!({"owner": "a", "url": owner_url, "epoch": 2, "relays": [], "partition": partition}));
     }
 
-    async fn respond(&self, request: Parts) -> Response {
+    async fn respond(&self, request: Parts, body: Bytes) -> Response {
         if request.method.is_safe() {
             self.probe_count.fetch_add(usize::from(request.uri == "/healthz"), Ordering::Relaxed);
             let body = if request.uri.path().ends_with("/location") { &self.location } else { &self.routes };
@@ -79,6 +91,9 @@ impl ScriptedNode {
             replies => replies[0].clone(),
         };
         let success = Json(json!({"result": 7, "sequence": 1}));
+        let create_page = |cursor: String| Json(json!({"changes": [], "cursor": cursor, "has_more": true}));
+        let calls = self.unanswered_calls.clone();
+        let cancellation = wait_until(move || calls.lock().iter().any(oneshot::Sender::is_closed));
         match reply {
             Reply::Success => success.into_response(),
             Reply::Forwarded { owner_url } => ([("pindb-owner-url", owner_url)], success).into_response(),
@@ -100,7 +115,26 @@ impl ScriptedNode {
                 });
                 axum::body::Body::from_stream(parts).into_response()
             }
-            Reply::None => std::future::pending().await,
+            Reply::LargeBody => {
+                let last_part = futures::stream::once(async {
+                    cancellation.await;
+                    r#"{"result": 7, "sequence": 1}"#.to_owned()
+                });
+                let parts = futures::stream::iter([" ".repeat(100_000)]).chain(last_part);
+                axum::body::Body::from_stream(parts.map(Ok::<_, Infallible>)).into_response()
+            }
+            Reply::PageAfterCancellation => {
+                cancellation.await;
+                create_page(String::new()).into_response()
+            }
+            Reply::Page => create_page(serde_json::from_slice::<Value>(&body).unwrap()["limit"].to_string())
+                .into_response(),
+            Reply::FinalTimeout => (StatusCode::GATEWAY_TIMEOUT, [("retry-after", "1000")]).into_response(),
+            Reply::None => {
+                let (sender, _receiver) = oneshot::channel();
+                self.unanswered_calls.lock().push(sender);
+                std::future::pending().await
+            }
         }
     }
 }
@@ -125,6 +159,7 @@ async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc
         routes: Mutex::default(),
         location: Mutex::default(),
         is_paused: watch::Sender::new(false),
+        unanswered_calls: Arc::default(),
     });
     let server = node.clone();
     tokio::spawn(async move {
@@ -136,8 +171,8 @@ async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc
                 let (mut head, body) = request.into_parts();
                 head.extensions.insert(peer_address);
                 async move {
-                    _ = axum::body::to_bytes(axum::body::Body::new(body), usize::MAX).await;
-                    Ok::<_, Infallible>(node.respond(head).await)
+                    let body = axum::body::to_bytes(axum::body::Body::new(body), usize::MAX).await;
+                    Ok::<_, Infallible>(node.respond(head, body.unwrap_or_default()).await)
                 }
             });
             tokio::spawn(async move {
