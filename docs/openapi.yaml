@@ -954,7 +954,7 @@ components:
       in: path
       required: true
       schema: { type: string }
-      description: Up to 512 bytes of UTF-8.
+      description: Up to 512 bytes of UTF-8. It is in base64url if the class has the suffix ~base64url.
     IdempotencyKey:
       name: Idempotency-Key
       in: header

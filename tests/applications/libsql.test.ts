@@ -25,6 +25,22 @@ async function readItems(client: Pick<Client, "execute">): Promise<unknown[]> {
   return (await client.execute("SELECT value FROM items ORDER BY rowid")).rows.map((row) => row.value);
 }
 
+test("a name in base64url reaches its entity", async () => {
+  for (const name of ["x/../other", "a/b", "é ?#%2F"]) {
+    const client = await connectClient(`Account~base64url/${Buffer.from(name).toString("base64url")}`);
+    await client.execute("INSERT INTO items VALUES (?)", [name]);
+    const rows = await cluster.selectRows(`Account/${encodeURIComponent(name)}`, "SELECT value FROM items");
+    assert.deepEqual(rows, [[name]]);
+  }
+  await assert.rejects(connectClient("Account~base64url/_w"), /must be UTF-8 text in base64url/);
+});
+
+test("the isolation level can be read, as SQLAlchemy does, but not changed", async () => {
+  const client = await connectClient("Account/isolation-level");
+  assert.equal((await client.execute("PRAGMA read_uncommitted")).rows[0][0], 0n);
+  await assert.rejects(client.execute("PRAGMA read_uncommitted = 1"), /cannot be changed/);
+});
+
 test("values are exact, with positional and named arguments", async () => {
   const client = await connectClient("Account/values");
   const values = [

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pindb_protocol::EntityKey;
 use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request};
 use serde::Deserialize;
@@ -119,10 +120,21 @@ pub(crate) struct EntityTarget {
     sender_time_ms: Option<u64>,
 }
 
+/// After `<class>~base64url`, the name is encoded. That form survives the libSQL clients, which decode `%2F` in a URL.
+fn parse_entity_key(class: &str, name: &str) -> Result<EntityKey, String> {
+    let Some(class) = class.strip_suffix("~base64url") else {
+        return EntityKey::new(class, name).map_err(|error| error.to_string());
+    };
+    let decoded_name = (BASE64_URL_SAFE_NO_PAD.decode(name.trim_end_matches('=')).ok())
+        .and_then(|bytes| String::from_utf8(bytes).ok())
+        .ok_or("the name after ~base64url must be UTF-8 text in base64url")?;
+    EntityKey::new(class, &decoded_name).map_err(|error| error.to_string())
+}
+
 impl EntityTarget {
     pub fn new(Caller(permissions): Caller, class: &str, name: &str, headers: &HeaderMap) -> ApiResult<Self> {
-        let key = EntityKey::new(class, name)
-            .map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+        let key =
+            parse_entity_key(class, name).map_err(|message| ApiError::new(ErrorCode::BadRequest, message))?;
         permissions.require_entity(&key)?;
 
         let forwarding_choices = [("true", Forwarding::Enabled), ("false", Forwarding::Disabled)];

@@ -47,6 +47,7 @@ const READABLE_PRAGMAS: &[&str] = &[
     "page_count",
     "page_size",
     "pragma_list",
+    "read_uncommitted",
     "schema_version",
 ];
 const MODULES: &[&str] = &["fts3", "fts4", "fts4aux", "fts5", "fts5vocab", "rtree", "rtree_i32"];
