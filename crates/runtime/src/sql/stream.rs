@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use pindb_flow_control::MemoryCharge;
 use pindb_protocol::Sequence;
+use pindb_storage::tokenize_sql;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 use tokio_util::task::task_tracker::TaskTrackerToken;
@@ -51,6 +52,22 @@ fn starts_with_rollback(steps: &[SqlStep]) -> bool {
     steps.iter().find_map(check_command) == Some(true)
 }
 
+/// Whether `step` closes the stream, or has a statement that may commit or roll back.
+fn can_end_transaction(step: &SqlStep) -> bool {
+    const KEYWORDS: [&str; 4] = ["commit", "end", "release", "rollback"];
+    match &step.command {
+        SqlCommand::Execute { statement: SqlStatement { sql, .. }, .. } | SqlCommand::ExecuteScript(sql) => {
+            let mut is_statement_start = true;
+            tokenize_sql(sql).any(|token| {
+                std::mem::replace(&mut is_statement_start, token == ";")
+                    && KEYWORDS.iter().any(|keyword| keyword.eq_ignore_ascii_case(token))
+            })
+        }
+        SqlCommand::Close => true,
+        SqlCommand::Describe(_) | SqlCommand::GetAutocommit => false,
+    }
+}
+
 /// The state of a request that has ended one transaction, and waits for other jobs before it opens the next.
 struct Continuation {
     /// Has the baton's request count, and the current connection state.
@@ -76,6 +93,13 @@ fn check_baton(
     let Some(checkpoint) = Checkpoint::from_request(request)? else { return Ok(None) };
     match slot.get_host().sql_streams.check_request(slot, request.stream_id, &checkpoint, sequence) {
         Err(error) if error.code == ErrorCode::StreamExpired && request.is_in_transaction => {
+            // No copy of such a request can have committed. A ROLLBACK is excluded, because clients send it with the
+            // same baton after a COMMIT whose response was lost.
+            if !request.steps.iter().any(can_end_transaction) {
+                let message =
+                    "the transaction is no longer open, and its stream has expired; open a new stream";
+                return Err(CallError::not_applied(ErrorCode::TransactionClosed, message));
+            }
             let message = "the stream has expired, and its transaction has ended; if an earlier request with \
                            this baton had a COMMIT, it may have committed";
             Err(CallError::unknown(ErrorCode::StreamExpired, message))

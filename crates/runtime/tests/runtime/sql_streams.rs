@@ -113,6 +113,24 @@ async fn a_committed_transaction_is_not_reported_as_rolled_back() {
     assert_error(run_steps(&host, true, commit).await, ErrorCode::StreamExpired, Outcome::Unknown);
 }
 
+#[tokio::test]
+async fn an_expired_request_that_cannot_commit_gets_transaction_closed() {
+    let mut host = start_host();
+    let steps = vec![SqlStep::resume_stream(String::new()), create_step("BEGIN", None)];
+    let checkpoint = run_steps(&host, false, steps).await.unwrap().take_checkpoint().unwrap();
+    host.fail_over();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let run_script = async |sql: &str| {
+        let step = SqlStep { condition: None, command: SqlCommand::ExecuteScript(sql.into()) };
+        run_steps(&host, true, vec![SqlStep::resume_stream(checkpoint.clone()), step]).await
+    };
+    let update = "UPDATE counter SET value = CASE WHEN 1 THEN '; COMMIT' END";
+    assert_refused(run_script(update).await, ErrorCode::TransactionClosed);
+    for sql in ["SELECT 1; /* a */ End", "RELEASE a", "ROLLBACK"] {
+        assert_error(run_script(sql).await, ErrorCode::StreamExpired, Outcome::Unknown);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_waiting_call_runs_between_the_transactions_of_one_request() {
     let statements = ["COMMIT", "BEGIN", "UPDATE counter SET value = value * 2"];
