@@ -39,6 +39,11 @@ export interface Booking {
   legs: Leg[];
 }
 
+/** Whether pindb has refused the name of the called entity, as it does for an unknown site. */
+function isInvalidNameError(error: unknown): boolean {
+  return (error as { code?: unknown } | null)?.code === "bad_request";
+}
+
 /**
  * A booking of several flights, as a saga: it ends paid, with a seat and a ticket on every leg, or else refunded,
  * with none. Its methods are durable, so the saga goes on after a failover without any client.
@@ -108,6 +113,7 @@ export class Itinerary extends Entity<Env> {
     this.#sql.exec("INSERT INTO booking VALUES ('booking', NULL, ?, ?)", passenger, holdTtlMs);
     for (const [index, { flight, fareClass, seat = null }] of legs.entries()) {
       checkText("flight", flight, MAX_NAME_LENGTH);
+      if (flight === "." || flight === "..") throw new TypeError(`flight must not be "${flight}"`);
       checkText("fareClass", fareClass, MAX_NAME_LENGTH);
       if (seat !== null) checkInteger("seat", seat, 1, Number.MAX_SAFE_INTEGER);
       const holdId = `${this.ctx.id.name}/${index}`;
@@ -173,10 +179,12 @@ export class Itinerary extends Entity<Env> {
   /** Returns the reason for the first refusal, if there is one. */
   async #reserveLegs({ legs, passenger, holdTtlMs }: Booking): Promise<string | null> {
     for (const { holdId, flight, fareClass, seat } of legs) {
-      const ticket = await this.env.FareBucket.getByName(
-        formatFareBucketName(flight, fareClass),
-      ).reserveTicket(holdId);
-      if (!ticket.reserved) return `${flight}: fare_unavailable`;
+      const bucket = this.env.FareBucket.getByName(formatFareBucketName(flight, fareClass));
+      const ticket = await bucket.reserveTicket(holdId).catch((error: unknown) => {
+        if (!isInvalidNameError(error)) throw error;
+        return null;
+      });
+      if (!ticket?.reserved) return `${flight}: fare_unavailable`;
       this.#sql.exec("UPDATE legs SET price_cents = ? WHERE hold_id = ?", ticket.priceCents, holdId);
 
       const stub = this.env.Flight.getByName(flight);
@@ -200,9 +208,14 @@ export class Itinerary extends Entity<Env> {
 
   /** Covers every leg, because a call whose outcome is unknown may have reserved something, or may still. */
   async #releaseLegs({ legs }: Booking): Promise<void> {
-    for (const { holdId, flight, fareClass } of legs) {
-      await this.env.Flight.getByName(flight).revokeHold(holdId);
-      await this.env.FareBucket.getByName(formatFareBucketName(flight, fareClass)).releaseTicket(holdId);
+    for (const { holdId, flight, fareClass, priceCents } of legs) {
+      try {
+        await this.env.Flight.getByName(flight).revokeHold(holdId);
+        await this.env.FareBucket.getByName(formatFareBucketName(flight, fareClass)).releaseTicket(holdId);
+      } catch (error) {
+        // An entity that cannot exist has reserved nothing.
+        if (priceCents !== null || !isInvalidNameError(error)) throw error;
+      }
     }
   }
 

@@ -52,6 +52,8 @@ STATE_QUERIES = {
     "Flight": "SELECT hold_id, seat, passenger, iif(expires_at IS NULL, 'sold', 'held') FROM holds",
     "FareBucket": "SELECT ifnull(sum(price_cents), 0) FROM reservations",
 }
+# Another entity can create these names, but the clients refuse them.
+IGNORED_NAMES = {".", ".."}
 PAGE_TIMEOUT_SECONDS = 120
 ATTEMPT_TIMEOUT_SECONDS = 20
 RETRY_DELAY_SECONDS = 0.2
@@ -114,7 +116,7 @@ def load_entity(client: Client, database: sqlite3.Connection, class_name: str, n
 
 
 def apply_change(client: Client, database: sqlite3.Connection, change: Change) -> None:
-    if change.class_name not in STATE_QUERIES:
+    if change.class_name not in STATE_QUERIES or change.name in IGNORED_NAMES:
         return
     key = (change.class_name, change.name)
     database.execute("INSERT OR IGNORE INTO sequences (class, name) VALUES (?, ?)", key)
@@ -151,7 +153,8 @@ def apply_change(client: Client, database: sqlite3.Connection, change: Change) -
 def load_all_entities(client: Client, database: sqlite3.Connection, urls: deque[str], token: str) -> None:
     for class_name in STATE_QUERIES:
         known_rows = database.execute("SELECT name FROM sequences WHERE class = ?", (class_name,)).fetchall()
-        for name in {*list_entity_names(urls, token, class_name), *(name for [name] in known_rows)}:
+        names = {*list_entity_names(urls, token, class_name), *(name for [name] in known_rows)}
+        for name in names - IGNORED_NAMES:
             load_entity(client, database, class_name, name)
 
 

@@ -55,6 +55,15 @@ test("freed and new seats go to the waitlist in order", async () => {
   ]);
 });
 
+test("a booking of a flight that cannot exist is refused or cancelled", async () => {
+  const bookFlight = (flight: string): Promise<Result> =>
+    cluster.callMethod(`Itinerary/invalid-${flight}`, "book", "Ada", [{ flight, fareClass: "Y" }]);
+  await assert.rejects(bookFlight(".."), { message: /flight must not be/ });
+  // In the second name, only the fare bucket has a site.
+  for (const flight of ["site:unknown:MF1", "site:unknown"])
+    assert.equal((await bookFlight(flight)).status, "cancelled");
+});
+
 test("a hold expires by alarm after a failover", async () => {
   const call = bindEntity("Flight/expiry");
   await call("addSeats", 2);
