@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pindb_client::{Idempotency, Method};
-use pindb_test_support::{TestCluster, send_request, wait_until};
+use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
 use reqwest::RequestBuilder;
 use serde_json::json;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -371,4 +371,24 @@ async fn silent_http2_connections_do_not_keep_new_clients_out() {
         tokio::time::timeout(Duration::from_millis(500), read_to_end).await.ok().map(drop)
     })
     .await;
+}
+
+/// The pause stands for an owner that reads forwarded calls so late that none of its refusals arrives in time.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_limits_its_calls_to_an_owner_that_does_not_reply_in_time() {
+    let cluster = start_cluster("--set log.failure_timeout_ms=300000").await;
+    let client = create_http2_client();
+    let send_calls = async |timeout_ms: u64| {
+        join_all((0..200).map(async |index| {
+            let request = build_call(&cluster, "node-2", &index.to_string(), "append", 0);
+            let request = request.header("pindb-timeout-ms", timeout_ms).build().unwrap();
+            client.execute(request).await.unwrap().status().as_u16()
+        }))
+        .await
+    };
+    assert!(send_calls(120_000).await.contains(&200));
+    cluster.send_signal(OWNER, Signal::STOP);
+    wait_until("a call is refused", async || send_calls(1000).await.contains(&429).then_some(())).await;
+    cluster.send_signal(OWNER, Signal::CONT);
+    wait_until("every call succeeds", async || (send_calls(30_000).await == [200; 200]).then_some(())).await;
 }

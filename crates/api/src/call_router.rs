@@ -328,6 +328,13 @@ impl CallRouter {
             reply = exchange => reply,
             () = replacement => Err(RequestError::NoReply),
         };
+        match &reply {
+            Ok(_) => self.credits.handle_reply(owner, request, deadline),
+            Err(RequestError::NoReply) if Instant::now() >= deadline + REPLY_GRACE_PERIOD => {
+                self.credits.handle_timeout(owner, request);
+            }
+            Err(_) => {}
+        }
         let reply = reply.map_err(|error| convert_request_error(ErrorCode::NoOwner, owner, error))?;
         if let Ok((error, credit_count)) = decode_versioned(GRANT_VERSION, &reply) {
             self.credits.handle_grant(owner, request, credit_count);

@@ -1,38 +1,115 @@
 //! The calls that a forwarding node may have in flight to an overloaded handler.
+//!
+//! The limit begins with the owner's grant. An owner can be so far behind that its grants arrive after the deadlines of
+//! their calls, so a series of calls without any reply begins it too.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use crate::overload_detector::OVERLOAD_TIMEOUT;
+use crate::overload_detector::{OVERLOAD_TIMEOUT, SIMILAR_TIMEOUT_FACTOR};
+
+/// Enough to keep every core busy with calls that are too long for any to queue.
+pub const MIN_CREDIT_COUNT: u32 = 64;
+
+/// A reply is timely if it takes at most its call's timeout divided by this.
+const TIMELY_REPLY_DIVISOR: u32 = 4;
+/// Replies can also be slow because their handler is. So they prolong a limit by at most this after the last timeout.
+const MAX_LIMIT_EXTENSION: Duration = Duration::from_secs(60);
+
+/// Calls that have timed out without a reply, and the limit that follows from them.
+struct TimeoutSeries {
+    count_since_reply: u32,
+    /// Calls with a longer timeout can wait for the owner or its successor, and need no credit. It is `None` until
+    /// `count_since_reply` has reached `MIN_CREDIT_COUNT`.
+    max_limited_timeout: Option<Duration>,
+    credit_count: u32,
+    last_timeout_time: Instant,
+    end_time: Instant,
+}
 
 pub struct Credits {
     granted_count: u32,
     used_count: u32,
     used_counts_by_entity: BTreeMap<u64, u32>,
-    grant_time: Instant,
+    grant_end_time: Instant,
+    timeouts: Option<TimeoutSeries>,
 }
 
 impl Credits {
     /// Calls that are in flight already are not counted, so an earlier backlog keeps no other entity out.
     pub fn new(now: Instant) -> Self {
-        Self { granted_count: 0, used_count: 0, used_counts_by_entity: BTreeMap::new(), grant_time: now }
+        Self {
+            granted_count: 0,
+            used_count: 0,
+            used_counts_by_entity: BTreeMap::new(),
+            grant_end_time: now,
+            timeouts: None,
+        }
     }
 
     /// Replaces the previous grant.
     pub fn handle_grant(&mut self, now: Instant, credit_count: u32) {
-        (self.grant_time, self.granted_count) = (now, credit_count);
+        (self.grant_end_time, self.granted_count) = (now + OVERLOAD_TIMEOUT, credit_count);
+    }
+
+    /// Records that a call has had no reply within `timeout`. The series lasts until the calls that are sent now have
+    /// either been answered or timed out as well.
+    pub fn handle_timeout(&mut self, now: Instant, timeout: Duration) {
+        self.timeouts.take_if(|series| now >= series.end_time);
+        let series = self.timeouts.get_or_insert(TimeoutSeries {
+            count_since_reply: 0,
+            max_limited_timeout: None,
+            credit_count: MIN_CREDIT_COUNT,
+            last_timeout_time: now,
+            end_time: now,
+        });
+        series.count_since_reply = series.count_since_reply.saturating_add(1);
+        series.last_timeout_time = now;
+        series.end_time = series.end_time.max(now + timeout + OVERLOAD_TIMEOUT);
+        if series.count_since_reply >= MIN_CREDIT_COUNT {
+            series.max_limited_timeout =
+                series.max_limited_timeout.max(Some(timeout * SIMILAR_TIMEOUT_FACTOR));
+            series.credit_count = MIN_CREDIT_COUNT;
+        }
+    }
+
+    /// Records a reply after `duration` to a call with `timeout`. An owner sends no grant for a backlog that is in its
+    /// connection, so the credits of a series follow the replies: they double in each round trip while those are timely.
+    pub fn handle_reply(&mut self, now: Instant, duration: Duration, timeout: Duration) {
+        let Some(series) = &mut self.timeouts else { return };
+        series.count_since_reply = 0;
+        if series.max_limited_timeout.is_none() || now >= series.end_time {
+            self.timeouts = None;
+        } else if duration <= timeout / TIMELY_REPLY_DIVISOR {
+            series.credit_count = series.credit_count.saturating_add(1);
+            series.end_time =
+                (now + timeout + OVERLOAD_TIMEOUT).min(series.last_timeout_time + MAX_LIMIT_EXTENSION);
+        } else {
+            series.credit_count = MIN_CREDIT_COUNT.max(series.credit_count - 1);
+        }
+    }
+
+    /// Whether a call with `timeout` needs a credit.
+    pub fn is_limited(&self, now: Instant, timeout: Duration) -> bool {
+        let is_limited_by =
+            |series: &TimeoutSeries| now < series.end_time && Some(timeout) <= series.max_limited_timeout;
+        now < self.grant_end_time || self.timeouts.as_ref().is_some_and(is_limited_by)
     }
 
     /// An owner renews its grant with each refusal, so without one the overload has ended.
     pub fn is_expired(&self, now: Instant) -> bool {
-        now >= self.grant_time + OVERLOAD_TIMEOUT
+        now >= self.grant_end_time && self.timeouts.as_ref().is_none_or(|series| now >= series.end_time)
     }
 
     /// An entity may hold fewer credits than remain free. One entity thus gets half of them, and two a third each.
-    pub fn try_acquire(&mut self, entity_hash: u64) -> bool {
+    pub fn try_acquire(&mut self, now: Instant, entity_hash: u64) -> bool {
+        let credit_count = match &self.timeouts {
+            Some(series) if now >= self.grant_end_time => series.credit_count,
+            _ => self.granted_count,
+        };
         let entity_count = self.used_counts_by_entity.get(&entity_hash).copied().unwrap_or(0);
-        let is_granted = self.used_count + entity_count < self.granted_count;
+        let is_granted = self.used_count + entity_count < credit_count;
         if is_granted {
             self.used_count += 1;
             self.used_counts_by_entity.insert(entity_hash, entity_count + 1);
@@ -61,12 +138,43 @@ mod tests {
         let now = Instant::now();
         let mut credits = Credits::new(now);
         credits.handle_grant(now, 100);
-        assert_eq!((0..1000).filter(|_| credits.try_acquire(0)).count(), 50);
-        assert_eq!((1..1000).filter(|entity_hash| credits.try_acquire(*entity_hash)).count(), 50);
+        assert_eq!((0..1000).filter(|_| credits.try_acquire(now, 0)).count(), 50);
+        assert_eq!((1..1000).filter(|entity_hash| credits.try_acquire(now, *entity_hash)).count(), 50);
         credits.release(999);
-        assert!(!credits.try_acquire(999));
+        assert!(!credits.try_acquire(now, 999));
         credits.release(0);
-        assert!(!credits.try_acquire(0) && credits.try_acquire(999));
+        assert!(!credits.try_acquire(now, 0) && credits.try_acquire(now, 999));
         assert!(!credits.is_expired(now) && credits.is_expired(now + OVERLOAD_TIMEOUT));
+    }
+
+    #[test]
+    fn a_series_of_timeouts_limits_calls_with_similar_timeouts() {
+        let (now, timeout) = (Instant::now(), Duration::from_secs(5));
+        let mut credits = Credits::new(now);
+        for _ in 0..2 {
+            credits.handle_reply(now, timeout, timeout);
+            (1..MIN_CREDIT_COUNT).for_each(|_| credits.handle_timeout(now, timeout));
+            assert!(!credits.is_limited(now, timeout) && !credits.is_expired(now));
+        }
+        credits.handle_timeout(now, timeout);
+        assert!(credits.is_limited(now + timeout, 2 * timeout));
+        assert!(!credits.is_limited(now, 3 * timeout));
+        assert!(credits.is_expired(now + timeout + OVERLOAD_TIMEOUT));
+    }
+
+    #[test]
+    fn the_credits_after_timeouts_follow_the_duration_of_replies() {
+        let (now, timeout) = (Instant::now(), Duration::from_secs(4));
+        let mut credits = Credits::new(now);
+        (0..MIN_CREDIT_COUNT).for_each(|_| credits.handle_timeout(now, timeout));
+        for (reply_count, duration) in [(100, timeout), (30, timeout / 4), (10, timeout / 2)] {
+            (0..reply_count).for_each(|_| credits.handle_reply(now, duration, timeout));
+        }
+        assert_eq!((0..1000).filter(|entity_hash| credits.try_acquire(now, *entity_hash)).count(), 84);
+        for seconds in 1..MAX_LIMIT_EXTENSION.as_secs() {
+            credits.handle_reply(now + Duration::from_secs(seconds), Duration::ZERO, timeout);
+            assert!(credits.is_limited(now + Duration::from_secs(seconds), timeout));
+        }
+        assert!(credits.is_expired(now + MAX_LIMIT_EXTENSION));
     }
 }

@@ -12,7 +12,7 @@ mod memory_budget;
 mod overload_detector;
 mod refusal_pacer;
 
-pub use credits::Credits;
+pub use credits::{Credits, MIN_CREDIT_COUNT};
 pub use fair_queue::{FairQueue, Flow};
 pub use memory_budget::{MemoryBudget, MemoryCharge};
 pub use overload_detector::{Backlog, OverloadDetector};

@@ -16,7 +16,7 @@ const GROWTH_DIVISOR: u64 = 16;
 /// So few requests wait for one long turn rather than for each other, and refusing them would gain nothing.
 const MAX_HARMLESS_REQUEST_COUNT: u64 = 4;
 /// Expired requests show an overload only to those whose timeout is at most this many times theirs. The others can wait.
-const SIMILAR_TIMEOUT_FACTOR: u32 = 2;
+pub(crate) const SIMILAR_TIMEOUT_FACTOR: u32 = 2;
 /// An overload, and the credits granted during it, end after this long without a late request.
 pub(crate) const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 

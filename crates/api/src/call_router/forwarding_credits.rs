@@ -1,21 +1,20 @@
 //! Keeps the excess calls to an overloaded handler on the nodes that they arrive at.
 //!
 //! Forwarding is unlimited until an owner refuses a call. Each refusal says how many calls to that handler the
-//! forwarding node may have in flight, and that node refuses the rest itself.
+//! forwarding node may have in flight, and that node refuses the rest itself. A series of calls without a reply counts
+//! as the smallest grant.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pindb_flow_control::Credits;
+use pindb_flow_control::{Credits, MIN_CREDIT_COUNT};
 use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, Request};
 use tokio::time::Instant;
 
 /// One entity gets half of the credits, and must still fill its queue after they have covered the round trip.
 const CREDITS_PER_QUEUED_REQUEST: f64 = 3.0;
-/// Enough to keep every core busy with calls that are too long for any to queue.
-const MIN_CREDIT_COUNT: u32 = 64;
 const FORWARDER_TIMEOUT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
@@ -60,6 +59,21 @@ impl ForwardingCredits {
         credits.handle_grant(now, credit_count);
     }
 
+    pub fn handle_timeout(&self, owner: &NodeId, request: &Request) {
+        let (now, mut received) = (Instant::now().into(), self.received.lock());
+        let credits =
+            received.entry((request.get_handler_id(), owner.clone())).or_insert_with(|| Credits::new(now));
+        credits.handle_timeout(now, get_timeout(request));
+    }
+
+    pub fn handle_reply(&self, owner: &NodeId, request: &Request, deadline: Instant) {
+        let key = (request.get_handler_id(), owner.clone());
+        if let Some(credits) = self.received.lock().get_mut(&key) {
+            let (now, timeout) = (Instant::now(), get_timeout(request));
+            credits.handle_reply(now.into(), timeout.saturating_sub(deadline - now), timeout);
+        }
+    }
+
     /// Returns `None` if `request` needs no credit.
     pub fn acquire_credit(
         &self,
@@ -69,14 +83,22 @@ impl ForwardingCredits {
         let (key, entity_hash) = ((request.get_handler_id(), owner.clone()), request.key.partition_hash());
         let (now, mut received) = (Instant::now().into(), self.received.lock());
         received.retain(|_, credits| !credits.is_expired(now));
-        let Some(credits) = received.get_mut(&key).filter(|_| request.starts_new_work()) else {
+        let Some(credits) = received
+            .get_mut(&key)
+            .filter(|credits| request.starts_new_work() && credits.is_limited(now, get_timeout(request)))
+        else {
             return Ok(None);
         };
-        if !credits.try_acquire(entity_hash) {
+        if !credits.try_acquire(now, entity_hash) {
             return Err(CallError::overloaded("the entity's owner is overloaded with such requests"));
         }
         Ok(Some(CreditGuard { credits: self, key, entity_hash }))
     }
+}
+
+/// The router sets `timeout_ms` to the remaining time before each attempt.
+fn get_timeout(request: &Request) -> Duration {
+    Duration::from_millis(request.timeout_ms.unwrap_or_default())
 }
 
 impl Drop for CreditGuard<'_> {
