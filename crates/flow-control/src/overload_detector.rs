@@ -48,7 +48,11 @@ impl LatePeriod {
     fn is_overloaded(&self, timeout: Duration) -> bool {
         (self.growth_window_count >= GROWTH_WINDOW_COUNT
             && self.growth_duration >= compute_window_duration(timeout) * GROWTH_WINDOW_COUNT)
-            || timeout.max(MIN_WINDOW_DURATION) <= self.expired_timeouts[0] * SIMILAR_TIMEOUT_FACTOR
+            || self.has_expired_requests(timeout)
+    }
+
+    fn has_expired_requests(&self, timeout: Duration) -> bool {
+        timeout.max(MIN_WINDOW_DURATION) <= self.expired_timeouts[0] * SIMILAR_TIMEOUT_FACTOR
     }
 }
 
@@ -105,6 +109,13 @@ impl OverloadDetector {
             period.expired_timeouts.sort();
         }
         period.is_overloaded(timeout)
+    }
+
+    /// Whether there is an overload in which requests with a timeout similar to `timeout` have expired.
+    pub fn has_expired_requests(&self, now: Instant, timeout: Duration) -> bool {
+        self.period.as_ref().is_some_and(|period| {
+            now < period.last_late_time + OVERLOAD_TIMEOUT && period.has_expired_requests(timeout)
+        })
     }
 
     /// During an overload of all late requests, returns how many requests start per second.

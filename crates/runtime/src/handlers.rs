@@ -62,6 +62,10 @@ impl Handler {
         self.detector.lock().record_late_request(now.into(), backlog, timeout, has_expired)
     }
 
+    pub fn has_expired_requests(&self, now: Instant, timeout: Duration) -> bool {
+        self.detector.lock().has_expired_requests(now.into(), timeout)
+    }
+
     pub fn get_overloaded_rate(&self, now: Instant) -> Option<f64> {
         self.detector.lock().get_overloaded_rate(now.into())
     }

@@ -192,6 +192,12 @@ impl Slot {
                 .is_some_and(|state| state.is_restoring || (!has_run && self.is_only_archived()))
     }
 
+    /// Whether the entity's restore has yet to begin. It then waits for CPU time, and not for the object store.
+    pub fn is_awaiting_activation(&self) -> bool {
+        let has_run = self.inbox.lock().has_run;
+        !has_run && self.state.try_lock().is_some_and(|state| !state.is_restoring && state.stored.is_none())
+    }
+
     /// Records whether a deploy, a migration, a transaction, an import or an event block keeps requests from starting.
     pub fn set_paused(&self, is_paused: bool) {
         let (mut inbox, now) = (self.inbox.lock(), Instant::now());

@@ -172,9 +172,14 @@ impl Slot {
                 return result;
             }
             let (now, entry) = (Instant::now(), response.get_backlog_entry());
+            // The backlog of first calls grows after any failover, so only expired requests show that it is an overload.
+            let is_activation_overloaded = || {
+                (now >= deadline || entry.handler.has_expired_requests(now, timeout))
+                    && self.is_awaiting_activation()
+            };
             let is_overloaded = !entry.is_finished()
                 && now - arrival_time >= late_duration
-                && !self.has_waited_for_data_since(now - late_duration)
+                && (!self.has_waited_for_data_since(now - late_duration) || is_activation_overloaded())
                 && !self.was_paused_since(now - late_duration)
                 && entry.handler.record_late_request(now, timeout, now >= deadline);
             match policy {

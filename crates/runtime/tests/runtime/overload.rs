@@ -1,3 +1,5 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use tokio::task::JoinSet;
@@ -50,4 +52,42 @@ async fn a_growing_backlog_over_many_entities_is_refused_without_effect_and_a_la
         total += get_value(&host, "Counter", &index.to_string()).await.as_i64().unwrap();
     }
     assert_eq!(total, success_count + 3_000);
+}
+
+#[tokio::test]
+async fn first_calls_to_archived_entities_are_refused_once_others_have_expired() {
+    // `occupyThread` keeps the host's only thread until `is_occupied` is dropped.
+    let is_occupied = Arc::new(AtomicBool::new(false));
+    let weak_flag = Arc::downgrade(&is_occupied);
+    let class = create_counter_class().with_method("occupyThread", move |_, turn, ()| {
+        while let Some(flag) = weak_flag.upgrade() {
+            flag.store(true, Ordering::Relaxed);
+            std::thread::sleep(Duration::from_millis(5));
+        }
+        add_amount(turn, 1)
+    });
+    let config = HostConfig { worker_threads: 1, max_threads: 1, ..Default::default() };
+    let mut host = TestHost::start_with_config(create_application(class), config);
+    let send_calls = async |host: &TestHost, timeout_ms| {
+        let requests =
+            (0..20).map(|index| create_call_request("Counter", &index.to_string(), "add", &json!([1])));
+        let results = futures::future::join_all(
+            requests.map(|request| host.runtime.execute(with_timeout(request, timeout_ms))),
+        )
+        .await;
+        Vec::from_iter(results.into_iter().filter_map(|result| Some(result.err()?.code)))
+    };
+    assert_eq!(send_calls(&host, 120_000).await, []);
+    host.source.set_prefetch_delay(Duration::from_secs(3600));
+    host.fail_over();
+
+    let occupying_call = spawn_request(&host, create_call("occupyThread", json!([])));
+    wait_until(async || is_occupied.load(Ordering::Relaxed)).await;
+    let refuse_short_calls = async {
+        wait_until(async || send_calls(&host, 600).await.contains(&ErrorCode::Overloaded)).await;
+        drop(is_occupied);
+    };
+    let (long_call_errors, ()) = tokio::join!(send_calls(&host, 120_000), refuse_short_calls);
+    assert_eq!(long_call_errors, []);
+    _ = occupying_call.await;
 }
