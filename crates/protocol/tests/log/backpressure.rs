@@ -135,3 +135,19 @@ fn the_age_of_a_commit_includes_its_time_in_the_queue() {
     harness.run_for(ms(20_000));
     assert_eq!(harness.writer.get_oldest_commit_age(harness.now), ms(0));
 }
+
+#[test]
+#[should_panic(expected = "admitted commits are unconfirmed after 120 s")]
+fn a_slow_log_refuses_large_commits_that_it_cannot_confirm_in_time() {
+    let config = LogWriterConfig { max_fragments_in_flight_kib: 32, ..LogWriterConfig::default() };
+    let mut harness = Harness::start_with_config(5, config);
+    harness.relays.iter_mut().for_each(|relay| relay.delay = ms(100));
+    for index in 0..40 {
+        _ = harness.try_append(&index.to_string(), 1 << 20);
+        harness.run_for(ms(100));
+    }
+    harness.run_for(ms(120_000));
+    let unconfirmed_count = harness.appends.iter().filter(|append| append.outcome.is_none()).count();
+    assert!(unconfirmed_count < harness.appends.len(), "the log must make progress");
+    assert_eq!(unconfirmed_count, 0, "admitted commits are unconfirmed after 120 s");
+}

@@ -55,6 +55,7 @@ async fn a_growing_backlog_over_many_entities_is_refused_without_effect_and_a_la
 }
 
 #[tokio::test]
+#[expect(clippy::disallowed_methods, reason = "the method must block its thread")]
 async fn first_calls_to_archived_entities_are_refused_once_others_have_expired() {
     // `occupyThread` keeps the host's only thread until `is_occupied` is dropped.
     let is_occupied = Arc::new(AtomicBool::new(false));
