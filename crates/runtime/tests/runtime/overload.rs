@@ -2,6 +2,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::task::JoinSet;
 
 use crate::fixtures::*;
@@ -54,10 +55,18 @@ async fn a_growing_backlog_over_many_entities_is_refused_without_effect_and_a_la
     assert_eq!(total, success_count + 3_000);
 }
 
-#[tokio::test]
+/// Calls 20 entities, and returns the codes of the errors.
+async fn send_calls(host: &TestHost, timeout_ms: u64) -> Vec<ErrorCode> {
+    let requests =
+        (0..20).map(|index| create_call_request("Counter", &index.to_string(), "add", &json!([1])));
+    let results =
+        join_all(requests.map(|request| host.runtime.execute(with_timeout(request, timeout_ms)))).await;
+    Vec::from_iter(results.into_iter().filter_map(|result| Some(result.err()?.code)))
+}
+
+/// The entities of `send_calls` are only archived. A call occupies the host's only thread until the flag is dropped.
 #[expect(clippy::disallowed_methods, reason = "the method must block its thread")]
-async fn first_calls_to_archived_entities_are_refused_once_others_have_expired() {
-    // `occupyThread` keeps the host's only thread until `is_occupied` is dropped.
+async fn start_occupied_host() -> (TestHost, Arc<AtomicBool>) {
     let is_occupied = Arc::new(AtomicBool::new(false));
     let weak_flag = Arc::downgrade(&is_occupied);
     let class = create_counter_class().with_method("occupyThread", move |_, turn, ()| {
@@ -69,26 +78,36 @@ async fn first_calls_to_archived_entities_are_refused_once_others_have_expired()
     });
     let config = HostConfig { worker_threads: 1, max_threads: 1, ..Default::default() };
     let mut host = TestHost::start_with_config(create_application(class), config);
-    let send_calls = async |host: &TestHost, timeout_ms| {
-        let requests =
-            (0..20).map(|index| create_call_request("Counter", &index.to_string(), "add", &json!([1])));
-        let results = futures::future::join_all(
-            requests.map(|request| host.runtime.execute(with_timeout(request, timeout_ms))),
-        )
-        .await;
-        Vec::from_iter(results.into_iter().filter_map(|result| Some(result.err()?.code)))
-    };
     assert_eq!(send_calls(&host, 120_000).await, []);
     host.source.set_prefetch_delay(Duration::from_secs(3600));
     host.fail_over();
-
-    let occupying_call = spawn_request(&host, create_call("occupyThread", json!([])));
+    spawn_request(&host, create_call("occupyThread", json!([])));
     wait_until(async || is_occupied.load(Ordering::Relaxed)).await;
+    (host, is_occupied)
+}
+
+#[tokio::test]
+async fn first_calls_to_archived_entities_are_refused_once_others_have_expired() {
+    let (host, is_occupied) = start_occupied_host().await;
     let refuse_short_calls = async {
         wait_until(async || send_calls(&host, 600).await.contains(&ErrorCode::Overloaded)).await;
         drop(is_occupied);
     };
     let (long_call_errors, ()) = tokio::join!(send_calls(&host, 120_000), refuse_short_calls);
     assert_eq!(long_call_errors, []);
-    _ = occupying_call.await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "calls expired instead of being refused")]
+async fn a_growing_backlog_of_first_calls_is_refused_before_any_expires() {
+    let (host, _is_occupied) = start_occupied_host().await;
+    let errors = join_all((0..40).map(async |index| {
+        tokio::time::sleep(Duration::from_millis(50 * index)).await;
+        send_calls(&host, 2000).await
+    }))
+    .await;
+    assert!(
+        !errors.concat().contains(&ErrorCode::DeadlineExceeded),
+        "calls expired instead of being refused"
+    );
 }
