@@ -26,3 +26,13 @@ One run each with 24 hosts, in virtual time:
 The run of 2,400 hosts at 5,500 GETs/s was repeated with a debug build at a load average of 120 to 240, and had to be stopped after 34 minutes. That
 covered 38 s of its cold start, after which 61,126 of 76,800 partitions had no owner. From the 17th second on, about 700 a second gained one.
 Whether it finishes, and what its standbys do then, is not known.
+
+A release build of ff88c36 then ran with 40 sites and the same limit per host, once for each size:
+
+| Hosts | GETs/s | Cold start | Host lost | Site lost | Site back | Restart of all nodes, whole phase |
+|---|---|---|---|---|---|---|
+| 120 | 275 | 34 s | 1.0 s | 3.1 s | 44 s | 168 s |
+| 480 | 1,100 | 105 s | 0.7 s | 3.2 s | 89 s | 238 s |
+
+The run of 2,400 hosts was stopped after an hour. After 152 s of its cold start, 494 of 76,800 partitions had no owner, and that number was
+still falling. The original collapse came after the cold start, so this run does not exclude it.
