@@ -8,4 +8,13 @@
   - A commit creates the entity, so every `call` on an absent name would be listed, and would block an import.
   - A record without pages is a deletion to the change feed and to exports, and raises the sequence of a name that was never written.
   - A hidden entity for keys makes each such read a write, and makes the first keyed call of every entity depend on that entity.
+- **No complete fix exists while such a read stores nothing.** Take two histories. In one, the keyed call reads the new name and is answered, every
+  node restarts, a row is inserted, and the call is resent. The other lacks the first call. The read stored nothing, so the disks, the bucket and the last
+  request are the same in both. The first must keep the row, and the second must delete it. A call that attempts any write already stores its key,
+  but this one attempts none. The memory limit has the same form: bounded memory cannot tell an unbounded set of old keys from new ones.
+  Two partial fixes were designed and not built:
+  - Refusing keyed reads instead of evicting. A cache of 256 MiB leaves 16 MiB for results of about 400 bytes that last 600 s, so a host would refuse
+    all but 70 calls a second to absent names, without any fault.
+  - Copies in the memory of three relays, which a successor fetches during its claim. That would cover a single failover. It costs five messages and
+    a round trip per such read, and a further step in every failover.
 - **Test:** `the_results_of_reads_of_a_new_name_outlive_their_partition`; the control of the case `failover_forgets_key_of_read`.

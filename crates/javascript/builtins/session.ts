@@ -95,6 +95,15 @@ export interface Operation {
   turnId?: number;
 }
 
+/** Returns the live functions that the current session's aborted turn, or its calls with `callIds`, have created. */
+export function listFunctionsOfCalls(callIds?: number[]): object[] {
+  const { abortedTurn, trackedHandlers } = currentSession as Session;
+  const handlers = callIds?.map((callId) => trackedHandlers?.get(callId)) ?? trackedHandlers?.values() ?? [];
+  return [abortedTurn, ...handlers]
+    .flatMap((record) => record?.createdFunctions ?? [])
+    .flatMap((reference) => reference.deref() ?? []);
+}
+
 export function closeSession(session: Session): void {
   // The instance refers to its session. Without this cycle it is freed now, and the next one reuses its memory.
   session.instance = session.backgroundWork = undefined;

@@ -10,7 +10,7 @@ use rquickjs::{CatchResultExt, Object};
 use crate::builtins::{COMMONJS_MODULE, DISPATCH_MODULE};
 use crate::dispatch::{Dispatcher, call_export};
 use crate::engine::Engine;
-use crate::host::{self, Activity, FetchClient};
+use crate::host::{self, Activity, FetchClient, ForeignFunctions};
 use crate::module_table::ModuleTable;
 use crate::{Bundle, JavaScriptConfig};
 
@@ -44,8 +44,9 @@ impl Program {
 }
 
 pub(crate) struct Isolate {
-    /// Declared first, because it must be dropped before the context.
+    /// These two are declared first, because they must be dropped before the context.
     dispatcher: Dispatcher,
+    foreign_functions: ForeignFunctions,
     engine: Engine,
     /// The size of the heap before the first event.
     pub startup_bytes: usize,
@@ -53,9 +54,13 @@ pub(crate) struct Isolate {
     was_turn_aborted: bool,
     /// The instances whose sessions the next turn closes.
     pub closed_instance_ids: Vec<u64>,
+    /// For some of them, the ids of the calls whose functions are revoked first.
+    pub revoked_call_ids: BTreeMap<u64, Vec<u64>>,
     /// The instances for which the last turn has caused promise jobs, also if it then failed.
     pub woken_instance_ids: Vec<u64>,
     pub has_other_busy_instances: bool,
+    /// The number of turns that have written or sent anything.
+    writing_turn_count: u64,
     /// It stays set after a panic.
     is_in_turn: bool,
 }
@@ -74,6 +79,8 @@ pub(crate) struct InstanceState {
     pub single_turn_call_id: Option<CallId>,
     /// The net growth of the heap during the instance's turns.
     pub heap_bytes: usize,
+    /// The isolate's `writing_turn_count` when the instance was last idle, plus its own such turns since.
+    expected_writing_turn_count: u64,
 }
 
 impl InstanceState {
@@ -98,12 +105,15 @@ impl Isolate {
         })?;
         Ok(Self {
             dispatcher,
+            foreign_functions: ForeignFunctions::default(),
             engine,
             startup_bytes: 0,
             was_turn_aborted: false,
             closed_instance_ids: Vec::new(),
+            revoked_call_ids: BTreeMap::new(),
             woken_instance_ids: Vec::new(),
             has_other_busy_instances: false,
+            writing_turn_count: 0,
             is_in_turn: false,
         })
     }
@@ -161,6 +171,9 @@ impl Isolate {
     ) -> Result<Vec<Answer>, EntityError> {
         let new_key = (!std::mem::replace(&mut instance.has_session, true)).then(|| turn.get_key().clone());
         let was_idle = !instance.is_busy;
+        if was_idle {
+            instance.expected_writing_turn_count = self.writing_turn_count;
+        }
         instance.single_turn_call_id = match event {
             Event::Call { call_id, .. } | Event::Alarm { call_id, .. } | Event::WebSocket { call_id, .. } => {
                 Some(call_id)
@@ -177,6 +190,16 @@ impl Isolate {
             if self.was_turn_aborted {
                 call_export::<()>(&dispatcher.get_namespace(context)?, "clearTurn", ())?;
             }
+            while let Some((closed_id, call_ids)) = self.revoked_call_ids.pop_first() {
+                if dispatcher.has_session(closed_id) {
+                    dispatcher.enter_session(context, closed_id, None)?;
+                    host::revoke_functions(ctx, dispatcher, call_ids)
+                        .inspect_err(|_| self.engine.usage.mark_corrupt())?;
+                }
+            }
+            self.closed_instance_ids
+                .iter()
+                .for_each(|&closed_id| self.foreign_functions.remove_instance(closed_id));
             self.closed_instance_ids
                 .iter()
                 .try_for_each(|&closed_id| dispatcher.close_session(context, closed_id))?;
@@ -184,11 +207,19 @@ impl Isolate {
             let neighbor_bytes = get_growth_bytes().saturating_sub(instance.heap_bytes);
             self.engine.usage.begin_turn(self.startup_bytes, neighbor_bytes);
             dispatcher.enter_session(context, instance.id, new_key.as_ref())?;
+            self.foreign_functions.begin_turn(ctx, dispatcher, instance.id, was_idle)?;
             let is_idle = dispatcher.dispatch_event(context, event, was_idle);
             instance.single_turn_call_id.take_if(|_| is_idle.is_ok() && host::has_new_functions(context));
             instance.heap_bytes = get_growth_bytes().saturating_sub(neighbor_bytes);
             let output = host::take_turn_output(ctx);
             instance.has_discarded_code |= output.has_discarded_code;
+            self.writing_turn_count += u64::from(output.has_writes);
+            instance.expected_writing_turn_count += u64::from(output.has_writes);
+            self.foreign_functions.end_turn(
+                instance.id,
+                matches!(is_idle, Ok(true)),
+                output.foreign_functions,
+            );
             woken_instance_ids = output.woken_instance_ids;
             Ok((is_idle?, output.answers))
         });
@@ -263,6 +294,11 @@ impl Isolate {
                 _ => RemainingCode::Possible,
             };
         call_ids.iter().copied().zip((0..).map(get_remaining_code)).collect()
+    }
+
+    /// Whether another instance has written or sent anything since `instance` was last idle.
+    pub fn has_other_writes(&self, instance: &InstanceState) -> bool {
+        self.writing_turn_count != instance.expected_writing_turn_count
     }
 
     /// Frees an instance's memory at once, without ending the isolate. Returns whether that succeeded.

@@ -98,6 +98,20 @@ unsafe extern "C" {
     /// [`JS_HasNewFunctions`] ignores what is created while `is_paused` is set. Returns the previous setting.
     pub fn JS_PauseFunctionTracking(context: *mut JSContext, is_paused: bool) -> bool;
 
+    /// Gives `owner` to the functions that are created from now on, while function tracking is not paused. 0 means none.
+    pub fn JS_SetFunctionOwner(context: *mut JSContext, owner: u32);
+
+    /// Returns a function on the stack with another owner than the current one, and moves that owner to `owner`.
+    /// Returns `undefined` if there is no such function.
+    pub fn JS_TakeForeignFunction(context: *mut JSContext, owner: &mut u32) -> JSValue;
+
+    /// Marks a function or generator as revoked. It still runs, and the functions that it creates are revoked too.
+    pub fn JS_RevokeFunction(context: *mut JSContext, function: JSValue);
+
+    /// Returns whether a revoked function is on the stack. It stays true once such a function has enqueued a job or added
+    /// a promise reaction, or a revoked bound function or generator has run, because that code has no revoked frame.
+    pub fn JS_MayRunRevokedCode(context: *mut JSContext) -> bool;
+
     /// Does what `then` does with the two `callbacks`, but derives no promise, and so ignores their exceptions. Returns -1
     /// if it throws.
     pub fn JS_AddPromiseReactions(

@@ -52,6 +52,16 @@ pub trait Entity: Send {
     fn find_remaining_code(&mut self, _call_ids: &[CallId]) -> BTreeMap<CallId, RemainingCode> {
         BTreeMap::new()
     }
+
+    /// Follows [`Self::find_remaining_code`]. Returns true if no other entity can have run that code with an effect, and
+    /// none can run it later.
+    fn try_discard_remaining_code(&mut self) -> bool {
+        false
+    }
+
+    /// Precedes the end of the instance. No commit holds the idempotency keys of the calls with `call_ids`, so their retries
+    /// may run, and their remaining code must have no effect.
+    fn revoke_remaining_code(&mut self, _call_ids: &[CallId]) {}
 }
 
 /// Whether code of a call can run after its instance is dropped, as a function in a module-level queue can (X4).

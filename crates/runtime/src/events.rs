@@ -34,6 +34,11 @@ pub(crate) struct CallOptions<'a> {
     pub is_read_only: bool,
 }
 
+/// Whether a call that a reset with `error` has failed could succeed in a new attempt.
+fn is_retryable(error: &CallError) -> bool {
+    !matches!(error.code, ErrorCode::ApplicationError | ErrorCode::SqlError | ErrorCode::TooLarge)
+}
+
 /// Returns what a reset with `error` stores for the retries of a call that is not durable.
 fn select_final_progress(
     error: &CallError,
@@ -61,6 +66,21 @@ fn select_final_progress(
             Some(Progress::Refused(error.clone()))
         }
         _ => None,
+    }
+}
+
+/// The close of a partition drops the state of its entities without a reset, and the next owner runs the retries.
+impl Drop for EntityState {
+    fn drop(&mut self) {
+        let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return };
+        let call_ids: Vec<_> = (activity.calls.iter())
+            .filter(|(_, call)| call.fingerprint.is_some() && call.durable_run.is_none())
+            .filter(|(_, call)| !call.may_have_had_effect(activity.effect_count))
+            .map(|(call_id, _)| *call_id)
+            .collect();
+        if !call_ids.is_empty() {
+            entity.revoke_remaining_code(&call_ids);
+        }
     }
 }
 
@@ -359,6 +379,12 @@ impl EntityState {
         self.reset_results.take_if(|_| error.code == ErrorCode::CallInterrupted);
         let Some(mut instance) = self.instance.take() else { return };
         let remaining_code_by_call = instance.find_remaining_code();
+        let is_code_discarded = is_retryable(error)
+            && remaining_code_by_call.iter().any(|(call_id, remaining_code)| {
+                matches!(remaining_code, RemainingCode::Probable | RemainingCode::Found)
+                    && instance.activity.calls[call_id].fingerprint.is_some()
+            })
+            && instance.entity.try_discard_remaining_code();
         let Activity { calls, effect_count, .. } = instance.activity;
         if matches!(error.code, ErrorCode::ApplicationError | ErrorCode::LimitExceeded) {
             slot.get_host().metrics.failed_instances.increment(1);
@@ -370,6 +396,7 @@ impl EntityState {
             ErrorCode::Unavailable,
             "the entity was reset because the commit of another call's turn was refused",
         );
+        let mut revoked_call_ids = Vec::new();
         for (call_id, call) in calls {
             let remaining_code =
                 remaining_code_by_call.get(&call_id).copied().unwrap_or(RemainingCode::Absent);
@@ -385,9 +412,13 @@ impl EntityState {
                 had_effect && call.durable_run.is_some() && error.code != ErrorCode::CallInterrupted;
             if let Some(fingerprint) = call.fingerprint
                 && call.durable_run.is_none()
-                && let Some(progress) = select_final_progress(error, had_effect, remaining_code)
+                && !is_code_discarded
             {
-                self.record_reset_result(slot, fingerprint, progress);
+                let is_key_committed = select_final_progress(error, had_effect, remaining_code)
+                    .is_some_and(|progress| self.record_reset_result(slot, fingerprint, progress));
+                if !is_key_committed && remaining_code != RemainingCode::Absent {
+                    revoked_call_ids.push(call_id);
+                }
             }
             if is_suspended {
                 slot.partition.alarms.schedule_no_later_than(&slot.key, RESUME_MARKER);
@@ -411,6 +442,9 @@ impl EntityState {
                 };
                 self.send_response(slot, responder, Err(error));
             }
+        }
+        if !revoked_call_ids.is_empty() {
+            instance.entity.revoke_remaining_code(&revoked_call_ids);
         }
     }
 

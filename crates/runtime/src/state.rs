@@ -61,7 +61,7 @@ impl EntityState {
 
     /// Ends all work, which rolls back an open transaction, and removes the database.
     pub fn take_database(&mut self) -> Option<StoredEntity> {
-        std::mem::take(self).stored
+        std::mem::take(self).stored.take()
     }
 
     pub fn clear_after_close(&mut self, slot: &Slot) {

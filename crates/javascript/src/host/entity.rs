@@ -8,6 +8,7 @@ use pindb_runtime::{CallId, OperationId, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
+use super::revocation::check_revocation;
 use super::scope::{count_outgoing_message, with_raw_turn, with_scope, with_turn};
 use super::writes::count_writes;
 use crate::raw::{Call, OwnedValue, RawContext, RawResult};
@@ -44,6 +45,8 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     )?;
     host.define_native(c"getCallDepth", get_call_depth)?;
     host.define("startTimer", |ctx: Ctx<'js>, delay_ms: f64| {
+        // The callback need not be a revoked function itself.
+        check_revocation(&ctx);
         with_turn(&ctx, |turn| Ok(turn.start_timer(Duration::from_millis(delay_ms as u64))?.0))
     })?;
     host.define("cancelOperation", |ctx: Ctx<'js>, operation_id: u64| {

@@ -18,6 +18,10 @@ pub(crate) struct TurnOutput {
     /// The other instances of the isolate for which the turn has caused promise jobs.
     pub woken_instance_ids: Vec<u64>,
     pub has_discarded_code: bool,
+    /// Whether the turn has written or sent anything, even if that was rolled back.
+    pub has_writes: bool,
+    /// The functions of other instances that have done so, with their owners.
+    pub foreign_functions: Vec<(u32, rquickjs::Persistent<rquickjs::Value<'static>>)>,
 }
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
@@ -69,7 +73,12 @@ fn queue_answer(answer: Answer) {
 
 pub(crate) fn take_turn_output(ctx: &Ctx<'_>) -> TurnOutput {
     let answers = take_answers(ctx);
-    TurnOutput { answers, ..with_scope(|scope| std::mem::take(&mut scope.output)).unwrap_or_default() }
+    let has_writes = with_scope(|scope| scope.write_count > 0) != Some(false);
+    TurnOutput {
+        answers,
+        has_writes,
+        ..with_scope(|scope| std::mem::take(&mut scope.output)).unwrap_or_default()
+    }
 }
 
 /// A call's failure replaces its result.

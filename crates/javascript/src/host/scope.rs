@@ -28,7 +28,7 @@ thread_local! {
 /// One entry into an isolate.
 pub(super) struct Scope<'a> {
     activity: Activity<'a>,
-    heap_usage: &'a HeapUsage,
+    pub heap_usage: &'a HeapUsage,
     outgoing_bytes: usize,
     /// Once it is set, host functions refuse to run and the instance ends with this error.
     pub failure: Option<EntityError>,

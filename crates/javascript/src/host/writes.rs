@@ -1,8 +1,10 @@
 //! Counts a turn's writes, which `builtins/context.ts` assigns to handlers.
 
-use rquickjs::Result;
+use rquickjs::{Ctx, Result};
 
 use super::HostObject;
+use super::foreign_functions::record_foreign_functions;
+use super::revocation::check_revocation;
 use super::scope::with_scope;
 use crate::raw::{Call, OwnedValue, RawResult};
 
@@ -19,5 +21,17 @@ fn get_write_count<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
 
 /// Alarm changes and outgoing messages count as writes. The rollback of a savepoint does not lower the count.
 pub(super) fn count_writes(write_count: usize) {
-    with_scope(|scope| scope.write_count += write_count);
+    if write_count == 0 {
+        return;
+    }
+    let context = with_scope(|scope| {
+        scope.write_count += write_count;
+        scope.heap_usage.get_context()
+    });
+    if let Some(context) = context.flatten() {
+        // SAFETY: a scope exists only while this thread runs the isolate's only context.
+        let ctx = unsafe { Ctx::from_raw(context) };
+        check_revocation(&ctx);
+        record_foreign_functions(&ctx);
+    }
 }

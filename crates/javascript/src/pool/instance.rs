@@ -65,6 +65,7 @@ impl Instance {
         let Some(mut isolate) = entry.isolate.take() else { return false };
         entry.reservation_time = now;
         isolate.closed_instance_ids.append(&mut entry.closed_instance_ids);
+        isolate.revoked_call_ids.append(&mut entry.revoked_call_ids);
         isolate.has_other_busy_instances = entry.busy_count > usize::from(self.is_counted_as_busy);
         self.reserved_isolate = Some(isolate);
         true
@@ -313,6 +314,28 @@ impl Entity for Instance {
         let remaining_code = isolate.find_remaining_code(self.state.id, &call_ids);
         self.release_reservation();
         remaining_code
+    }
+
+    fn try_discard_remaining_code(&mut self) -> bool {
+        let (pool, mut actions) = (self.pool.clone(), DeferredActions::default());
+        let mut table = pool.table.lock();
+        let is_only_user = self.find_entry(&mut table).is_some_and(|entry| {
+            entry.busy_count == usize::from(self.is_counted_as_busy)
+                && entry.isolate.as_ref().is_some_and(|isolate| !isolate.has_other_writes(&self.state))
+        });
+        if !is_only_user || !pool.try_charge_replacement(&mut table, Instant::now()) {
+            return false;
+        }
+        // A retired isolate is removed as soon as it has no busy instance.
+        self.find_entry(&mut table).expect("the table has stayed locked").is_retired = true;
+        self.leave_isolate(&mut table, &mut actions);
+        true
+    }
+
+    fn revoke_remaining_code(&mut self, call_ids: &[CallId]) {
+        if let Some(entry) = self.find_entry(&mut self.pool.table.lock()) {
+            entry.revoked_call_ids.insert(self.state.id, call_ids.iter().map(|call_id| call_id.0).collect());
+        }
     }
 
     fn take_turn_request(&mut self) -> bool {

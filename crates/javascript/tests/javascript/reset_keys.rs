@@ -1,4 +1,4 @@
-//! A reset keeps the idempotency key of exactly those calls whose code can still run.
+//! After a reset, either the remaining code of a keyed call or its retry can have an effect.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,8 +9,43 @@ use pindb_runtime::testing::{TestHost, create_call_request};
 use pindb_runtime::{
     ErrorCode, HostConfig, Operation, Outcome, Request, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest,
 };
+use serde_json::json;
 
 use crate::support::*;
+
+/// `runTask` runs what a call has left in `globalThis.task`.
+const NEIGHBOR_MEMBERS: &str = "static isolateId = Math.random();
+    getIsolateId() { return Test.isolateId; }
+    stayBusy() { setTimeout(() => {}, 1e6); return Test.isolateId; }
+    async runTask() { const result = await globalThis.task?.(this); await scheduler.wait(20); return result; }";
+
+/// Returns the name of a busy entity in the isolate of `Test/a`, which stays there for a method that has run before.
+async fn add_busy_neighbor(host: &TestHost) -> String {
+    join_isolate(host, call_method(host, "a", "getIsolateId").await.unwrap()).await
+}
+
+async fn join_isolate(host: &TestHost, isolate_id: serde_json::Value) -> String {
+    for name in (0..1000).map(|index| index.to_string()) {
+        if call_method(host, &name, "stayBusy").await.unwrap() == isolate_id {
+            return name;
+        }
+    }
+    panic!("no entity has joined the isolate {isolate_id}");
+}
+
+/// Starts a class whose method `run` has `body`, and has run before.
+async fn start_host(body: &str, members: &str, config: HostConfig) -> TestHost {
+    let members =
+        format!("{NEIGHBOR_MEMBERS} {members} run() {{ if (this.ctx.id.name === 'a') {{ {body} }} }}");
+    let host = TestHost::start_with_config(load_class(&members, &JavaScriptConfig::default()), config);
+    call_method(&host, "other", "run").await.unwrap();
+    host
+}
+
+async fn refuse_keyed_call(host: &TestHost) {
+    host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
+    assert_eq!(host.execute_json(create_keyed_request("run")).await.unwrap_err().outcome, Outcome::Unknown);
+}
 
 async fn run_in_stream(host: &TestHost, sql: &str, is_in_transaction: bool) {
     let statement = SqlStatement { sql: sql.into(), ..Default::default() };
@@ -28,13 +63,14 @@ async fn assert_retry_is_interrupted(host: &TestHost) {
 
 #[tokio::test]
 async fn reset_during_an_sql_transaction_stores_the_key_afterwards() {
-    let members = "values = [];
-        run() { globalThis.task = () => this.append(1); return scheduler.wait(4000); }
-        fail() { this.append(Object.freeze(this.values).length); throw new Error('failure'); }";
+    let body = "globalThis.task = () => this.append(1); return scheduler.wait(4000);";
+    let members =
+        "values = []; fail() { this.append(Object.freeze(this.values).length); throw new Error('failure'); }";
     let config =
         HostConfig { deploy_drain_timeout_ms: 1, transaction_idle_timeout_ms: 60_000, ..Default::default() };
-    let mut host = TestHost::start_with_config(load_class(members, &JavaScriptConfig::default()), config);
+    let mut host = start_host(body, members, config).await;
     host.run_sql("Test", "a", "INSERT INTO log VALUES (0)").await.unwrap();
+    add_busy_neighbor(&host).await;
     _ = tokio::join!(
         biased;
         async {
@@ -53,9 +89,10 @@ async fn reset_during_an_sql_transaction_stores_the_key_afterwards() {
 
 #[tokio::test]
 async fn reset_during_backpressure_stores_the_key_afterwards() {
-    let mut host = start_class("run() { globalThis.task = () => this.append(1); this.append(2); }");
-    host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
-    assert_eq!(host.execute_json(create_keyed_request("run")).await.unwrap_err().outcome, Outcome::Unknown);
+    let body = "globalThis.task = () => this.append(1); this.append(2);";
+    let mut host = start_host(body, "", Default::default()).await;
+    add_busy_neighbor(&host).await;
+    refuse_keyed_call(&host).await;
     assert_retry_is_interrupted(&host).await;
     host.log.set_refusal(None);
     let create_read = || create_call_request("Test", "a", "readLog", &serde_json::json!([]));
@@ -97,25 +134,150 @@ async fn reset_gives_each_waiting_call_its_own_outcome() {
     }
 }
 
-/// An expected failure, because of the known issue `reset_forgets_key_of_queued_call`.
 #[tokio::test]
-#[should_panic(expected = "the retry ran with heap_mib=10")]
-async fn reset_in_a_large_heap_stores_the_key() {
-    for heap_mib in [0, 10] {
-        let host = start_class(&format!(
-            "static buffer = new Uint8Array({heap_mib} << 20); values = [];
-             run() {{ globalThis.task = () => this.append(1); return this.isReady || scheduler.wait(1e6); }}
-             fail() {{ this.append(Object.freeze(this.values).length); throw new Error('failure'); }}
-             setReady() {{ this.isReady = true; setTimeout(() => {{}}, 1e6); }}"
-        ));
-        let (result, _, _) = tokio::join!(
-            biased;
-            host.execute_json(create_keyed_request("run")),
-            call_method(&host, "a", "fail"),
-            call_method(&host, "a", "setReady"),
-        );
-        assert_eq!(result.unwrap_err().outcome, Outcome::Unknown);
-        let retry = host.execute_json(create_keyed_request("run")).await;
-        assert!(retry.is_err(), "the retry ran with heap_mib={heap_mib}");
+async fn reset_in_an_unshared_isolate_discards_the_function_and_admits_the_retry() {
+    let body = "globalThis.task = (entity) => entity.append(1); this.append(2);";
+    let host = start_host(body, "", Default::default()).await;
+    let isolate_id = call_method(&host, "a", "getIsolateId").await.unwrap();
+    refuse_keyed_call(&host).await;
+    host.log.set_refusal(None);
+    for index in 0..64 {
+        assert_ne!(call_method(&host, &index.to_string(), "stayBusy").await.unwrap(), isolate_id);
     }
+    host.execute_json(create_keyed_request("run")).await.unwrap();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([2]));
+}
+
+/// Returns the values that `globalThis.task` has stored when `neighbor` runs it.
+async fn run_task(host: &TestHost, neighbor: &str) -> serde_json::Value {
+    _ = call_method(host, neighbor, "runTask").await;
+    call_method(host, neighbor, "readLog").await.unwrap()
+}
+
+#[tokio::test]
+async fn function_of_a_call_whose_key_cannot_commit_has_no_effect() {
+    let members = "static write(entity) { entity.append(1); }
+        static async writeLater(entity, promise) { await promise; entity.append(1); }
+        static *generate() { globalThis.entity.append(1); }
+        static resume(entity) { globalThis.entity = entity; globalThis.generator.next(); }
+        static invoke(entity) { globalThis.create(entity)(); }
+        static resolve(entity) { const { promise, resolve } = Promise.withResolvers(); globalThis.wait(entity, promise); resolve(); }";
+    for task in [
+        "(entity) => entity.append(1)",
+        "(entity) => entity.env.Test.getByName(entity.ctx.id.name).append(1)",
+        "(entity) => Test.writeLater(entity)",
+        "(entity) => setTimeout(Test.write, 0, entity)",
+        "Test.write.bind(null)",
+        "(globalThis.generator = Test.generate(), Test.resume)",
+        "(globalThis.create = (entity) => () => entity.append(1), Test.invoke)",
+        "(globalThis.wait = (entity, promise) => Test.writeLater(entity, promise), Test.resolve)",
+    ] {
+        for (is_refused, expected) in [(false, json!([1])), (true, json!([]))] {
+            let body = format!("globalThis.task = {task}; this.append(2);");
+            let host = start_host(&body, members, Default::default()).await;
+            let neighbor = add_busy_neighbor(&host).await;
+            if is_refused {
+                refuse_keyed_call(&host).await;
+                host.log.set_refusal(None);
+            } else {
+                host.execute_json(create_keyed_request("run")).await.unwrap();
+            }
+            assert_eq!(run_task(&host, &neighbor).await, expected, "{task}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn reset_in_a_large_heap_revokes_only_the_effects_of_a_function() {
+    let body = "globalThis.task = (entity) => entity.append(1); globalThis.validate = (values) => values.every((value) => value);
+        this.append(2);";
+    let members = "static buffer = new Uint8Array(10 << 20);
+        validate() { this.ctx.storage.kv.put('isValid', globalThis.validate([1])); }";
+    let host = start_host(body, members, Default::default()).await;
+    let neighbor = add_busy_neighbor(&host).await;
+    refuse_keyed_call(&host).await;
+    host.log.set_refusal(None);
+    call_method(&host, &neighbor, "validate").await.unwrap();
+    assert_eq!(run_task(&host, &neighbor).await, json!([]));
+    host.execute_json(create_keyed_request("run")).await.unwrap();
+}
+
+#[tokio::test]
+async fn function_of_a_waiting_call_has_no_effect_after_a_change_of_owner() {
+    let body = "globalThis.task = (entity) => entity.append(1); return scheduler.wait(1e6);";
+    let members = format!("{NEIGHBOR_MEMBERS} run() {{ {body} }}");
+    // The two hosts share the application's isolates, as two partitions of one host do.
+    let application = load_class(&members, &JavaScriptConfig::default());
+    let (mut host, other_host) = (TestHost::start(application.clone()), TestHost::start(application));
+    let runtime = host.runtime.clone();
+    let (result, neighbor) = tokio::join!(biased; runtime.execute(create_keyed_request("run")), async {
+        let isolate_id = call_method(&host, "a", "getIsolateId").await.unwrap();
+        let neighbor = join_isolate(&other_host, isolate_id).await;
+        host.fail_over();
+        neighbor
+    });
+    result.unwrap_err();
+    assert_eq!(run_task(&other_host, &neighbor).await, json!([]));
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the retry was refused")]
+async fn cached_function_in_a_shared_isolate_admits_the_retry() {
+    let host =
+        start_host("globalThis.validate ??= () => true; this.append(2);", "", Default::default()).await;
+    add_busy_neighbor(&host).await;
+    refuse_keyed_call(&host).await;
+    host.log.set_refusal(None);
+    assert!(host.execute_json(create_keyed_request("run")).await.is_ok(), "the retry was refused");
+}
+
+/// Makes a neighbor run the function of a waiting keyed call, which `end_call` then fails.
+async fn fail_call_after_its_function(end_call: impl AsyncFnOnce(&mut TestHost)) {
+    let body = "globalThis.task = (entity) => { globalThis.task = undefined; entity.append(1); };
+        return this.gate.promise;";
+    let members = "gate = Promise.withResolvers();
+        open() { this.gate.resolve(); this.stayBusy(); }
+        fail() { this.gate.reject(new Error('failure')); }
+        abort() { this.ctx.abort(); }";
+    let mut host = start_host(body, members, Default::default()).await;
+    let (neighbor, runtime) = (add_busy_neighbor(&host).await, host.runtime.clone());
+    let (result, ()) = tokio::join!(biased; runtime.execute(create_keyed_request("run")), async {
+        call_method(&host, "a", "readLog").await.unwrap();
+        assert_eq!(run_task(&host, &neighbor).await, json!([1]));
+        end_call(&mut host).await;
+    });
+    assert_eq!(result.unwrap_err().outcome, Outcome::Unknown);
+    call_method(&host, "a", "open").await.unwrap();
+    assert!(host.execute_json(create_keyed_request("run")).await.is_err(), "the retry ran");
+}
+
+#[tokio::test]
+async fn function_that_another_entity_has_run_counts_as_an_effect() {
+    for method in ["fail", "abort"] {
+        fail_call_after_its_function(async |host| _ = call_method(host, "a", method).await).await;
+    }
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the retry ran")]
+async fn failover_keeps_the_key_of_a_call_whose_function_another_entity_has_run() {
+    fail_call_after_its_function(async |host| host.fail_over()).await;
+}
+
+#[tokio::test]
+async fn functions_that_another_entity_has_run_are_freed_after_their_calls() {
+    let body =
+        "(globalThis.references ??= []).push(new WeakRef(globalThis.task = (entity) => entity.append(1)));";
+    let members = "runTaskNow() { globalThis.task(this); }
+        countFunctions() { return globalThis.references.filter((reference) => reference.deref()).length; }";
+    let host = start_host(body, members, Default::default()).await;
+    call_method(&host, "a", "stayBusy").await.unwrap();
+    let neighbor = add_busy_neighbor(&host).await;
+    for _ in 0..200 {
+        call_method(&host, "a", "run").await.unwrap();
+        call_method(&host, &neighbor, "runTaskNow").await.unwrap();
+    }
+    assert!(call_method(&host, "a", "countFunctions").await.unwrap().as_u64().unwrap() < 100);
 }

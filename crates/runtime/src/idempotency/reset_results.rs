@@ -26,11 +26,18 @@ pub(crate) struct ResetResults {
 
 impl EntityState {
     /// Makes `progress` the result for the retries of a call whose instance has ended, and commits it if possible.
-    pub fn record_reset_result(&mut self, slot: &Arc<Slot>, fingerprint: Fingerprint, progress: Progress) {
+    /// Returns false if the commit is postponed.
+    pub fn record_reset_result(
+        &mut self,
+        slot: &Arc<Slot>,
+        fingerprint: Fingerprint,
+        progress: Progress,
+    ) -> bool {
         let now_ms = slot.get_host().environment.get_wall_time_ms();
         let row = ResultRow::new(fingerprint, progress, self.get_stored().metadata.sequence.next(), now_ms);
         self.reset_results.get_or_insert_default().rows.insert_row(row);
         self.store_reset_results(slot);
+        self.reset_results.is_none()
     }
 
     /// Like [`Fingerprint::find_result`], for a result that is not committed yet.
