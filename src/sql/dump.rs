@@ -83,7 +83,9 @@ fn load_dump(input: impl Read, connection: &Connection) -> anyhow::Result<()> {
     // A dump that was cut off before its BEGIN, or that ends with ROLLBACK, must not erase a database.
     let has_schema = connection.prepare("SELECT 1 FROM sqlite_schema")?.exists([])?;
     ensure!(has_schema, "it commits no SQL statement that creates a table");
-    loader.sequence_statements.iter().try_for_each(|sql| execute_statement(connection, sql))
+    loader.sequence_statements.iter().try_for_each(|sql| execute_statement(connection, sql))?;
+    // The dump may have selected WAL mode, and only the main file is uploaded.
+    execute_statement(connection, "PRAGMA journal_mode = DELETE")
 }
 
 #[derive(Default)]
@@ -183,4 +185,13 @@ fn strings_keep_crlf_in_a_dump_with_a_bare_line_feed() {
         connection.query_row("SELECT a FROM t", [], |row| row.get::<_, String>(0)).unwrap(),
         "a\r\nb\nc"
     );
+}
+
+#[test]
+fn a_dump_that_selects_wal_mode_gives_a_file_in_rollback_mode() {
+    let dump = NamedTempFile::new().unwrap();
+    std::fs::write(&dump, "PRAGMA journal_mode=WAL;\nCREATE TABLE t AS SELECT 7 AS a;\n").unwrap();
+    let file = convert_dump(dump.path()).unwrap().unwrap();
+    assert_eq!(std::fs::read(&file).unwrap()[18..20], [1, 1]);
+    assert_eq!(Connection::open(&file).unwrap().query_row("SELECT a FROM t", [], |row| row.get(0)), Ok(7));
 }
