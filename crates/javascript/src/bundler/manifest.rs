@@ -54,11 +54,16 @@ fn convert_value(key: &str, value: toml::Value) -> Result<serde_json::Value, Str
     })
 }
 
+/// The parser keeps the line endings inside a multi-line string, so CRLF is read as LF.
+fn read_toml_file(path: &Path, input_paths: &mut Vec<PathBuf>) -> Result<String, BundleError> {
+    Ok(read_text_file(path, input_paths)?.replace("\r\n", "\n"))
+}
+
 impl Manifest {
     pub fn load(root: &Path, input_paths: &mut Vec<PathBuf>) -> Result<Self, BundleError> {
         let path = root.join(MANIFEST_FILE_NAME);
         let reject = |message: String| BundleError::Manifest { path: path.clone(), message };
-        let manifest: Self = toml::from_str(&read_text_file(&path, input_paths)?)
+        let manifest: Self = toml::from_str(&read_toml_file(&path, input_paths)?)
             .map_err(|error| reject(error.to_string()))?;
         if let Some(version) = manifest.format_version.filter(|version| *version > FORMAT_VERSION) {
             return Err(reject(format!("format_version {version} is newer than this program")));
@@ -73,7 +78,7 @@ pub fn load_development_secrets(
     directory: &Path,
     input_paths: &mut Vec<PathBuf>,
 ) -> Result<BTreeMap<String, String>, BundleError> {
-    let text = match read_text_file(&directory.join(SECRETS_FILE_NAME), input_paths) {
+    let text = match read_toml_file(&directory.join(SECRETS_FILE_NAME), input_paths) {
         Err(BundleError::Io { error, .. }) if error.kind() == std::io::ErrorKind::NotFound => {
             return Ok(BTreeMap::new());
         }
@@ -94,6 +99,16 @@ pub fn load_development_secrets(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn crlf_in_a_multi_line_string_is_read_as_lf() {
+        let directory = tempfile::tempdir().unwrap();
+        let (root, entry) = (directory.path(), "A = \"\"\"\r\na\r\nb\\r\\n\"\"\"\r\n");
+        std::fs::write(root.join(MANIFEST_FILE_NAME), format!("main = 'a.js'\r\n[vars]\r\n{entry}")).unwrap();
+        std::fs::write(root.join(SECRETS_FILE_NAME), entry).unwrap();
+        assert_eq!(Manifest::load(root, &mut Vec::new()).unwrap().vars["A"], "a\nb\r\n");
+        assert_eq!(load_development_secrets(root, &mut Vec::new()).unwrap()["A"], "a\nb\r\n");
+    }
 
     #[test]
     fn a_variable_keeps_its_value_or_is_refused() {
