@@ -4,7 +4,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use pindb_client::Method;
-use pindb_test_support::{TestCluster, send_request, wait_until, write_application};
+use pindb_test_support::{Signal, TestCluster, send_request, wait_until, write_application};
 use rusqlite::Connection;
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -18,6 +18,11 @@ export class Notebook extends Entity {
   addNote(text, paddingBytes = 0) {
     console.log(`added ${text}`);
     this.ctx.storage.sql.exec("INSERT INTO notes (text, padding) VALUES (?, randomblob(?))", text, paddingBytes);
+  }
+
+  addNoteSlowly(text, durationMs) {
+    for (const endTime = Date.now() + durationMs; Date.now() < endTime; );
+    this.addNote(text);
   }
 
   listNotes() {
@@ -322,4 +327,53 @@ async fn the_repair_by_export_deletion_and_import_keeps_the_alarm() {
     let import = Vec::from_iter(["entity", "import", "Diary", "a", &path].into_iter().chain(options));
     cluster.run_command(&import).await.expect_success();
     assert_eq!(diary.read::<u64>("getAlarm", json!([])).await.unwrap(), ALARM_TIME_MS);
+}
+
+#[tokio::test]
+async fn a_restore_to_a_future_time_discards_no_write() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    let restore_at = async |time: jiff::Timestamp| {
+        cluster.run_command(&["entity", "restore", "Notebook", "n", "--time", &time.to_string()]).await
+    };
+    add_note(&cluster, "n", "a", 0).await;
+    restore_at(jiff::Timestamp::now() + Duration::from_secs(3600)).await.expect_failure("in the future");
+    // A time within the error of a client's clock is accepted, and the restore follows it.
+    let time = jiff::Timestamp::now() + Duration::from_millis(800);
+    restore_at(time).await.expect_success();
+    assert!(jiff::Timestamp::now() > time - Duration::from_millis(100));
+    assert_eq!(list_notes(&cluster, "n").await, ["a"]);
+}
+
+#[tokio::test]
+async fn a_fork_interrupts_no_turn_of_its_source() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    add_note(&cluster, "n", "a", 0).await;
+    let path = "/v1/entities/Notebook/n/call/addNoteSlowly";
+    let call = cluster.build_request("node-1", Method::POST, path).json(&json!(["b", 4000]));
+    let call = tokio::spawn(send_request(call));
+    let mut fork_count = 0;
+    while !call.is_finished() {
+        fork_count += 1;
+        let name = format!("copy-{fork_count}");
+        cluster.run_command(&["entity", "fork", "Notebook", "n", &name]).await.expect_success();
+    }
+    let (status, body) = call.await.unwrap();
+    assert_eq!(status, 200, "{body}");
+}
+
+#[tokio::test]
+async fn a_fork_continues_at_the_successor_of_a_paused_source_owner() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    let source_name = "site:site-2:n";
+    add_note(&cluster, source_name, "a", 0).await;
+    let owner = cluster.get_entity("Notebook", source_name).get_location().await.unwrap().owner;
+    let other_node = cluster.file.nodes.iter().find(|node| node.id != owner).unwrap();
+    let name = format!("site:{}:copy", other_node.site);
+    let fork =
+        cluster.build_request(&other_node.id, Method::POST, &format!("/v1/entities/Notebook/{name}/fork"));
+    cluster.send_signal(&owner, Signal::STOP);
+    let (status, body) = send_request(fork.json(&json!({ "from": source_name }))).await;
+    cluster.send_signal(&owner, Signal::CONT);
+    assert_eq!(status, 200, "{body}");
+    assert_eq!(list_notes(&cluster, &name).await, ["a"]);
 }

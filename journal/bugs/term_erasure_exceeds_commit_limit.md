@@ -9,6 +9,7 @@
 - **Still open:** Writes that follow the deletion can exceed the limit, because FTS5 erases at the next savepoint. A fix would write delete
   markers first, keep their terms across schema changes, and erase markers and entries at the commit. It was not built: it would change how
   every deletion edits the index, to avoid a clean refusal of transactions above half the limit. Without erasure, deleted terms stay in the
-  bucket, which is worse.
+  bucket, which is worse. A separate allowance for erased pages does not fit either: a commit could then have 192 MiB, whereas the log
+  admits at most two thirds of `log.max_unarchived_mib`, which is 170 MiB, and that only while it is empty.
 - **Test:** `a_deletion_after_a_large_write_commits`, `a_deletion_fits_the_commit_limit_of_the_log`, and the expected failure
   `a_large_write_after_a_deletion_commits`, in crates/storage/tests/storage/full_text_erasure.rs.

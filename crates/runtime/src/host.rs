@@ -1,14 +1,14 @@
 //! What all entities of a host share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_executor::{Environment, Scheduler, TaskScope};
 use pindb_flow_control::{Flow, MemoryBudget};
-use pindb_protocol::CpuUsage;
+use pindb_protocol::{CpuUsage, EntityKey};
 use pindb_storage::Storage;
 
 use crate::activation::BackgroundActivation;
@@ -44,6 +44,8 @@ pub(crate) struct Host {
     pub instances: InstanceCache,
     pub read_results: crate::idempotency::ReadResults,
     pub read_only_partitions: Mutex<Vec<Arc<crate::partition::Partition>>>,
+    /// The targets of the imports, restores and forks that have selected their class. Each may create its entity.
+    pub pending_replacements: Mutex<Vec<Weak<EntityKey>>>,
     pub sql_streams: crate::sql::StreamRegistry,
     pub outgoing_calls: tokio_util::task::TaskTracker,
     pub metrics: HostMetrics,

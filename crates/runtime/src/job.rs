@@ -98,7 +98,7 @@ impl Job {
         let Self::Request(request) = self else { return None };
         match request.operation {
             _ if request.responder.is_abandoned() => None,
-            Operation::Inspect => Some(Interruption::Inspection),
+            Operation::Inspect if request.call_depth == 0 => Some(Interruption::Inspection),
             Operation::Delete => Some(Interruption::Deletion),
             _ => None,
         }

@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::path::Path;
-use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -100,6 +100,7 @@ impl Runtime {
             instances: Default::default(),
             read_results: Default::default(),
             read_only_partitions: Default::default(),
+            pending_replacements: Default::default(),
             sql_streams: Default::default(),
             outgoing_calls: Default::default(),
             metrics: HostMetrics::register(),
@@ -137,6 +138,10 @@ impl Runtime {
 
     /// Whether an entity of `class`, stored or not, has work that is running or waiting.
     pub fn has_busy_entity(&self, class: &str) -> bool {
+        let is_in_class = |key: &Weak<EntityKey>| key.upgrade().is_some_and(|key| key.class() == class);
+        if self.host.pending_replacements.lock().iter().any(is_in_class) {
+            return true;
+        }
         self.list_open_partitions().iter().any(|partition| {
             let table = partition.table.lock();
             let slots: Vec<_> =

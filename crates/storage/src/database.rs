@@ -39,6 +39,7 @@ struct SharedDatabase {
     pages: Arc<PageTable>,
     source: Mutex<Option<Arc<dyn PageSource>>>,
     is_damaged: AtomicBool,
+    has_size_limit: AtomicBool,
     /// The number of times that a session has waited for `source`.
     fault_count: AtomicUsize,
     state: Mutex<DatabaseState>,
@@ -82,6 +83,7 @@ impl Database {
             pages,
             source: Mutex::new(source),
             is_damaged: AtomicBool::new(false),
+            has_size_limit: AtomicBool::new(true),
             fault_count: AtomicUsize::new(0),
             state,
         }))
@@ -119,6 +121,19 @@ impl Database {
     /// The memory and spill space that dropping the database would free.
     pub fn get_cached_bytes(&self) -> u64 {
         self.0.pages.get_cached_bytes()
+    }
+
+    /// Exempts the source of a replacement from `max_database_bytes`. The replaced database keeps its own limit.
+    pub fn remove_size_limit(&self) {
+        self.0.has_size_limit.store(false, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_size_limit_bytes(&self) -> u64 {
+        if self.0.has_size_limit.load(Ordering::Relaxed) {
+            self.get_cache().config.max_database_bytes
+        } else {
+            u64::MAX
+        }
     }
 
     /// Whether the local disk has lost a page, so that the database must be restored from the archive.

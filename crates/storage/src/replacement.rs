@@ -136,7 +136,7 @@ fn find_xor_subset(values: impl Iterator<Item = u64>, target: u64) -> Option<u12
 
 impl Replacement {
     pub fn new(database: &Database, source: Snapshot) -> Result<Self> {
-        let limit_bytes = database.get_cache().config.max_database_bytes;
+        let limit_bytes = source.database.get_size_limit_bytes();
         if source.get_size_bytes() > limit_bytes {
             return Err(StorageError::DatabaseTooLarge { limit_bytes });
         }

@@ -46,7 +46,7 @@ impl PreservedPages {
 }
 
 pub struct Snapshot {
-    database: Database,
+    pub(crate) database: Database,
     preserved: Arc<PreservedPages>,
     pub(crate) page_count: u32,
     /// The XOR of the checksums of the unread pages.

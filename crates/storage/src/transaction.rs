@@ -273,7 +273,7 @@ impl VirtualFile for Transaction {
         if offset == 0 && self.is_unchanged_header_page(page)? {
             return Ok(());
         }
-        let limit_bytes = self.database.get_cache().config.max_database_bytes;
+        let limit_bytes = self.database.get_size_limit_bytes();
         if offset + PAGE_BYTES as u64 > limit_bytes.max(self.get_size_bytes()) {
             return Err(StorageError::DatabaseTooLarge { limit_bytes });
         }

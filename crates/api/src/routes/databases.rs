@@ -9,12 +9,14 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use futures::{TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use pindb_archive::{ArchiveError, RestoreTarget};
+use pindb_cluster::Route;
 use pindb_protocol::{EntityKey, PartitionId, RestoredEntity, Sequence};
-use pindb_runtime::{CallError, ErrorCode, Fingerprint, ImportOptions, Operation, Request};
+use pindb_runtime::{CallError, ErrorCode, Fingerprint, ImportOptions, Operation};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::entities::encode_response;
 use super::error::{ApiError, ApiResult};
@@ -22,7 +24,7 @@ use super::extractors::{EntityTarget, QueryParameters};
 use super::owner_routes::get_runtime;
 use super::request_body::JsonBody;
 use crate::Scope;
-use crate::call_router::{Forwarding, create_not_owner_error};
+use crate::call_router::{REPLY_GRACE_PERIOD, create_not_owner_error};
 use crate::node::Node;
 use crate::node_queries::NodeQuery;
 use crate::shared_manifest::convert_read_error;
@@ -80,6 +82,11 @@ fn check_journal_mode(chunk: &[u8], offset: usize) -> Result<(), CallError> {
     Ok(())
 }
 
+/// A replacement can create an entity, so it waits for a deployment that holds its class, as a call does.
+async fn wait_for_deployment(node: &Node, key: &EntityKey) -> Result<(), CallError> {
+    node.deployments.held_classes.wait_for_release(key.class(), node.router.compute_deadline(None)).await
+}
+
 async fn import_database(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
@@ -102,6 +109,11 @@ async fn import_database(
         offset += chunk.len();
         std::future::ready(result.map(|()| chunk))
     });
+    // The runtime selects the class at the end of the upload.
+    let chunks = chunks.chain(
+        stream::once(wait_for_deployment(&node, &target.key))
+            .try_filter_map(|()| std::future::ready(Ok(None))),
+    );
     let mut description =
         vec![json!("import"), json!(parameters.applied_migrations), json!(parameters.if_absent)];
     if parameters.alarm_time_ms.is_some() || parameters.resume_durable_calls {
@@ -141,6 +153,22 @@ impl SourceBody {
     }
 }
 
+/// Returns once no new commit can precede `target`. A restore would discard such a commit, instead of selecting it.
+async fn wait_until_target_is_past(node: &Node, target: RestoreTarget) -> ApiResult<()> {
+    /// How far a client's clock may be ahead of cluster time.
+    const MAX_LEAD_MS: u64 = 1000;
+    let RestoreTarget::TimeMs(time_ms) = target else { return Ok(()) };
+    while let Some(lead_ms) = time_ms.checked_sub(node.context.environment.get_wall_time_ms()) {
+        if lead_ms > MAX_LEAD_MS {
+            let message =
+                format!("time_ms {time_ms} is {lead_ms} ms in the future; check its time zone and unit");
+            return Err(ApiError::new(ErrorCode::BadRequest, message));
+        }
+        tokio::time::sleep(Duration::from_millis(lead_ms + 1)).await;
+    }
+    Ok(())
+}
+
 async fn restore_database(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
@@ -155,7 +183,10 @@ async fn restore_database(
         ));
     }
     let fingerprint = compute_fingerprint(&target, json!(["restore", body.sequence, body.time_ms]))?;
-    let source = read_archived_entity(&node, &target.key, restore_target, target.timeout_ms).await;
+    let source = match wait_until_target_is_past(&node, restore_target).await {
+        Ok(()) => read_archived_entity(&node, &target.key, restore_target, target.timeout_ms).await,
+        Err(error) => Err(error),
+    };
     let alarm_change = source.as_ref().ok().map(|restored| restored.metadata.alarm_time_ms);
     let options =
         ImportOptions { alarm_change, keeps_idempotency_keys: true, fingerprint, ..ImportOptions::default() };
@@ -187,6 +218,7 @@ async fn replace_database(
     options: ImportOptions,
 ) -> ApiResult<Response> {
     let runtime = get_runtime(node, target)?;
+    wait_for_deployment(node, &target.key).await.map_err(|error| target.include_earlier_requests(error))?;
     let result = match source {
         Ok(restored) => runtime.restore_database(&target.key, restored, options).await,
         Err(error) => runtime.fail_replacement(&target.key, error.error, options).await,
@@ -202,21 +234,27 @@ async fn archive_entity(node: &Node, key: &EntityKey, timeout_ms: Option<u64>) -
     loop {
         let route = node.router.wait_for_route(key, deadline).await?;
         let owner = match &route {
-            pindb_cluster::Route::Remote { node_id, .. } => node_id,
+            Route::Remote { node_id, .. } => node_id,
             _ => &node.context.instance.node_id,
         };
-        let result = node.query_groups(&ArchiveEntity(key.clone()), vec![vec![owner.clone()]]).await;
-        if let Some(&partition) = result.replies.get(owner) {
-            return Ok(partition);
-        }
-        let now = tokio::time::Instant::now();
+        let query = ArchiveEntity(key.clone());
+        let reason = tokio::select! {
+            biased;
+            result = node.query_groups(&query, vec![vec![owner.clone()]]) => match result.replies.get(owner) {
+                Some(&partition) => return Ok(partition),
+                None => result.failures[owner].clone(),
+            },
+            () = node.cluster.wait_until_owner_has_failed(key, route.clone(), REPLY_GRACE_PERIOD) => {
+                format!("{owner} no longer owns it")
+            }
+        };
+        let now = Instant::now();
         loop {
             match node.router.refresh_route(key, &route, now..deadline.min(now + ROUTE_TIMEOUT)).await {
                 Ok(next_route) if next_route == route => {}
                 Ok(_) => break,
                 Err(_) => {
-                    let message =
-                        format!("cannot archive the recent commits of {key}: {}", result.failures[owner]);
+                    let message = format!("cannot archive the recent commits of {key}: {reason}");
                     return Err(ApiError::new(ErrorCode::Unavailable, message));
                 }
             }
@@ -252,11 +290,19 @@ impl NodeQuery for ArchiveEntity {
     async fn answer(self, node: Arc<Node>) -> Result<PartitionId, CallError> {
         let create_error = || create_not_owner_error(&self.0);
         node.cluster.archive_log().await.map_err(|_| create_error())?;
-        // A local read proves that this node is the owner, so that every earlier log of the entity is archived. It
-        // comes last, because the node may have replaced its log since the query arrived.
-        let mut request = Request::new(self.0.clone(), Operation::Inspect);
-        request.is_quorum_read = true;
-        node.router.route_request(Box::new(request), Forwarding::Disabled).await?;
-        node.cluster.get_partition(&self.0).ok_or_else(create_error)
+        // If this node is the owner, every earlier log of the entity is archived. The proof comes last, because the
+        // node may have replaced its log since the query arrived.
+        let runtime = node.runtime.as_ref().ok_or_else(create_error)?;
+        let (start_time, deadline) = (Instant::now(), node.router.compute_deadline(None));
+        let mut route = node.cluster.get_route(&self.0);
+        loop {
+            match route {
+                Route::Remote { .. } => return Err(create_error()),
+                Route::Local { .. } if runtime.confirm_ownership(&self.0).await => {
+                    return node.cluster.get_partition(&self.0).ok_or_else(create_error);
+                }
+                _ => route = node.router.refresh_route(&self.0, &route, start_time..deadline).await?,
+            }
+        }
     }
 }

@@ -110,7 +110,8 @@ impl MoveCheck {
         if !is_due || self.partition.upgrade().is_some_and(|partition| !partition.is_closed()) {
             return Ok(());
         }
-        let request = Request::new(self.key.clone(), Operation::Inspect);
+        // Only an operator's inspection, at depth 0, interrupts the entity.
+        let request = Request { call_depth: 1, ..Request::new(self.key.clone(), Operation::Inspect) };
         let router = self.host.router.load_full().ok_or_else(CallError::not_owner)?;
         if router.route_request(request).await?.sequence != self.sequence {
             let message = format!("entity {} has moved and changed during the export", self.key);

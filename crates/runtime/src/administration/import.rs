@@ -1,6 +1,7 @@
 //! Turning an uploaded SQLite file into a database that can replace an entity's.
 
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -211,6 +212,12 @@ impl Runtime {
         + Send
         + 'static,
     ) -> Result<Response, CallError> {
+        let pending_key = Arc::new(key.clone());
+        {
+            let mut pending_keys = self.host.pending_replacements.lock();
+            pending_keys.retain(|key| key.strong_count() > 0);
+            pending_keys.push(Arc::downgrade(&pending_key));
+        }
         let (class, storage) = (self.host.find_class(key.class())?, self.host.storage.clone());
         let prepare = move || (load_database(&storage, &class, &mut options), options);
         let (source, options) = self.host.scheduler.run_closure(prepare).await;

@@ -142,6 +142,15 @@ fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> En
 }
 
 impl Runtime {
+    /// Whether a quorum of relays proves that this host owns `key`. It neither waits for the entity nor interrupts it.
+    pub async fn confirm_ownership(&self, key: &EntityKey) -> bool {
+        let mut partitions = self.list_open_partitions().into_iter();
+        let Some(partition) = partitions.find(|partition| partition.owned.partition.contains(key)) else {
+            return false;
+        };
+        confirm_log(partition.owned.log.clone()).await.is_some() && !partition.is_closed()
+    }
+
     /// Returns the first matching entities of the partitions that this host is proven to own.
     ///
     /// The quorum round shows that no other host had acknowledged a write to those partitions when the call began,

@@ -26,6 +26,10 @@ const MAX_UNCONFIRMED_COMMITS: usize = 4;
 const MAX_BACKLOG_DELAY_MS: u64 = 50;
 /// Several times the default `log.segment_interval_ms`, after which a commit is archived.
 const FULL_CACHE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a replacement waits for the archive without progress. A slow object store can take minutes for a segment.
+const BACKLOG_TIMEOUT: Duration = Duration::from_secs(300);
+/// Replaces `BACKLOG_TIMEOUT` once other work of the entity waits for the replacement.
+const CONTENDED_BACKLOG_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct Replacement {
     session: Session,
@@ -33,7 +37,7 @@ pub(crate) struct Replacement {
     final_alarm_time_ms: Option<u64>,
     previous_sequence: Sequence,
     size_bytes: u64,
-    /// When the replacement began, or last prepared a commit.
+    /// When the replacement began, or last appended a commit.
     progress_time: Instant,
 }
 
@@ -52,7 +56,6 @@ impl Replacement {
             }
             result => result?.expect("a replacement ends with its last commit"),
         };
-        self.progress_time = Instant::now();
         let is_last = self.session.is_last_replacement_commit();
         if is_last {
             self.responder.claim()?;
@@ -62,6 +65,7 @@ impl Replacement {
             .append_commit(slot, commit, alarm_time_ms, Default::default())
             .inspect_err(|_| self.session.discard())?;
         self.session.publish();
+        self.progress_time = Instant::now();
         Ok(is_last)
     }
 }
@@ -124,6 +128,8 @@ fn open_replacement(
     source: Database,
     options: ImportOptions,
 ) -> Result<(Session, u64), CallError> {
+    // An upload's size has been checked, and a past commit stays restorable, however many keys are added to either.
+    source.remove_size_limit();
     let mut source = StoredEntity::new(source, Default::default());
     transfer_keys(slot, stored, &mut source)?;
     let snapshot =
@@ -186,6 +192,8 @@ impl EntityState {
         };
         let result = abort_on_panic(|| replacement.append_next_commit(slot, self.get_stored()));
         let sequence = self.get_stored().metadata.sequence;
+        let backlog_timeout =
+            if self.deferred_jobs.is_empty() { BACKLOG_TIMEOUT } else { CONTENDED_BACKLOG_TIMEOUT };
         match result {
             Ok(true) => {
                 let stored = self.get_stored();
@@ -204,7 +212,9 @@ impl EntityState {
                 let task = async move { waiting_slot.enqueue(Job::ContinueReplacement) };
                 slot.send_output(sequence, true, Output::Task(task.boxed()));
             }
-            Err(CallError { code: ErrorCode::ArchiveBacklog, retry_after_ms: Some(delay_ms), .. }) => {
+            Err(CallError { code: ErrorCode::ArchiveBacklog, retry_after_ms: Some(delay_ms), .. })
+                if replacement.progress_time.elapsed() < backlog_timeout =>
+            {
                 drop(slot.enqueue_at(
                     Instant::now() + Duration::from_millis(delay_ms.min(MAX_BACKLOG_DELAY_MS)),
                     Job::ContinueReplacement,

@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use pindb_protocol::{AppendRefusal, CommitLog, PartitionSource, RestoreError};
@@ -593,4 +595,70 @@ async fn a_stalled_export_does_not_delay_the_restore_of_a_damaged_database() {
     host.archive_log();
     assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);
     assert_eq!(export.chunks.try_collect::<Vec<_>>().await.unwrap_err().code, ErrorCode::Unavailable);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_class_is_busy_while_an_import_is_validated() {
+    let host = start_simulated_host(HostConfig::default());
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let import = import_file(&host, "b", export_file(&host, "a").await, Default::default());
+    // Without chunks, the first poll starts the validation.
+    let mut validation = Box::pin(import_file(&host, "c", Vec::new(), Default::default()));
+    run_until_idle().await;
+    assert!(futures::poll!(&mut validation).is_pending());
+    assert!(host.runtime.has_busy_entity("Counter") && !host.runtime.has_busy_entity("Script"));
+    drop(validation);
+    import.await.unwrap();
+    run_until_idle().await;
+    assert!(!host.runtime.has_busy_entity("Counter"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_without_progress_is_refused_and_lets_reads_continue() {
+    let host = start_simulated_host(HostConfig::default());
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let chunks = export_file(&host, "a").await;
+    host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Duration::from_secs(1) }));
+    let import = tokio::spawn(import_file(&host, "a", chunks.clone(), Default::default()));
+    run_until_idle().await;
+    assert_eq!(get_value(&host, "Counter", "a").await, 1);
+    assert_refused(import.await.unwrap(), ErrorCode::ArchiveBacklog);
+    assert_refused(import_file(&host, "a", chunks, Default::default()).await, ErrorCode::ArchiveBacklog);
+}
+
+#[tokio::test]
+async fn later_keys_do_not_prevent_the_replacement_by_a_full_database() {
+    let host = start_host_with(HostConfig { max_database_mib: 1, ..HostConfig::default() });
+    host.run_sql("Counter", "a", "CREATE TABLE large AS SELECT randomblob(1000000) AS data").await.unwrap();
+    let chunks = export_file(&host, "a").await;
+    host.run_sql("Counter", "a", "DELETE FROM large").await.unwrap();
+    let create_request = |index: u32| with_key(create_call("add", json!([1])), &format!("key-{index}"));
+    for index in 0..1500 {
+        host.execute_json(create_request(index)).await.unwrap();
+    }
+    import_file(&host, "a", chunks, Default::default()).await.unwrap();
+    assert_error(host.execute_json(create_request(0)).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+    let growth = host.run_sql("Counter", "a", "INSERT INTO large VALUES (randomblob(100000))").await;
+    assert_refused(growth, ErrorCode::TooLarge);
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn the_export_of_a_moved_entity_interrupts_no_turn() {
+    let (start_sender, mut start_receiver) = tokio::sync::mpsc::unbounded_channel();
+    let class = create_counter_class().with_method("runLongTurn", move |_, turn, ()| {
+        start_sender.send(()).unwrap();
+        let start_time = tokio::time::Instant::now();
+        while start_time.elapsed() < Duration::from_secs(2) && !turn.get_interrupt().should_stop() {}
+        add_amount(turn, 0).map(|_| start_time.elapsed().as_secs() >= 2)
+    });
+    let mut host = TestHost::start_with_config(create_application(class), HostConfig::default());
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let export = host.runtime.export_database(&create_export_request("a")).await.unwrap();
+    host.fail_over();
+    let (result, _) = tokio::join!(call_counter(&host, "runLongTurn", json!([])), async {
+        start_receiver.recv().await;
+        export.chunks.try_collect::<Vec<_>>().await
+    });
+    assert_eq!(result.unwrap(), true);
 }
