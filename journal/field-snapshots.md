@@ -10,9 +10,19 @@ The hash that decided on a reset was missing for idle instances, and each rule f
 | A hash before every turn | It removes the gap. A hash kept from the previous turn would blame a call for another entity's change of a shared object. |
 | The hash is a sum of terms | A handler's changes add up to one number. A released lock gives 0, whatever other calls did to other fields. |
 | A snapshot before each turn of a busy instance | A rollback restores objects in place, so waiting calls keep their references. It is a QuickJS array, so the garbage collector needs no new code. |
-| One snapshot outlives its turn | It undoes a call's earlier turns, until another handler changes a field or anything is written to storage. |
+| No restoration after an effect of an earlier turn | The turn's changes may describe a commit, a request or a cleared timer, which stay. |
+| No restoration of a change that follows a write's exception | It may discard the stale cache that caused the exception. |
 | The hash verifies each restoration | If it differs, a second snapshot puts the changed state back, and the instance is reset as before. |
 | Objects of top-level code are not restored | Module-level variables, which stay changed, may describe them. |
+
+## What failed
+
+1a5e4ea kept one snapshot across turns, to undo a call's earlier turns too. A tester then found eight bugs, among them
+[a seat that was sold twice](bugs/rollback_undoes_field_of_committed_write.md). The model tests had changed a field and its row only in the same turn.
+A new instance is always right, and a restoration only if the result is as if the failed call had never run. So that snapshot was removed, and more
+rollbacks reset the instance.
+
+A restoration still undoes the invalidation of a cache by a call that then throws its own exception after a successful write. No hash can tell that from an update.
 
 ## What is still reset
 
@@ -27,6 +37,8 @@ for code that reads it as a lock, so the rollback clears it if it is the only ch
 
 CPU time of the process per call that returns a constant, in µs: a `TestHost` in a debug build, on 32 cores at a load average near 300. Each figure is the median of five
 runs of 4,000 calls. The versions ran one after the other, and no release build was measured.
+
+Larger fields, up to 65,536 values, are hashed only while another call is in progress. That cost was not measured.
 
 | Fields | Idle, before | Idle, after | Busy, before | Busy, after |
 |---|---|---|---|---|

@@ -43,6 +43,8 @@ export interface Handler {
   fieldDelta?: number;
   /** `fieldDelta` after the latest of those turns that has written to storage. */
   committedFieldDelta?: number;
+  /** Whether one of its finished turns has attempted a write, sent a message or a request, or cleared a timer. */
+  hasEarlierEffect?: boolean;
   /** Whether one of its writes has thrown, in any turn. */
   hasFailedWrite?: boolean;
   /** Whether its event is the close of a WebSocket, which no rollback undoes. */

@@ -24,6 +24,9 @@ export class TextEncoder {
   }
 }
 
+/** Represents the native state of each stream: the hash of the fields covers a `WeakMap`, and no rollback restores one. */
+const chunkCounts = new WeakMap<object, number>();
+
 export class TextDecoder {
   readonly encoding: string;
   readonly fatal: boolean;
@@ -42,6 +45,7 @@ export class TextDecoder {
   decode(input: ArrayBuffer | ArrayBufferView = new Uint8Array(), options?: TextDecodeOptions): string {
     const { stream } = convertToOptions(options);
     const decodeChunk = this.#decodeChunk ?? host.createDecoder(this.encoding, this.fatal, this.ignoreBOM);
+    if (this.#decodeChunk) chunkCounts.set(decodeChunk, (chunkCounts.get(decodeChunk) ?? 1) + 1);
     this.#decodeChunk = stream ? decodeChunk : undefined;
     return decodeChunk(viewBytes(input), !stream);
   }

@@ -5,7 +5,7 @@
 // hash or delta is NaN, which counts as a change. See journal/field-snapshots.md.
 
 import { env } from "./classes.ts";
-import { getContext, type Handler, trackDirectCall, turnHandlers } from "./context.ts";
+import { attributeWrites, getContext, type Handler, trackDirectCall, turnHandlers } from "./context.ts";
 import { host, type ObjectGraphSnapshot, RESOLVE_FUNCTION_CLASS_ID } from "./host.ts";
 import type { FieldSnapshot, Instance, Session } from "./session.ts";
 import { EntityState } from "./state.ts";
@@ -21,16 +21,20 @@ const MAX_HASHED_FAILURE_COUNT = 8;
 /** The number of writes that have failed in the current turn. */
 export let failedWriteCount = 0;
 
-/** The hashes before the current turn's code, and at its latest failed write. */
+/** The hashes before the current turn's code, and at its first and its latest failed write. */
 let initialHash = NaN;
+let firstFailedWriteHash = NaN;
 let failedWriteHash = NaN;
+
+/** Whether the hashes of the current turn have the higher limit on the number of values. */
+let usesLargeHash = false;
 
 function listExcludedObjects(session: Session): object[] {
   return [session, env, globalThis, EntityState.prototype, EntityStorage.prototype];
 }
 
 function hashFields(session: Session): number {
-  return host.hashObjectGraph(session.instance, listExcludedObjects(session));
+  return host.hashObjectGraph(session.instance, listExcludedObjects(session), usesLargeHash);
 }
 
 function snapshotFields(session: Session): [hash: number, snapshot: ObjectGraphSnapshot] {
@@ -46,17 +50,26 @@ function addDeltas(first: number, second: number): number {
  * unanswered. An instance without other work needs no snapshot, because a rollback ends it.
  */
 export function recordInitialFields(session: Session, newCallCount = 0): void {
-  if (session.skippedHashCount) {
-    session.skippedHashCount--;
-    initialHash = NaN;
-    return;
+  const hasWaitingCall = session.unansweredCallCount > newCallCount;
+  initialHash = NaN;
+  usesLargeHash = false;
+  if (session.skippedHashCount) session.skippedHashCount--;
+  else {
+    if (hasWaitingCall || session.operations?.size) {
+      const [hash, graph] = snapshotFields(session);
+      session.turnSnapshot = { graph, hash, cancellationCount: session.cancellationCount };
+      initialHash = hash;
+    } else initialHash = hashFields(session);
+    if (!Number.isNaN(initialHash)) return;
+    session.turnSnapshot = undefined;
+    session.skippedHashCount = SKIPPED_TURN_COUNT;
+    session.skipsLargeHash = false;
   }
-  if (session.unansweredCallCount > newCallCount || session.operations?.size) {
-    const [hash, graph] = snapshotFields(session);
-    session.turnSnapshot = { graph, hash, cancellationCount: session.cancellationCount };
-    initialHash = hash;
-  } else initialHash = hashFields(session);
-  if (Number.isNaN(initialHash)) session.skippedHashCount = SKIPPED_TURN_COUNT;
+  // Without a hash, each failed write causes a reset, which fails the waiting calls.
+  if (!hasWaitingCall || session.skipsLargeHash) return;
+  usesLargeHash = true;
+  initialHash = hashFields(session);
+  session.skipsLargeHash = Number.isNaN(initialHash);
 }
 
 /** Precedes the exception of a write, and so the `catch` and `finally` blocks that it runs. */
@@ -65,6 +78,8 @@ export function recordFailedWrite(): void {
   failedWriteCount++;
   const { handler } = getContext();
   handler.hasFailedWrite = true;
+  if (failedWriteCount === 1 && handler.session.turnSnapshot)
+    firstFailedWriteHash = hashFields(handler.session);
   const isNeeded = handler.committedFieldDelta && turnHandlers.length === 1;
   failedWriteHash =
     isNeeded && failedWriteCount <= MAX_HASHED_FAILURE_COUNT ? hashFields(handler.session) : NaN;
@@ -72,7 +87,7 @@ export function recordFailedWrite(): void {
 
 export function clearFailedWrites(): void {
   failedWriteCount = 0;
-  failedWriteHash = NaN;
+  firstFailedWriteHash = failedWriteHash = NaN;
 }
 
 /** Follows the turn's code. */
@@ -91,28 +106,16 @@ function hasEarlierChange({ fieldDelta = 0, committedFieldDelta = 0 }: Handler):
   return fieldDelta !== 0 || committedFieldDelta !== 0;
 }
 
-/** Returns the session's next `callSnapshot`. */
-function selectCallSnapshot(
-  { callSnapshot, turnSnapshot }: Session,
-  turnDelta: number,
-): FieldSnapshot | undefined {
-  if (turnDelta !== 0) {
-    if (turnHandlers.length !== 1) return undefined;
-    const [handler] = turnHandlers;
-    if (!hasEarlierChange(handler)) callSnapshot = turnSnapshot && { ...turnSnapshot, handler };
-    else if (callSnapshot?.handler !== handler) return undefined;
-  }
-  const isUnanswered =
-    callSnapshot?.handler?.callId !== undefined && callSnapshot.handler.responseTurnId === undefined;
-  return isUnanswered && !host.hasStorageWrites() ? callSnapshot : undefined;
+function hasCancelledOperation({ turnSnapshot, cancellationCount }: Session): boolean {
+  return turnSnapshot !== undefined && turnSnapshot.cancellationCount !== cancellationCount;
 }
 
 /** Ends a turn. Handlers that share a turn can pass a lock to each other, so their own deltas are unknown. */
 export function attributeTurnDelta(session: Session, turnDelta: number): void {
-  if (session.turnSnapshot || session.callSnapshot) {
-    session.callSnapshot = selectCallSnapshot(session, turnDelta);
-    session.turnSnapshot = undefined;
-  }
+  if (attributeWrites() > 0 || failedWriteCount > 0 || hasCancelledOperation(session))
+    for (const handler of turnHandlers)
+      if (handler.responseTurnId === undefined) handler.hasEarlierEffect = true;
+  if (session.turnSnapshot) session.turnSnapshot = undefined;
   if (turnDelta === 0 && !turnHandlers.some(hasEarlierChange)) return;
   const sum = sumDeltas(turnHandlers, turnDelta);
   const hasWrites = host.hasStorageWrites();
@@ -153,18 +156,25 @@ export function removeResolveFunction(session: Session, handlers: Handler[]): bo
 }
 
 /**
- * Undoes all changes of the turn's handlers and returns true. If that is not possible, it leaves the fields as they
+ * Whether `turnSnapshot` has the fields as they would be if the turn's handlers had never run. It does not if they have
+ * had an effect that stays, which this turn's changes may describe. A change that follows the exception of a write must
+ * not be undone either, because it may discard the stale cache that has caused the exception.
+ */
+export function isTurnReversible(session: Session, turnDelta: number): boolean {
+  return (
+    session.turnSnapshot !== undefined &&
+    !hasCancelledOperation(session) &&
+    !turnHandlers.some((handler) => handler.hasEarlierEffect === true || hasEarlierChange(handler)) &&
+    (failedWriteCount === 0 || addDeltas(firstFailedWriteHash, -initialHash) === turnDelta)
+  );
+}
+
+/**
+ * Undoes all changes of a reversible turn and returns true. If that is not possible, it leaves the fields as they
  * are, so that they stay consistent with each other.
  */
 export function restoreFields(session: Session): boolean {
-  let snapshot = session.turnSnapshot;
-  for (const handler of turnHandlers.filter(hasEarlierChange)) {
-    snapshot = session.callSnapshot;
-    // The completion of an operation, or another instance, can change the fields between turns.
-    if (snapshot?.handler !== handler || sumDeltas([handler], snapshot.hash) !== initialHash) return false;
-  }
-  if (!snapshot || Number.isNaN(snapshot.hash) || snapshot.cancellationCount !== session.cancellationCount)
-    return false;
+  const snapshot = session.turnSnapshot as FieldSnapshot;
   const [finalHash, finalSnapshot] = snapshotFields(session);
   // The fields can reach a handler, as through a WebSocket before the end of its handshake.
   if (Number.isNaN(finalHash) || !host.restoreObjectGraph(snapshot.graph, turnHandlers)) return false;

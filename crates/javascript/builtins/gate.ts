@@ -59,13 +59,14 @@ function findOpenSection(gate: Gate, section: Section | undefined): Section | un
 }
 
 /** Returns `sources`, and the promises that they can settle directly or through others. */
-function findDependentPromises(sources: Iterable<object>): Set<object> {
+function findDependentPromises(sources: Iterable<object>, includesAggregates: boolean): Set<object> {
   const visited = new Set(sources);
-  for (const source of visited) for (const promise of host.getDependentPromises(source)) visited.add(promise);
+  for (const source of visited)
+    for (const promise of host.getDependentPromises(source, includesAggregates)) visited.add(promise);
   return visited;
 }
 
-/** `Promise.all` adds no dependency here, so only a race makes a promise depend on both a timer and a callback. */
+/** `Promise.all` adds no dependency on a timer, so only a race makes a promise depend on both a timer and a callback. */
 function findRacingTimers({ timers = [] }: Session, gate: Gate): Set<Operation> {
   for (const result of gate.results) if (!host.isPending(result)) gate.results.delete(result);
   let dependents: Set<object> | undefined;
@@ -74,7 +75,9 @@ function findRacingTimers({ timers = [] }: Session, gate: Gate): Set<Operation> 
       intervalMs === undefined &&
       gate.sections.values().every(({ handler }) => handler === context.handler) &&
       isContextBlocked(context) &&
-      !findDependentPromises([callback]).isDisjointFrom((dependents ??= findDependentPromises(gate.results))),
+      !findDependentPromises([callback], false).isDisjointFrom(
+        (dependents ??= findDependentPromises(gate.results, true)),
+      ),
   );
   return new Set(racingTimers);
 }

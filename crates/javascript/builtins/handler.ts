@@ -36,7 +36,7 @@ export interface TurnFailures {
 export type Reachability = "probable" | "found";
 
 /** Collecting a larger heap takes too long, so there a function in cyclic garbage makes an outcome `unknown` too. */
-const MAX_COLLECTED_HEAP_BYTES = 8 << 20;
+export const MAX_COLLECTED_HEAP_BYTES = 8 << 20;
 
 /** The same for the search that follows the end of an instance, which is rarer. */
 const MAX_SEARCHED_HEAP_BYTES = 64 << 20;

@@ -46,12 +46,12 @@ export interface Host {
   getNewFunctions(): object[];
   hasUntrackedFunctions(): boolean;
   /** Returns NaN if what `root` refers to cannot be hashed. */
-  hashObjectGraph(root: unknown, excluded: object[]): number;
+  hashObjectGraph(root: unknown, excluded: object[], isLarge: boolean): number;
   snapshotObjectGraph(root: unknown, excluded: object[]): [hash: number, snapshot: ObjectGraphSnapshot];
   /** Returns false, and changes nothing, if `snapshot` has one of `forbidden` or an object that cannot be restored. */
   restoreObjectGraph(snapshot: ObjectGraphSnapshot, forbidden: object[]): boolean;
   /** Returns the promises that the fulfillment of the promise `source`, or a call of the function `source`, can settle. */
-  getDependentPromises(source: object): Promise<unknown>[];
+  getDependentPromises(source: object, includesAggregates: boolean): Promise<unknown>[];
   /** Returns a flag for each of `targets`, and a last one for all untracked functions. */
   findReachable(targets: unknown[], excluded: object[], maxHeapBytes: number): boolean[];
   hasUnhandledRejections(): boolean;

@@ -31,8 +31,6 @@ export interface FieldSnapshot {
   hash: number;
   /** The session's `cancellationCount` at the time. */
   cancellationCount: number | undefined;
-  /** Set once the snapshot outlives its turn: the call that has made all changes since. */
-  handler?: Handler;
 }
 
 type BackgroundWork = [promise: Promise<unknown>, handler: Handler];
@@ -66,12 +64,12 @@ export interface Session {
   abortedTurn?: FunctionRecord;
   /** The fields from before the current turn, if that found the instance busy. */
   turnSnapshot?: FieldSnapshot;
-  /** An earlier `turnSnapshot`, for as long as one unanswered call has made all changes, and storage has none. */
-  callSnapshot?: FieldSnapshot;
   /** The number of operations that were cancelled in a turn without their handler. No rollback undoes that. */
   cancellationCount?: number;
   /** The number of turns until the next attempt to hash the fields. */
   skippedHashCount?: number;
+  /** Whether those turns also skip the hash with the higher limit, because that has failed too. */
+  skipsLargeHash?: boolean;
   /** Set while events are blocked. */
   gate?: Gate;
   /** Whether the first handler waits for the constructor, so that all code that runs is the constructor's. */
@@ -107,7 +105,7 @@ export function listFunctionsOfCalls(callIds?: number[]): object[] {
 export function closeSession(session: Session): void {
   // The instance refers to its session. Without this cycle it is freed now, and the next one reuses its memory.
   session.instance = session.backgroundWork = undefined;
-  if (session.turnSnapshot || session.callSnapshot) session.turnSnapshot = session.callSnapshot = undefined;
+  if (session.turnSnapshot) session.turnSnapshot = undefined;
   if (session.operations?.size || session.postponedJobs) discardWork(session);
 }
 

@@ -20,6 +20,7 @@ import {
   computeTurnDelta,
   failedWriteCount,
   hasNoRemainingChange,
+  isTurnReversible,
   removeResolveFunction,
   restoreFields,
 } from "./fields.ts";
@@ -29,6 +30,7 @@ import {
   endFailureTracking,
   findRecordsOutsideInstance,
   hasLiveFunctions,
+  MAX_COLLECTED_HEAP_BYTES,
   needsInstanceEnd,
   newHandler,
   queueFailures,
@@ -186,7 +188,7 @@ function mayContinue(handler: Handler): boolean {
   if (handler.isCancelled) return false;
   for (const { context } of handler.session.operations?.values() ?? [])
     if (context.handler === handler) return true;
-  return host.getUnresolvedPromiseCount() > 0 || host.hasNewFunctions(0);
+  return host.getUnresolvedPromiseCount() > 0 || host.hasNewFunctions(MAX_COLLECTED_HEAP_BYTES);
 }
 
 /** The earlier fields must not describe background work or a WebSocket that has ended since. */
@@ -205,7 +207,8 @@ function revertFields(
 ): boolean {
   if (hasNoRemainingChange(handlers, turnDelta)) return true;
   if (handlers.length > 1 && removeResolveFunction(session, handlers)) return true;
-  if (!canRestoreFields(failures) || !restoreFields(session)) return false;
+  if (!isTurnReversible(session, turnDelta) || !canRestoreFields(failures) || !restoreFields(session))
+    return false;
   for (const handler of turnHandlers) handler.isCancelled = true;
   return true;
 }

@@ -71,16 +71,25 @@ unsafe extern "C" {
 
     /// Returns a hash of all that `root` refers to, except module-level variables, and the objects that are in the array
     /// `excluded` or directly inherit from one of those. It is a sum modulo 2^52, with a term for each object and each
-    /// property. A property of `root` with the value `undefined` has no term.
-    /// Returns NaN if there is an iterator, or more than 16,384 values; 64 bytes of a string or buffer count as a value.
+    /// property. A property of `root` with the value `undefined` has no term, and only the key order of `root` is ignored.
+    /// `hash_native_state` receives each object of a class that the embedder has registered.
+    /// Returns NaN if there is an iterator, or more than 16,384 values (65,536 if `is_large`); 64 bytes of a string or buffer
+    /// count as a value.
     /// A prototype is covered only if it is *local*: created after the first reset, while function tracking was not paused.
-    pub fn JS_HashObjectGraph(context: *mut JSContext, root: JSValue, excluded: JSValue) -> f64;
+    pub fn JS_HashObjectGraph(
+        context: *mut JSContext,
+        root: JSValue,
+        excluded: JSValue,
+        hash_native_state: unsafe extern "C" fn(JSValue) -> u64,
+        is_large: bool,
+    ) -> f64;
 
     /// Sets `hash` like [`JS_HashObjectGraph`], and returns a record of the state of the local objects that it covers.
     pub fn JS_SnapshotObjectGraph(
         context: *mut JSContext,
         root: JSValue,
         excluded: JSValue,
+        hash_native_state: unsafe extern "C" fn(JSValue) -> u64,
         hash: &mut f64,
     ) -> JSValue;
 
@@ -93,7 +102,12 @@ unsafe extern "C" {
 
     /// Returns an array of the promises that the fulfillment of the promise `source`, or a call of the function `source`,
     /// can settle directly: through `then`, an `await`, or a resolving function in a closure variable.
-    pub fn JS_GetDependentPromises(context: *mut JSContext, source: JSValue) -> JSValue;
+    /// `includes_aggregates` adds the results of `Promise.all` and `Promise.allSettled` that wait for `source`.
+    pub fn JS_GetDependentPromises(
+        context: *mut JSContext,
+        source: JSValue,
+        includes_aggregates: bool,
+    ) -> JSValue;
 
     /// [`JS_HasNewFunctions`] ignores what is created while `is_paused` is set. Returns the previous setting.
     pub fn JS_PauseFunctionTracking(context: *mut JSContext, is_paused: bool) -> bool;

@@ -7,6 +7,7 @@ use rquickjs::convert::List;
 use rquickjs::{Array, Ctx, Function, Persistent, Result, Value, qjs};
 
 use super::HostObject;
+use super::cursor::get_cursor_position;
 use super::scope::with_scope;
 use crate::raw::{Call, OwnedValue, RawContext, RawResult, Thrown};
 
@@ -126,9 +127,12 @@ fn find_reachable(targets: Array<'_>, excluded: Array<'_>, max_heap_bytes: usize
 }
 
 fn hash_object_graph<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
-    let [root, excluded] = [0, 1].map(|index| call.get_argument(index).as_raw());
+    let [root, excluded, is_large] = [0, 1, 2].map(|index| call.get_argument(index).as_raw());
     // SAFETY: the context and the arguments are alive.
-    let hash = unsafe { patched::JS_HashObjectGraph(call.context.as_ptr(), root, excluded) };
+    let hash = unsafe {
+        let is_large = qjs::JS_ToBool(call.context.as_ptr(), is_large) > 0;
+        patched::JS_HashObjectGraph(call.context.as_ptr(), root, excluded, get_cursor_position, is_large)
+    };
     Ok(call.context.create_number(hash))
 }
 
@@ -143,6 +147,7 @@ fn snapshot_object_graph<'js>(
             ctx.as_raw().as_ptr(),
             root.as_raw(),
             excluded.as_raw(),
+            get_cursor_position,
             &mut hash,
         );
         Value::from_raw(ctx.clone(), snapshot)
@@ -160,9 +165,16 @@ fn restore_object_graph<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
 }
 
 fn get_dependent_promises<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
-    let source = call.get_argument(0).as_raw();
+    let [source, includes_aggregates] = [0, 1].map(|index| call.get_argument(index).as_raw());
     // SAFETY: the context and the argument are alive, and the function returns an owned reference.
-    unsafe { call.context.take_result(patched::JS_GetDependentPromises(call.context.as_ptr(), source)) }
+    unsafe {
+        let includes_aggregates = qjs::JS_ToBool(call.context.as_ptr(), includes_aggregates) > 0;
+        call.context.take_result(patched::JS_GetDependentPromises(
+            call.context.as_ptr(),
+            source,
+            includes_aggregates,
+        ))
+    }
 }
 
 /// Whether the turn has created a function that has not been freed.

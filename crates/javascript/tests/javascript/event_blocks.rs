@@ -88,6 +88,8 @@ async fn no_later_call_sees_the_fields_of_a_callback_whose_write_was_refused() {
 async fn timer_that_a_call_races_against_its_callback_fires_and_its_other_timers_wait() {
     for race in [
         "Promise.race([block(), scheduler.wait(5).then(() => 'timeout')])",
+        "Promise.race([Promise.all([block(), scheduler.wait(1).then(() => this.append('outside'))]), scheduler.wait(5).then(() => 'timeout')])",
+        "Promise.race([Promise.allSettled([block()]), scheduler.wait(5).then(() => 'timeout')])",
         "Promise.race([new Promise((_, reject) => setTimeout(() => reject('timeout'), 5)), (async () => await block())()])",
         "new Promise((resolve, reject) => { setTimeout(reject, 5, 'timeout'); block().then((value) => resolve(value)); })",
     ] {

@@ -97,6 +97,41 @@ const CACHE_MEMBERS: &str = "
       }
     }";
 
+/// Each method leaves its field correct if its last write fails, so a rollback must keep that field or reset the instance.
+const RECOVERY_MEMBERS: &str = "
+    heartbeat = setInterval(() => {}, 1e6); payments = [];
+    getCache() { return this.cache ??= this.readLog(); }
+    async getState() { return [this.getCache(), this.readLog(), await this.#getPayee().readLog()]; }
+    #getPayee() { return this.env.Test.getByName(`payee of ${this.ctx.id.name}`); }
+    async updateAfterCommit(value, failure, shouldWait) {
+      this.append(value);
+      await this.ctx.storage.sync();
+      this.cache?.push(value);
+      if (shouldWait) await scheduler.wait(0);
+      this.#fail(failure);
+    }
+    async invalidateInFinally(value, failure, shouldWait) {
+      try {
+        this.append(value);
+        if (shouldWait) await scheduler.wait(0);
+        this.#fail(failure);
+      } finally { this.cache = undefined; }
+    }
+    async invalidateInCatch(value, failure, shouldWait) {
+      try { this.#fail('constraint'); } catch (error) {
+        if (shouldWait) await scheduler.wait(0);
+        this.cache = undefined;
+        if (failure) throw error;
+      }
+    }
+    queuePayment(value) { this.payments.push(value); }
+    async sendPayment(value, failure, removesFirst) {
+      await this.#getPayee().append(removesFirst ? this.payments.shift() : this.payments[0]);
+      if (!removesFirst) this.payments.shift();
+      this.#fail(failure);
+    }
+    #fail(failure) { if (failure) this.writeValue(-1, failure); }";
+
 fn get_seed_count() -> u64 {
     std::env::var("PINDB_TEST_SEED_COUNT").map_or(30, |text| text.parse().unwrap())
 }
@@ -220,5 +255,33 @@ async fn cached_values_match_the_table_and_no_lock_stays_held() {
             check_concurrent_calls(&entity_host, seed, &FAILURES[..5]),
             check_concurrent_calls(&object_host, seed, object_failures),
         );
+    }
+}
+
+#[tokio::test]
+async fn rollback_undoes_no_change_that_follows_a_commit_a_request_or_a_failed_write() {
+    let host = start_host(ENTITY_IMPORT, RECOVERY_MEMBERS);
+    for seed in 0..get_seed_count() {
+        let (mut random, name) = (StdRng::seed_from_u64(seed), seed.to_string());
+        let call = async |method, arguments| call_entity(&host, &name, method, arguments).await;
+        call("createTables", json!([])).await.unwrap();
+        let mut expected_payments = Vec::new();
+        for value in 0..8 {
+            let (setup_method, method) = [
+                ("getCache", "updateAfterCommit"),
+                ("getCache", "invalidateInFinally"),
+                // This write bypasses the cache, as a SQL request does.
+                ("append", "invalidateInCatch"),
+                ("queuePayment", "sendPayment"),
+            ][random.random_range(0..4)];
+            let failure = FAILURES[..5].get(random.random_range(0..7));
+            let arguments = json!([value, failure, random.random::<bool>()]);
+            let label = format!("seed {seed}: {method}{arguments}");
+            call(setup_method, json!([value])).await.unwrap();
+            assert_eq!(call(method, arguments).await.is_err(), failure.is_some(), "{label}");
+            expected_payments.extend((method == "sendPayment").then_some(value));
+            let state = call("getState", json!([])).await.unwrap();
+            assert_eq!((&state[0], &state[2]), (&state[1], &json!(expected_payments)), "{label}");
+        }
     }
 }

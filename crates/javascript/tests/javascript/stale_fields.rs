@@ -27,6 +27,12 @@ async fn later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_c
         ("#value = 1n << 70n", "this.#value++", "Number(this.#value % 2n)"),
         ("value = new Proxy([], {})", "this.value.push(1)", "this.value.length"),
         ("add = ((count) => (step) => count += step)(0)", "this.add(1)", "this.add(0)"),
+        ("value = { a: 0, b: 1 }", "delete this.value.a; this.value.a = 0", "Object.values(this.value)[0]"),
+        (
+            "value = 'a'.repeat(9000) + 'b'.repeat(9000)",
+            "this.append(this.value)",
+            "this.value.length - 18000",
+        ),
     ];
     let irreversible_changes = [
         ("value = setTimeout(() => {}, 1e6)", "this.value = clearTimeout(this.value)", "+!this.value"),
@@ -35,6 +41,16 @@ async fn later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_c
         ("value = [1, 1]", "delete this.value[0]", "+!this.value[0]"),
         ("value = !(globalThis.map = new WeakMap([[this, 0]]))", "map.set(this, 1)", "map.get(this)"),
         ("value = [0, 1].values()", "this.value.next()", "this.value.next().value"),
+        (
+            "value = this.ctx.storage.sql.exec('VALUES (0), (1)')",
+            "this.value.next()",
+            "this.value.next().value.column1",
+        ),
+        (
+            "value = new TextDecoder(); text = this.value.decode(Uint8Array.of(0xe2), { stream: true })",
+            "this.text += this.value.decode(Uint8Array.of(0x82, 0xac), { stream: true })",
+            "this.value.decode(Uint8Array.of(0x82, 0xac)).indexOf('€')",
+        ),
         ("value = Array(20000).fill(0)", "this.value[19999]++", "this.value[19999]"),
     ];
     let check_change = async |(field, change, value), expected| {
@@ -290,9 +306,9 @@ async fn later_call_reads_no_change_that_a_failed_call_made_on_an_idle_or_large_
 }
 
 #[tokio::test]
-async fn rollback_restores_the_changes_of_earlier_turns_unless_another_call_has_written_or_changed_a_field() {
+async fn change_of_an_earlier_turn_resets_the_instance() {
     for (method, expected) in [
-        ("readLog", (json!([0, false]), true)),
+        ("readLog", (json!([0, false]), false)),
         ("storeCount", (json!([1, false]), false)),
         ("changeOtherField", (json!([0, false]), false)),
     ] {
@@ -357,4 +373,49 @@ async fn call_from_an_entity_does_not_read_stale_fields_while_the_instance_await
         call_method(&host, "a", "run").await.unwrap_err();
         assert_eq!(call_method(&host, "c", "readValues").await, Ok(json!([])));
     });
+}
+
+#[tokio::test]
+async fn function_in_cyclic_garbage_does_not_prevent_a_restoration() {
+    let members = "count = 0; readValue() { return this.count; }
+        run() { this.count++; const builder = { getSql: () => builder.sql, sql: 'INSERT INTO' }; this.sql.exec(builder.sql); }";
+    let host = start_class(&format!("{MEMBERS} {members}"));
+    let calls =
+        ["waitForSignal", "run", "run", "run", "getValue"].map(|method| call_method(&host, "a", method));
+    let results = futures::future::join_all(calls).await;
+    assert_eq!((&results[0], &results[4]), (&Ok(json!(null)), &Ok(json!(0))));
+}
+
+#[tokio::test]
+async fn failed_write_beside_large_fields_fails_waiting_calls_only_after_a_change() {
+    for (value_count, step, is_kept) in [(60000, 0, true), (60000, 1, false), (70000, 1, false)] {
+        let members = format!(
+            "values = Array({value_count}).fill(0); readValue() {{ return this.values.at(-1); }}
+             run() {{ this.values[{value_count} - 1] += {step}; this.sql.exec('INSERT INTO'); }}"
+        );
+        assert_eq!(read_after_failure(&members).await, (json!(0), is_kept), "{value_count}, {step}");
+    }
+}
+
+#[tokio::test]
+async fn rollback_does_not_restore_the_id_of_a_timer_that_an_earlier_turn_has_cleared() {
+    let members =
+        "timerId = setTimeout(() => {}, 1e6); readValue() { return this.timerId === globalThis.clearedId; }
+        async run() {
+          clearTimeout(globalThis.clearedId = this.timerId);
+          await scheduler.wait(1);
+          this.timerId = undefined; this.append(1); throw new Error();
+        }";
+    assert_eq!(read_after_failure(members).await.0, false);
+}
+
+#[tokio::test]
+async fn waiting_call_retains_no_snapshot() {
+    let host = start_class(&format!(
+        "{MEMBERS} timerId = setTimeout(() => {{}}, 1e6); value = {{}}; reference = new WeakRef(this.value);
+         readValue() {{ return this.reference.deref() === undefined; }}
+         poll() {{ this.value = undefined; return this.signal.promise; }}"
+    ));
+    let calls = ["readLog", "poll", "getValue"].map(|method| call_method(&host, "a", method));
+    assert_eq!(futures::future::join_all(calls).await[2], Ok(json!(true)));
 }
