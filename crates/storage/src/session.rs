@@ -37,6 +37,7 @@ pub struct Session {
     has_refused_write: Cell<bool>,
     connection_state: Cell<ConnectionState>,
     foreign_key_scope: Cell<ForeignKeyScope>,
+    has_lost_pragma: Cell<bool>,
     /// The database's checksum when the latest transaction began.
     initial_checksum: Cell<u64>,
     /// The connection holds the check during a transaction.
@@ -63,6 +64,7 @@ impl Session {
             has_refused_write: Cell::default(),
             connection_state: Cell::default(),
             foreign_key_scope: Cell::default(),
+            has_lost_pragma: Cell::default(),
             initial_checksum: Cell::default(),
             interrupt_check: Cell::default(),
         })

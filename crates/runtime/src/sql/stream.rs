@@ -204,6 +204,8 @@ impl EntityState {
         }
         let initial_sequence = store.get_sequence();
         let had_foreign_keys = store.session.enforces_foreign_keys();
+        let lost_pragmas = &slot.get_host().lost_pragmas;
+        store.session.set_has_lost_pragma(!request.read_only && lost_pragmas.has_recent_loss(&slot.key));
         let response_size =
             RefCell::new(ResponseSize { memory: ResponseMemory::new(slot.get_host()), byte_count });
         let mut runner = StreamRunner {
@@ -221,8 +223,14 @@ impl EntityState {
         let result = request.steps[runner.results.len()..]
             .iter()
             .try_for_each(|step| if runner.is_suspended { Ok(()) } else { runner.run_step(step) });
-        if has_checkpoint && had_foreign_keys && runner.store.get_sequence() == initial_sequence {
-            runner.refuse_unused_foreign_key_pragma(&request.steps);
+        if has_checkpoint && is_closing && !runner.store.session.enforces_foreign_keys() {
+            // A request that has both the pragma and other statements is a complete script.
+            let is_pragma_lost = !had_foreign_keys
+                || (runner.store.get_sequence() == initial_sequence
+                    && runner.refuse_unused_foreign_key_pragma(&request.steps));
+            if is_pragma_lost && !request.read_only {
+                lost_pragmas.record_loss(&slot.key);
+            }
         }
         let StreamRunner { store, transaction, start_time, mut results, is_suspended, script_offset, .. } =
             runner;

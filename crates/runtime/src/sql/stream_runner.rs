@@ -99,22 +99,23 @@ fn sets_only_pragmas(command: &SqlCommand) -> bool {
 }
 
 impl StreamRunner<'_, '_> {
-    /// Fails the last statement of `steps`, if they only turn foreign keys off and close the stream. The client means
-    /// the setting for its next streams, in which a table rebuild would then delete child rows.
-    pub fn refuse_unused_foreign_key_pragma(&mut self, steps: &[SqlStep]) {
+    /// Fails the last statement of `steps`, which have turned foreign keys off and closed the stream, if they only set
+    /// pragmas. The client means the setting for its next streams, in which a table rebuild would then delete child
+    /// rows. Returns whether the statement was refused.
+    pub fn refuse_unused_foreign_key_pragma(&mut self, steps: &[SqlStep]) -> bool {
         let is_statement = |step: &SqlStep| {
             matches!(step.command, SqlCommand::Execute { .. } | SqlCommand::ExecuteScript(_))
         };
-        if !self.store.session.enforces_foreign_keys()
-            && steps.last().is_some_and(|step| step.command == SqlCommand::Close)
-            && steps.iter().all(|step| sets_only_pragmas(&step.command))
+        if steps.iter().all(|step| sets_only_pragmas(&step.command))
             && let Some(result) =
                 steps.iter().rposition(is_statement).and_then(|index| self.results.get_mut(index))
         {
             let message = "PRAGMA foreign_keys = OFF lasts only for its stream; send it together with the statements \
                 that need it (with drizzle-kit, use the dialect turso)";
             *result = Some(Err(create_sql_error(message).into()));
+            return true;
         }
+        false
     }
 
     fn evaluate_condition(&self, condition: &StepCondition) -> bool {

@@ -19,6 +19,8 @@ const TABLES: &str = "
     END;
     INSERT INTO parent VALUES (1, 'a'), (2, 'B'); INSERT INTO child VALUES (1), (2)";
 
+const FOREIGN_KEYS_OFF: &str = "PRAGMA foreign_keys = OFF";
+
 /// `{a|b}` stands for one of its alternatives, and `#` for a small number.
 const STATEMENT_TEMPLATES: &[&str] = &[
     "{BEGIN|begin immediate|BEGIN EXCLUSIVE TRANSACTION named|BEGIN TRANSACTION TRANSACTION}",
@@ -83,9 +85,21 @@ impl Stream {
         host: &TestHost,
         statement: SqlStatement,
     ) -> Result<StatementResult, CallError> {
-        let step =
-            SqlStep { condition: None, command: SqlCommand::Execute { statement, returns_rows: true } };
-        let steps = vec![SqlStep::resume_stream(self.checkpoint.clone()), step];
+        self.send_commands(host, [SqlCommand::Execute { statement, returns_rows: true }]).await
+    }
+
+    async fn execute_and_close(mut self, host: &TestHost, script: &str) -> StatementResult {
+        self.send_commands(host, [SqlCommand::ExecuteScript(script.into()), SqlCommand::Close]).await.unwrap()
+    }
+
+    /// Returns the result of the first of `commands`.
+    async fn send_commands(
+        &mut self,
+        host: &TestHost,
+        commands: impl IntoIterator<Item = SqlCommand>,
+    ) -> Result<StatementResult, CallError> {
+        let mut steps = vec![SqlStep::resume_stream(self.checkpoint.clone())];
+        steps.extend(commands.into_iter().map(|command| SqlStep { condition: None, command }));
         let Self { stream_id, is_in_transaction, .. } = *self;
         let request = Arc::new(SqlStreamRequest { stream_id, is_in_transaction, read_only: false, steps });
         let response =
@@ -397,24 +411,41 @@ async fn a_stream_that_only_turns_foreign_keys_off_is_refused() {
         ("PRAGMA foreign_keys = ON", true),
     ] {
         for is_described in [false, true] {
-            let stream_id = rand::random();
-            let send_commands = async |checkpoint, commands: Vec<SqlCommand>| {
-                let mut steps = vec![SqlStep::resume_stream(checkpoint)];
-                steps.extend(commands.into_iter().map(|command| SqlStep { condition: None, command }));
-                let request =
-                    SqlStreamRequest { stream_id, is_in_transaction: false, read_only: false, steps };
-                let request = Request::new(create_key("a"), Operation::SqlStream(Arc::new(request)));
-                SqlStreamResponse::decode(&host.runtime.execute(request).await.unwrap()).unwrap()
-            };
-            let mut checkpoint = String::new();
+            let mut stream = Stream::new("a");
             if is_described {
-                let commands = vec![SqlCommand::Describe("PRAGMA foreign_keys = OFF".into())];
-                checkpoint = send_commands(checkpoint, commands).await.take_checkpoint().unwrap();
+                stream
+                    .send_commands(&host, [SqlCommand::Describe(FOREIGN_KEYS_OFF.into())])
+                    .await
+                    .unwrap()
+                    .unwrap();
             }
-            let commands = vec![SqlCommand::ExecuteScript(script.into()), SqlCommand::Close];
-            let result = send_commands(checkpoint, commands).await.results.remove(1).unwrap();
+            let result = stream.execute_and_close(&host, script).await;
             assert_eq!(result.is_ok(), is_accepted, "{script}, is_described = {is_described}");
         }
+    }
+}
+
+#[tokio::test]
+async fn a_drop_after_the_end_of_a_stream_without_foreign_keys_keeps_child_rows() {
+    let host = start_host();
+    let schema = "CREATE TABLE flight (id INTEGER PRIMARY KEY); INSERT INTO flight VALUES (1);
+        CREATE TABLE booking (id REFERENCES flight ON DELETE CASCADE); INSERT INTO booking VALUES (1)";
+    for (name, first_sql, last_script, is_drop_refused) in [
+        ("refused", "SELECT 1", FOREIGN_KEYS_OFF, true),
+        ("closed", FOREIGN_KEYS_OFF, "CREATE TABLE new_flight (id)", true),
+        ("enabled", FOREIGN_KEYS_OFF, "PRAGMA foreign_keys = ON", false),
+        ("script", "SELECT 1", "PRAGMA foreign_keys = OFF; INSERT INTO flight VALUES (2)", false),
+    ] {
+        Stream::new(name).execute_and_close(&host, schema).await.unwrap();
+        let mut stream = Stream::new(name);
+        stream.execute_sql(&host, first_sql).await.unwrap().unwrap();
+        assert_eq!(stream.execute_and_close(&host, last_script).await.is_err(), name == "refused");
+        let result = Stream::new(name).execute_and_close(&host, "DROP TABLE flight").await;
+        assert_eq!(result.is_err(), is_drop_refused, "{name}");
+        let rows = Stream::new(name).execute_sql(&host, "SELECT count(*) FROM booking").await.unwrap();
+        assert_eq!(rows.unwrap(), [[SqlValue::Integer(is_drop_refused.into())]], "{name}");
+        let rebuild = "PRAGMA foreign_keys = OFF; DROP TABLE IF EXISTS flight";
+        Stream::new(name).execute_and_close(&host, rebuild).await.unwrap();
     }
 }
 

@@ -52,6 +52,12 @@ impl Session {
         self.is_enabled(Setting::ForeignKeys)
     }
 
+    /// Makes a `DROP TABLE` with `ON DELETE` actions fail, because the client may rely on the
+    /// `PRAGMA foreign_keys = OFF` of a closed stream.
+    pub fn set_has_lost_pragma(&self, has_lost_pragma: bool) {
+        self.has_lost_pragma.set(has_lost_pragma);
+    }
+
     /// Fails as SQLite's `COMMIT` would for a deferred violation, and leaves the transaction open.
     pub fn check_deferred_constraints(&self) -> rusqlite::Result<()> {
         if self.get_active_connection().is_ok_and(|connection| connection.has_deferred_violations()) {
@@ -102,10 +108,10 @@ impl Session {
             WHERE tables.type = 'table' AND tables.name <> ?1 COLLATE NOCASE \
             AND keys.\"table\" = ?1 COLLATE NOCASE AND keys.on_delete NOT IN ('NO ACTION', 'RESTRICT')";
         let scope = self.foreign_key_scope.get();
-        if !(scope.was_disabled && self.enforces_foreign_keys()) {
+        if !((scope.was_disabled || self.has_lost_pragma.get()) && self.enforces_foreign_keys()) {
             return Ok(());
         }
-        if !scope.is_in_declared_transaction {
+        if scope.was_disabled && !scope.is_in_declared_transaction {
             let connection = self.get_usable_connection().map_err(convert_to_sql_error)?;
             connection.forbid_new_orphans();
             // The next application statement turns foreign keys on again.
@@ -119,9 +125,14 @@ impl Session {
             .collect::<Result<_, _>>()?;
         for child in children {
             if self.prepare(&format!("SELECT 1 FROM {}", quote_identifier(&child)))?.exists([])? {
+                let reason = if scope.was_disabled {
+                    "has no effect inside a transaction; run the pragma before BEGIN"
+                } else {
+                    "has ended with an earlier stream; send a table rebuild as one script, or delete the rows first"
+                };
                 let message = format!(
                     "DROP TABLE {parent} would run the ON DELETE action of {child}, because PRAGMA foreign_keys = OFF \
-                     has no effect inside a transaction; run the pragma before BEGIN"
+                     {reason}"
                 );
                 return Err(create_sql_error(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, message));
             }
