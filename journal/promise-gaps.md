@@ -1,7 +1,8 @@
 # Gaps between the promises
 
 A model that had not written pindb listed what the brief and the manual of 0.3.0 promise, and found 15 places where two statements
-disagree. Each was settled for 0.4.0 by a fix where a small one exists. Otherwise the pages now state the same condition.
+disagree. Each was settled for 0.4.0 by a fix where a small one exists. Otherwise the pages now state the same condition, and the
+gap is a [known issue](../README.md#known-issues) with the case named here. Only where an entry says so is the stronger promise impossible.
 
 ## Kept by a fix
 
@@ -14,36 +15,55 @@ disagree. Each was settled for 0.4.0 by a fix where a small one exists. Otherwis
 ## Fixed in part
 
 - **GP1, an old disk.** [A copy of a relay's files](bugs/known_old_relay_disk_loses_write.md) and
-  [damage to its last frame](bugs/known_damaged_last_frame_loses_write.md) are detected. A volume snapshot cannot be, so as the third loss
-  it can still lose a write. An empty disk never votes for earlier logs; the runbook's condition keeps it from being a third loss.
+  [damage to its last frame](bugs/known_damaged_last_frame_loses_write.md) are detected. So is an older volume snapshot. One from just before the write
+  [cannot be](bugs/relay_snapshot_loses_write.md), so as the third loss it can still lose that write (`relay_snapshot_loses_write`).
+  An empty disk never votes for earlier logs; the runbook's condition keeps it from being a third loss.
 - **GP5, isolation between entities.** [Most built-ins poll the CPU limit](bugs/known_builtin_outlasts_cpu_limit.md), and
   [calls without an effect start again](bugs/known_neighbor_resets_busy_instances.md) after a neighbor's endless loop. Calls that have
-  written, and calls from entities, still fail. Higher latency on shared cores is a limit of capacity in docs/limits.md.
+  written, and calls from entities, still fail (`endless_loop_fails_other_entities`). Higher latency on shared cores is a limit of capacity in docs/limits.md.
 - **GP6, lost archive data.** [The fork refuses a wrongly ordered copy](bugs/known_fork_of_slow_copy_loses_commits.md), and
   [a rolled-back manifest is detected](bugs/known_earlier_manifest_loses_writes.md). A destroyed object still needs a version, a backup or its
-  owner's copy. That the store keeps what it acknowledged is an assumption in docs/guarantees.md.
+  owner's copy. That the store keeps what it acknowledged is an assumption in docs/guarantees.md. A second copy of each
+  manifest would survive damage to one, at another put per change; it was not tried (`damaged_manifest_is_unrecoverable`).
 - **GP8, at most once for a key.** [Keys outlast an import, a restore and a deletion](bugs/known_keyed_write_reapplied_after_replacement.md),
-  the last for 10 minutes. Keys must expire to bound their size, so the command's help and the API's pages now name the lifetime.
+  the last for 10 minutes. The command's help and the API's pages now name the lifetime. Without conditions the promise is impossible:
+  an arbitrary key can be told from a new one only while it is stored, and keys that never expire would make a bounded database grow without
+  limit. A result can hold deleted rows, so returning it after a deletion contradicts erasure. Not tried: keeping a deleted entity's keys for
+  the whole lifetime, and keeping results across an import (`retry_does_not_get_first_result`).
 - **GP10, calls finish in moves and deploys.** Moves, deploys and shutdowns now also wait for WebSocket handlers and `waitUntil`. The waits
-  stay bounded, or one endless call would block them. docs/placement.md and docs/deployment.md now name the bounds.
+  stay at 5 s and 20 s, which docs/placement.md and docs/deployment.md now name. A shutdown needs a bound, since its supervisor kills the process.
+  A move or deploy could wait until each running call's deadline, which is at most an hour. That was not tried: calls that are held back during
+  the wait would time out instead, unless the move were postponed (`planned_move_ends_long_call`).
 - **GP13, erasure.** [`deleteAll()` erases all stored results](bugs/known_stored_results_outlast_delete_all.md).
-  [Full-text terms](bugs/known_deleted_fts_terms_stay_in_bucket.md) and the other remnants in docs/archive.md stay.
+  [Full-text terms](bugs/known_deleted_fts_terms_stay_in_bucket.md) and the other remnants in docs/archive.md stay
+  (`large_fts4_index_keeps_deleted_terms`, `rtree_keeps_deleted_entry`). Patching SQLite to overwrite deleted R-tree cells and the copies that
+  a rebalance leaves was not tried.
 
-## Not fixed
+## Not fixed, because the stronger promise is impossible
+
+- **GP4, archive lag.** A write is acknowledged before it is archived, and the store can fail between the two for any time, so no age can be
+  guaranteed (`archive_lag_exceeds_age_limit`). Later writes are refused at a size or an age. P5, docs/change-feed.md and docs/archive.md now
+  say that. [A backup waits for acknowledged commits](bugs/known_backup_complete_despite_archive_lag.md) if it can tell that a node runs.
+- **GP9, `call_interrupted` for a durable call.** A deletion or replacement ends an unfinished call, so it has no final result to return.
+  Since keys outlast both, a retry gets that code and does not run again. Finished calls are as in GP8, and share its case.
+  docs/guarantees.md now names the three operations that erase a result.
+
+## Not fixed, although a part or all of it is possible
 
 - **GP3, service through the loss of an owner and two relays.** A recovery
-  [must wait if a third relay has restarted](bugs/known_recovery_blocks_after_relay_restart.md), or it could lose a write. That is a known
-  issue. Ownership is in the object store, so a failover needs it. The backlog of 55 s is a limit of capacity.
-
-## Settled in the manual
-
-- **GP4, archive lag.** Nothing can be archived during an outage, so no age can be guaranteed. Writes are refused at a size or an age. P5,
-  docs/change-feed.md and docs/archive.md now say that. [A backup waits for acknowledged commits](bugs/known_backup_complete_despite_archive_lag.md).
-- **GP7, five relays and the loss of a site.** They need six nodes and three sites, which docs/limits.md, docs/deployment.md and
-  docs/comparison.md now state.
-- **GP9, `call_interrupted` for a durable call.** Since keys outlast a replacement, a retry gets that code and does not run again.
-  docs/guarantees.md now names the three operations that erase a result.
-- **GP11, read-only requests.** Migrations and the constructor run once for whichever event comes first. Refusing them would fail every
-  read of an entity after a deploy. docs/http-api.md now has the exception that docs/runtime.md had.
+  [must wait if a third relay has restarted](bugs/known_recovery_blocks_after_relay_restart.md), or it could lose a write
+  (`known_recovery_blocks_after_relay_restart`). Ownership is in the object store, so a failover needs it (`failover_waits_for_object_store`).
+  Avoiding that needs consensus among the nodes, a redesign that was not tried. The backlog of 55 s is
+  [now about 10 s](bugs/hot_entity_backlog_after_loss_of_standby.md), a limit of capacity.
+- **GP7, five relays and the loss of a site.** docs/limits.md, docs/deployment.md and docs/comparison.md now state that they need six nodes and
+  three sites. A host is never its own relay, so fewer nodes cannot give it five, and one site cannot survive its own loss. Of two sites, one
+  has three of the five relays, and so a quorum (`write_is_acknowledged_within_one_site`). A write could also wait for the other site. That
+  was not tried: every write would pay the round trip between the sites, and the loss of either would stop all writes.
+- **GP11, read-only requests.** Migrations and the constructor run once for whichever event comes first
+  (`read_only_call_runs_writing_constructor`). Refusing their writes would fail every read of an entity after a deploy. They could instead be
+  rolled back after the read, which was not tried: each read would repeat a migration of up to 10 minutes until the first write.
+  docs/http-api.md now has the exception that docs/runtime.md had.
 - **GP12, `internal`.** It is a bug or a damaged object. A retry repairs neither, and no client retries it. docs/http-api.md now agrees.
-- **GP14, old buckets.** No release after 0.1.0 reads its internal tables. docs/deployment.md now promises the upgrade from 0.2.0 on.
+  A separate code for damage was not tried; 0.3.0 documents `internal` for the change feed (`missing_segment_is_reported_as_bug`).
+- **GP14, old buckets.** No release after 0.1.0 reads its internal tables, and docs/deployment.md now promises the upgrade from 0.2.0 on.
+  A migration of those tables was not tried (`first_format_version_is_refused`, which imports such a table and does not run 0.1.0).

@@ -26,7 +26,7 @@ BINARY = str(Path(os.environ.get("PINDB_BINARY", "target/release/pindb")).resolv
 LABELS = ["PASS", "FAIL", "BROKEN"]  # Indexed by exit code.
 CASE_TIMEOUT_S = 150
 PREPARED_DIRECTORY = Path("target/cases").resolve()  # Written by scripts/test-cases.
-SERIAL_MARKER = "# run: serial"  # A case with this line generates or measures load, and runs alone.
+SERIAL_MARKER = "# run: serial"  # A case with this line is slow, or generates or measures load, and runs alone.
 MAX_HOST_RSS_MIB = 1536  # The 1 GiB target for a host, plus a 50% margin.
 MANIFEST = 'main = "index.js"\n'
 IMPORTS = 'import { Entity } from "pindb:runtime";\nimport { DurableObject } from "cloudflare:workers";\n'
@@ -124,10 +124,11 @@ class Cluster:
             self.processes.append(subprocess.Popen(command, cwd=self.directory, env=self.environment, **options))
         return self.processes[-1]
 
-    def run_command(self, *arguments: str, stdin: str = "") -> tuple[int, str]:
+    def run_command(self, *arguments: str, stdin: str = "", reads_bucket: bool = False) -> tuple[int, str]:
         """Run the CLI with `arguments` against this cluster, and return (exit_code, stdout and stderr)."""
+        target_option = "--config=.pindb/config/node-1.toml" if reads_bucket else "--cluster-file=.pindb"
         process = subprocess.run(
-            [BINARY, *arguments, "--cluster-file", ".pindb"],
+            [BINARY, *arguments, target_option],
             input=stdin,
             check=False,
             cwd=self.directory,
@@ -137,6 +138,12 @@ class Cluster:
             timeout=45,
         )
         return process.returncode, (process.stdout + process.stderr).strip()
+
+    def get_archived_sequence(self) -> int:
+        """Return the highest sequence that `pindb archive list` prints, or 0."""
+        exit_code, output = self.run_command("archive", "list", reads_bucket=True)
+        require_condition(exit_code == 0, f"archive list exited with {exit_code}: {output}")
+        return max((json.loads(line)["sequence"] for line in output.splitlines() if line.startswith("{")), default=0)
 
     def write_application(self, directory_name: str, source: str, manifest: str = MANIFEST) -> None:
         (self.directory / directory_name).mkdir(exist_ok=True)
@@ -191,6 +198,10 @@ class Cluster:
     def get_location(self, entity: str, target: str = "node-1") -> dict[str, Any]:
         path = f"/v1/entities/{entity}/location"
         return retry_request(lambda: self.send_request("GET", path, target=target, timeout_s=3)).require_success().json
+
+    def move_entity(self, entity: str, node_id: str) -> None:
+        self.send_request("PUT", f"/v1/entities/{entity}/pin", {"node": node_id}, timeout_s=60).require_success()
+        wait_until(lambda: self.get_location(entity)["owner"] == node_id, f"the move of {entity} to {node_id}", 40)
 
     def set_faults(self, path: str, **faults: Any) -> None:
         self.send_request("PUT", path, faults, target=self.description["fault_url"]).require_success()
