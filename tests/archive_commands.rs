@@ -290,3 +290,17 @@ async fn an_earlier_log_manifest_is_accepted_only_in_a_declared_copy() {
     archive.put_object("recovery/relays/node-1", "damaged").await.unwrap();
     cluster.run_command(&arguments).await.expect_failure("the archive is damaged");
 }
+
+#[tokio::test]
+async fn a_group_that_its_creator_never_published_blocks_neither_backups_nor_listings() {
+    let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
+    let path = format!("cluster/groups/{:016x}", pindb_protocol::PlacementGroup::for_site("new").0);
+    let manifest = json!({ "site": "new", "root_count": 2, "is_initialized": false });
+    open_archive(&config_path).create_manifest(&path, manifest).await.unwrap();
+
+    run_copy_command(&cluster, &config_path, ["backup", "backup"], &[]).await.expect_success();
+    wait_until("the listing succeeds", async || {
+        cluster.run_command(&["entity", "list"]).await.is_success.then_some(())
+    })
+    .await;
+}

@@ -26,9 +26,10 @@ fn format_path(group: PlacementGroup) -> String {
 }
 
 impl Cluster {
-    /// Asks the object store, since this node may not have heard of every site.
+    /// Asks the object store, since this node may not have heard of every site. Hosts then claim the partitions of a
+    /// group whose creator stopped before another node had heard of it.
     pub async fn read_placement_groups(&self) -> Result<Vec<PlacementGroup>, ArchiveError> {
-        list_placement_groups(&self.archive).await
+        load_groups(self).await
     }
 }
 
@@ -56,6 +57,11 @@ pub async fn list_missing_manifests(archive: &Archive) -> Result<Vec<String>, Ar
     Ok(group_paths
         .chain(expected.difference(&stored).map(|partition| format!("partitions/{partition}")))
         .collect())
+}
+
+/// Whether the manifest of `group` records that all of its root partitions were created.
+pub async fn is_group_initialized(archive: &Archive, group: PlacementGroup) -> Result<bool, ArchiveError> {
+    Ok(read_group_manifest(archive, group).await?.is_some_and(|manifest| manifest.is_initialized))
 }
 
 async fn read_group_manifest(
@@ -101,13 +107,13 @@ fn publish_group(cluster: &Cluster, group: PlacementGroup, manifest: &GroupManif
     }
 }
 
-/// Adds the groups that no running node has announced, such as those of sites that are down.
-pub(crate) async fn load_groups(cluster: &Cluster) -> Result<(), ArchiveError> {
+/// Adds the groups that no running node has announced, such as those of sites that are down. Returns all groups.
+pub(crate) async fn load_groups(cluster: &Cluster) -> Result<Vec<PlacementGroup>, ArchiveError> {
     let groups = list_placement_groups(&cluster.archive).await?;
     let is_unknown = |group: &_| cluster.membership.read_directory().routes().get_group(*group).is_none();
-    let unknown_groups: Vec<_> = groups.into_iter().filter(is_unknown).collect();
+    let unknown_groups: Vec<_> = groups.iter().copied().filter(is_unknown).collect();
     futures::future::try_join_all(unknown_groups.into_iter().map(|group| read_group(cluster, group))).await?;
-    Ok(())
+    Ok(groups)
 }
 
 /// Creates the group of `site`, or the default group, unless it exists. Returns once it is initialized.

@@ -39,7 +39,7 @@ pub use clock::ClusterClock;
 pub use cluster::{Cluster, ClusterOptions};
 pub use config::ClusterConfig;
 pub use fact::{FailoverEvent, PinTarget};
-pub use groups::{list_missing_manifests, list_placement_groups};
+pub use groups::{is_group_initialized, list_missing_manifests, list_placement_groups};
 pub use membership::acceptance::{
     create_accepted_peers, read_boot_version, read_registered_boot_id, record_boot,
 };

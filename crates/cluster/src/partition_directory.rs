@@ -9,7 +9,7 @@ use crate::groups::load_groups;
 impl Cluster {
     /// Makes [`PartitionDirectory::list_groups`] include every group that exists now.
     pub async fn load_all_groups(&self) -> Result<(), ArchiveError> {
-        load_groups(self).await
+        load_groups(self).await.map(drop)
     }
 }
 

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use futures::{StreamExt, stream};
 use pindb_api::{SharedManifest, find_bundle_problems};
 use pindb_archive::{Archive, VerificationReport};
-use pindb_cluster::{PINS_PATH, list_missing_manifests, list_placement_groups};
+use pindb_cluster::{PINS_PATH, is_group_initialized, list_missing_manifests, list_placement_groups};
 use pindb_protocol::PlacementGroup;
 use pindb_replication::DECISIONS_PATH;
 use serde::de::IgnoredAny;
@@ -146,10 +146,14 @@ pub(crate) async fn verify_copy(
     report.problems.extend(find_metadata_problems(archive).await?);
     let groups: BTreeSet<PlacementGroup> = list_placement_groups(archive).await?.into_iter().collect();
     let partitioned_groups = archive.list_root_partitions().await?.iter().map(|root| root.group).collect();
-    report.problems.extend(groups.symmetric_difference(&partitioned_groups).map(|group| {
-        let missing = if groups.contains(group) { "partition" } else { "group" };
-        format!("placement group {:016x} has no {missing} manifest", group.0)
-    }));
+    for &group in groups.symmetric_difference(&partitioned_groups) {
+        // The first node of a site can stop before any host has created a partition of the site's group.
+        if groups.contains(&group) && matches!(is_group_initialized(archive, group).await, Ok(false)) {
+            continue;
+        }
+        let missing = if groups.contains(&group) { "partition" } else { "group" };
+        report.problems.push(format!("placement group {:016x} has no {missing} manifest", group.0));
+    }
     if report.partition_count == 0 {
         report.problems.push("the copy holds no partition".into());
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use pindb_protocol::{EntityKey, EntityMetadata, PartitionId, PlacementGroup};
+use pindb_protocol::{EntityKey, EntityMetadata, NodeId, PartitionId, PlacementGroup};
 use pindb_runtime::{CallError, EntityListing, ErrorCode, ListQuery};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -118,9 +118,21 @@ async fn collect_round(
     groups: &[PlacementGroup],
     entities: &mut BTreeMap<EntityKey, EntityMetadata>,
 ) -> ApiResult<Option<EntityKey>> {
-    let listings = node.query_all_nodes(query).await.replies;
-    let partitions = listings.values().flat_map(|listing| listing.partitions.iter().copied()).collect();
-    if !groups.iter().all(|&group| covers_group(&partitions, group)) {
+    let is_complete = |listings: &BTreeMap<NodeId, EntityListing>| {
+        let partitions = listings.values().flat_map(|listing| listing.partitions.iter().copied()).collect();
+        groups.iter().all(|&group| covers_group(&partitions, group))
+    };
+    // A node that is down may be silent, so it is asked only if the others lack a partition.
+    let down_nodes = node.cluster.list_nodes().into_iter().filter(|status| !status.state.is_running());
+    let down_ids = BTreeSet::from_iter(down_nodes.map(|status| status.id));
+    let query_nodes = |is_down| {
+        node.query_groups(query, node.group_nodes_by_site(|node_id| down_ids.contains(node_id) == is_down))
+    };
+    let mut listings = query_nodes(false).await.replies;
+    if !is_complete(&listings) {
+        listings.extend(query_nodes(true).await.replies);
+    }
+    if !is_complete(&listings) {
         return Err(ApiError::new(
             ErrorCode::NoOwner,
             "the list would be incomplete, because a partition has no reachable owner",
