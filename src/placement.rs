@@ -1,5 +1,6 @@
 //! `pindb node drain`, `undrain` and `remove`, and `pindb entity move` and `unpin`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
@@ -72,15 +73,23 @@ async fn wait_until_drained(client: &Client, node_id: &str, timeout: Duration) -
     }
     let start_time = Instant::now();
     let progress = indicatif::ProgressBar::new_spinner();
+    let mut required_ids = BTreeSet::from([node_id.into()]);
     loop {
         let list: NodeList = client.request_json(Method::GET, "/v1/nodes", None).await?;
-        let node = list.nodes.into_iter().find(|node| node.id.as_str() == node_id);
+        // The counts omit the partitions and the log of a node without a `url`, whose record the answering node lacks.
+        required_ids
+            .extend(list.nodes.iter().filter(|node| !node.url.is_empty()).map(|node| node.id.clone()));
+        let unknown_node =
+            list.nodes.iter().find(|node| node.url.is_empty() && required_ids.contains(&node.id));
+        let node = list.nodes.iter().find(|node| node.id.as_str() == node_id);
         let NodeStatus { partition_count, relayed_log_count, .. } = node.context("the node was removed")?;
-        if partition_count + relayed_log_count == 0 {
-            return Ok(());
-        }
-        let message =
-            format!("{node_id} still owns {partition_count} partitions and relays {relayed_log_count} logs");
+        let message = match unknown_node {
+            Some(unknown_node) => format!("the node that answers has not heard from {}", unknown_node.id),
+            None if partition_count + relayed_log_count == 0 => return Ok(()),
+            None => format!(
+                "{node_id} still owns {partition_count} partitions and relays {relayed_log_count} logs"
+            ),
+        };
         ensure!(
             start_time.elapsed() < timeout,
             "{message}; draining needs another active host and four active relays"

@@ -34,7 +34,9 @@ use crate::SecurityConfig;
 use crate::draining_body::{ClientBody, DrainingBody};
 use crate::node::Node;
 use crate::request_log::{Traceparent, log_request};
-use crate::routes::{ApiError, Caller, ClientId, call_method, split_call_path};
+use crate::routes::{
+    ApiError, Caller, ClientId, call_method, lacks_cluster_state, split_call_path, wait_for_cluster_state,
+};
 
 mod admission;
 mod connection;
@@ -265,8 +267,10 @@ impl HttpServer {
         let (request_id, uri) = (get_request_id(&request), request.uri().clone());
         let traceparent = Traceparent::from_headers(request.headers());
         let (origins, client_id) = (&self.node.http_config.cors_origins, ClientId(connection.client_id));
+        let is_starting = lacks_cluster_state(&self.node);
         // Calls bypass the router, which would copy their path segments.
         let is_direct_call = request.method() == Method::POST
+            && !is_starting
             && split_call_path(uri.path()).is_some()
             && (origins.is_empty() || !request.headers().contains_key(header::ORIGIN));
         let account = (!is_anonymous && is_repeatable(&request)).then(|| connection.output.clone());
@@ -277,7 +281,16 @@ impl HttpServer {
             let route_request = move |mut request: Request<Body>| {
                 request.extensions_mut().insert(client_id);
                 request.extensions_mut().insert(self.node.clone());
-                self.router.clone().call(request).map(|Ok(response)| response).boxed()
+                let mut router = self.router.clone();
+                if !is_starting {
+                    return router.call(request).map(|Ok(response)| response).boxed();
+                }
+                let node = self.node.clone();
+                let response = async move {
+                    wait_for_cluster_state(&node, &mut request).await?;
+                    Ok::<_, ApiError>(router.call(request).await)
+                };
+                response.map(IntoResponse::into_response).boxed()
             };
             Box::pin(crate::cors::apply_policy(origins, request.map(Body::new), route_request)).right_future()
         };

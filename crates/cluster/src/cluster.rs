@@ -9,7 +9,7 @@ use pindb_archive::Archive;
 use pindb_protocol::{CommitLog, LogEnded, NodeId, PartitionHost, PlacementGroup};
 use pindb_replication::{LogConfig, RelayService};
 use pindb_transport::NodeContext;
-use tokio::sync::watch;
+use tokio::sync::{SetOnce, watch};
 
 use crate::absent_nodes::{AbsentNodes, track_absent_nodes};
 use crate::clock::{ClusterClock, synchronize_clock};
@@ -72,6 +72,7 @@ pub struct Cluster {
     pub(crate) route_waiters: RouteWaiters,
     pub(crate) is_shutting_down: AtomicBool,
     pub(crate) drain_reasons: Mutex<DrainReasons>,
+    joined: SetOnce<()>,
 }
 
 impl Cluster {
@@ -98,6 +99,7 @@ impl Cluster {
             route_waiters: RouteWaiters::default(),
             is_shutting_down: AtomicBool::new(false),
             drain_reasons: Mutex::default(),
+            joined: SetOnce::new(),
         });
         register_service(&cluster);
         cluster.membership.context.tasks.spawn(cluster.clone().join(description, host, relay));
@@ -139,7 +141,7 @@ impl Cluster {
         tasks.spawn(run_membership(membership.clone(), self.archive.clone()));
         tasks.spawn(monitor_registration(membership.clone(), self.archive.clone()));
         tasks.spawn(accept_remaining_nodes(membership.clone()));
-        tasks.spawn(synchronize_clock(membership.clone(), self.clock.clone()));
+        tasks.spawn(synchronize_clock(self.clone()));
         tasks.spawn(request_missing_vouchers(membership.clone()));
         tasks.spawn(update_gauges(self.clone()));
         tasks.spawn(self.clone().suspend_duplicates_in_overload());
@@ -156,6 +158,7 @@ impl Cluster {
         }
         membership.wait_for_directory(|directory| directory.site_view().is_complete.then_some(())).await;
         tracing::debug!("joined the cluster");
+        _ = self.joined.set(());
         let start_recovery = |&log_id| tasks.spawn(recover_own_log(self.clone(), log_id));
         let recoveries = Vec::from_iter(registration.log_ids.iter().map(start_recovery));
         if let Some(host) = host {
@@ -210,6 +213,19 @@ impl Cluster {
                 .map(drop)
         };
         self.membership.wait_for_directory(is_registered).await;
+    }
+
+    /// Whether the directory has had the facts of every reachable site.
+    pub fn has_joined(&self) -> bool {
+        self.joined.initialized()
+    }
+
+    pub async fn wait_until_joined(&self) {
+        self.joined.wait().await;
+    }
+
+    pub fn clock(&self) -> &ClusterClock {
+        &self.clock
     }
 
     /// Returns once another process has registered this node's id, or an operator has removed the node.

@@ -54,8 +54,6 @@ pub(crate) async fn start_node(
     let metrics = install_recorder(&tasks)?;
     let crash_reporter = CrashReporter::install_handler()?;
     let system_environment = Arc::new(SystemEnvironment::default());
-    let clock = ClusterClock::new(system_environment.clone());
-    let environment: Arc<dyn Environment> = clock.clone();
     let has_role = |role| config.node.roles.contains(&role);
     let data_directory = &config.node.data_directory;
 
@@ -70,8 +68,13 @@ pub(crate) async fn start_node(
             .transpose()
     };
     let node_id = config.node.id.as_str().into();
-    let startup_server =
-        StartupServer::start(client_listener, create_acceptor(&config.security)?, node_id, metrics.clone());
+    let startup_server = StartupServer::start(
+        client_listener,
+        create_acceptor(&config.security)?,
+        node_id,
+        config.http.clone(),
+        metrics.clone(),
+    );
 
     // A former relay gets no new logs, but recoveries need those on its disk.
     let relay_directory = data_directory.join(RELAY_DIRECTORY);
@@ -83,8 +86,10 @@ pub(crate) async fn start_node(
     let faults = config
         .simulation
         .as_ref()
-        .map(|simulation| FaultInjector::new(simulation, system_environment, relay_disk.clone()));
+        .map(|simulation| FaultInjector::new(simulation, system_environment.clone(), relay_disk.clone()));
     let faults = faults.transpose()?;
+    let clock = ClusterClock::new(system_environment);
+    let environment: Arc<dyn Environment> = clock.clone();
 
     let store = connect_store(&config, faults.as_ref(), ReqwestConnector::default())?;
     let background_store = connect_store(&config, faults.as_ref(), PacedConnector)?;

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
 use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
+use futures::FutureExt;
 use hyper::body::Incoming;
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use metrics_exporter_prometheus::PrometheusHandle;
 use pindb_protocol::NodeId;
-use pindb_runtime::ErrorCode;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, SetOnce};
@@ -21,14 +22,16 @@ use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::{ACCEPT_RETRY_INTERVAL, HttpServer, MAX_HEADER_BYTES};
+use crate::HttpConfig;
+use crate::draining_body::DrainingBody;
 use crate::node::Node;
 use crate::owner_proxy::NODE_ID_HEADER;
 use crate::process_metrics::render_metrics;
-use crate::routes::ApiError;
+use crate::routes::wait_for_startup_step;
 
 /// A usual start or its refusal is shorter, and its connections wait in the listener's backlog.
 const ACCEPT_DELAY: Duration = Duration::from_secs(3);
-/// Limits the wait of a request for the start, and the time for which a connection takes requests.
+/// Limits the time for which a connection takes requests.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 4096;
 
@@ -40,6 +43,7 @@ pub struct StartupServer {
 
 struct StartupState {
     node_id: NodeId,
+    config: HttpConfig,
     tls_acceptor: Option<TlsAcceptor>,
     metrics: PrometheusHandle,
     server: SetOnce<Arc<HttpServer>>,
@@ -50,10 +54,11 @@ impl StartupServer {
         listener: TcpListener,
         tls_acceptor: Option<TlsAcceptor>,
         node_id: NodeId,
+        config: HttpConfig,
         metrics: PrometheusHandle,
     ) -> Self {
         let listener = Arc::new(listener);
-        let state = Arc::new(StartupState { node_id, tls_acceptor, metrics, server: SetOnce::new() });
+        let state = Arc::new(StartupState { node_id, config, tls_acceptor, metrics, server: SetOnce::new() });
         let accept_task =
             AbortOnDropHandle::new(tokio::spawn(state.clone().accept_connections(listener.clone())));
         Self { listener, state, accept_task }
@@ -120,7 +125,7 @@ impl StartupState {
         }
     }
 
-    async fn serve_request(&self, request: Request<Incoming>) -> Response {
+    async fn serve_request(&self, mut request: Request<Incoming>) -> Response {
         if !self.server.initialized() {
             match request.uri().path() {
                 "/healthz" => return ([(NODE_ID_HEADER, self.node_id.to_string())], "ok\n").into_response(),
@@ -131,9 +136,15 @@ impl StartupState {
                 _ => {}
             }
         }
-        let Ok(server) = timeout(CONNECTION_TIMEOUT, self.server.wait()).await else {
-            return ApiError::new(ErrorCode::Unavailable, "the node is starting").into_response();
-        };
-        server.serve_request(request, &server.create_connection(), false).await
+        match wait_for_startup_step(request.headers_mut(), self.config.default_timeout_ms, self.server.wait())
+            .await
+        {
+            Ok(server) => server.serve_request(request, &server.create_connection(), false).await,
+            Err(error) => {
+                let request = DrainingBody::wrap_request(request).map(Body::new);
+                let refuse_request = |_| std::future::ready(error.into_response()).boxed();
+                crate::cors::apply_policy(&self.config.cors_origins, request, refuse_request).await
+            }
+        }
     }
 }

@@ -14,6 +14,7 @@ pub(crate) use self::entity_listing::find_first_entity;
 pub(crate) use self::error::ApiError;
 use self::error::ApiResult;
 pub(crate) use self::extractors::{Caller, ClientId};
+pub(crate) use self::startup_wait::{lacks_cluster_state, wait_for_cluster_state, wait_for_startup_step};
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest;
 
@@ -38,6 +39,7 @@ mod placement;
 mod quarantine;
 mod recoveries;
 mod request_body;
+mod startup_wait;
 mod tokens;
 mod web_socket_handshake;
 mod web_sockets;

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use pindb_archive::{Archive, ArchiveError};
 use pindb_executor::{Environment, Timer};
-use tokio::sync::watch;
+use tokio::sync::SetOnce;
 
 use self::offset_bounds::OffsetBounds;
 pub(crate) use self::synchronization::synchronize_clock;
@@ -24,7 +24,7 @@ pub struct ClusterClock {
     /// Cluster time minus monotonic time.
     offset_us: AtomicI64,
     object_store_sample: OnceLock<OffsetBounds>,
-    is_synchronized: watch::Sender<bool>,
+    synchronized: SetOnce<()>,
 }
 
 /// Returns the local wall time minus the monotonic time. The thread can be preempted between the two readings, so
@@ -44,7 +44,7 @@ impl ClusterClock {
             offset_us: measure_local_offset_us(&*local).into(),
             local,
             object_store_sample: OnceLock::new(),
-            is_synchronized: watch::Sender::new(false),
+            synchronized: SetOnce::new(),
         })
     }
 
@@ -64,9 +64,17 @@ impl ClusterClock {
     }
 
     /// Returns once another machine's clock has confirmed or corrected cluster time.
-    pub(crate) async fn wait_until_synchronized(&self) {
-        let mut is_synchronized = self.is_synchronized.subscribe();
-        is_synchronized.wait_for(|&is_synchronized| is_synchronized).await.expect("self holds the sender");
+    pub async fn wait_until_synchronized(&self) {
+        self.synchronized.wait().await;
+    }
+
+    /// Whether cluster time is synchronized, or agrees with the object store's clock to about a second.
+    pub fn is_confirmed(&self) -> bool {
+        self.synchronized.initialized()
+            || self
+                .object_store_sample
+                .get()
+                .is_some_and(|sample| sample.contains_offset(self.get_offset_us()))
     }
 
     fn get_offset_us(&self) -> i64 {

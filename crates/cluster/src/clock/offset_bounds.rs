@@ -33,6 +33,10 @@ impl OffsetBounds {
         (self.min_us..=self.max_us).contains(&offset_us)
     }
 
+    pub fn overlaps(self, other: Self) -> bool {
+        self.min_us <= other.max_us && other.min_us <= self.max_us
+    }
+
     /// Returns the first of `preferred_offsets_us` that is within the bounds, or else their midpoint.
     pub fn select_offset_us(self, preferred_offsets_us: [i64; 2]) -> i64 {
         let preferred = preferred_offsets_us.into_iter().find(|&offset_us| self.contains_offset(offset_us));

@@ -11,6 +11,7 @@ use pindb_protocol::{NodeId, ProtocolVersion};
 
 use super::offset_bounds::{OffsetBounds, TOLERANCE_US};
 use super::{ClusterClock, measure_local_offset_us};
+use crate::Cluster;
 use crate::membership::Membership;
 use crate::messages::{GetTime, send_request};
 
@@ -46,13 +47,14 @@ fn select_peers(membership: &Membership) -> Vec<NodeId> {
     candidates.into_iter().take(PEER_COUNT).map(|(.., node_id)| node_id.clone()).collect()
 }
 
-/// Samples the local clock and those of `peers`. It returns early once a majority confirms cluster time.
+/// Samples the local clock and those of `peers`. With `can_return_early`, it returns once a majority confirms cluster time.
 async fn collect_samples(
     membership: &Membership,
     clock: &ClusterClock,
     peers: &[NodeId],
+    can_return_early: bool,
 ) -> Vec<OffsetBounds> {
-    let is_synchronized = *clock.is_synchronized.borrow();
+    let is_synchronized = clock.synchronized.initialized();
     let mut replies = FuturesUnordered::from_iter(peers.iter().enumerate().map(|(index, peer)| async move {
         if is_synchronized && index >= peers.len().div_ceil(2) {
             tokio::time::sleep(OTHER_PEERS_DELAY).await;
@@ -66,32 +68,71 @@ async fn collect_samples(
         samples.extend(sample);
         let agreeing_count =
             samples.iter().filter(|sample| sample.contains_offset(clock.get_offset_us())).count();
-        if 2 * agreeing_count > peers.len() + 1 {
+        if can_return_early && 2 * agreeing_count > peers.len() + 1 {
             break;
         }
     }
     samples
 }
 
+/// Returns the object store's sample if it is further from `offset_us` than the sample of a peer is wide.
+fn find_contradicting_store_sample(clock: &ClusterClock, offset_us: i64) -> Option<OffsetBounds> {
+    let margin_us = REPLY_TIMEOUT.as_micros() as i64 + 2 * TOLERANCE_US;
+    clock
+        .object_store_sample
+        .get()
+        .copied()
+        .filter(|sample| !sample.widen_by(margin_us).contains_offset(offset_us))
+}
+
+/// Whether `samples` would contradict `store_sample` even if every registered node answered. The first nodes to start
+/// can be a minority that shares a wrong time source.
+async fn can_overrule_store(cluster: &Cluster, samples: &[OffsetBounds], store_sample: OffsetBounds) -> bool {
+    let contradicting_count = samples.iter().filter(|sample| !sample.overlaps(store_sample)).count();
+    let is_decisive =
+        |clock_count: usize| 2 * contradicting_count > clock_count || samples.len() >= clock_count;
+    if is_decisive(PEER_COUNT + 1) {
+        return true;
+    }
+    if !is_decisive(cluster.list_nodes().len()) {
+        return false;
+    }
+    let unknown_ids = cluster.wait_for_registered_nodes().await;
+    unknown_ids.is_ok_and(|unknown_ids| is_decisive(cluster.list_nodes().len() + unknown_ids.len()))
+}
+
 /// Returns whether two peers answered. Without enough samples, cluster time keeps running on the monotonic clock.
-async fn update_offset(membership: &Membership, clock: &ClusterClock) -> bool {
-    let mut samples = collect_samples(membership, clock, &select_peers(membership)).await;
-    let has_two_peers = samples.len() > 2;
-    if !has_two_peers && !*clock.is_synchronized.borrow() {
+/// `is_starting` means that no earlier call returned true.
+async fn update_offset(cluster: &Cluster, is_starting: bool) -> bool {
+    let (membership, clock) = (&cluster.membership, &cluster.clock);
+    let can_return_early =
+        !is_starting || find_contradicting_store_sample(clock, clock.get_offset_us()).is_none();
+    let mut samples = collect_samples(membership, clock, &select_peers(membership), can_return_early).await;
+    let node_sample_count = samples.len();
+    let has_two_peers = node_sample_count > 2;
+    if !has_two_peers && !clock.synchronized.initialized() {
         samples.extend(clock.object_store_sample.get());
     }
     let Some(median) = OffsetBounds::compute_median(&samples) else { return false };
     // Cluster time steps only if it must. A correct local clock is more exact than an estimate over the network.
     let offset_us = median.select_offset_us([clock.get_offset_us(), measure_local_offset_us(&*clock.local)]);
+    if is_starting
+        && let Some(store_sample) = find_contradicting_store_sample(clock, offset_us)
+        && !can_overrule_store(cluster, &samples[..node_sample_count], store_sample).await
+    {
+        return false;
+    }
     let step_us = offset_us.saturating_sub(clock.offset_us.swap(offset_us, Ordering::Relaxed));
     if step_us != 0 {
         tracing::warn!(step_ms = step_us / 1000, "stepped cluster time to the median of the peers' clocks");
     }
-    clock.is_synchronized.send_replace(true);
+    _ = clock.synchronized.set(());
     has_two_peers
 }
 
-pub(crate) async fn synchronize_clock(membership: Arc<Membership>, clock: Arc<ClusterClock>) {
+pub(crate) async fn synchronize_clock(cluster: Arc<Cluster>) {
+    let (membership, clock) = (&cluster.membership, &cluster.clock);
+    let mut is_starting = true;
     let measure_skew_us = || measure_local_offset_us(&*clock.local).saturating_sub(clock.get_offset_us());
     let (mut due_time, mut has_two_peers) = (membership.get_time() + SYNCHRONIZATION_INTERVAL, false);
     loop {
@@ -99,9 +140,10 @@ pub(crate) async fn synchronize_clock(membership: Arc<Membership>, clock: Arc<Cl
         if is_due || !has_two_peers || measure_skew_us().saturating_abs() > TOLERANCE_US {
             // A starting node first learns its peers, since their clocks are read more exactly than the object store's.
             let knows_peers = membership.read_directory().iter_nodes().nth(2).is_some();
-            has_two_peers = knows_peers && update_offset(&membership, &clock).await;
+            has_two_peers = knows_peers && update_offset(&cluster, is_starting).await;
+            is_starting &= !has_two_peers;
         }
-        let is_synchronized = *clock.is_synchronized.borrow();
+        let is_synchronized = clock.synchronized.initialized();
         if is_due {
             due_time = membership.get_time() + SYNCHRONIZATION_INTERVAL;
         }

@@ -1,0 +1,67 @@
+//! Delays the requests that a starting node cannot answer yet, within their timeouts.
+
+use std::time::Duration;
+
+use axum::http::{HeaderMap, Request};
+use futures::FutureExt;
+use pindb_runtime::{CallError, ErrorCode};
+use tokio::time::{Instant, timeout};
+
+use super::error::ApiResult;
+use super::extractors::{Caller, parse_choice, parse_timeout_ms};
+use crate::node::Node;
+
+const MAX_WAIT: Duration = Duration::from_secs(10);
+
+/// Waits for `step`, and subtracts the elapsed time from the timeout in `headers`. Fails with `unavailable` after that
+/// timeout or `MAX_WAIT`.
+pub(crate) async fn wait_for_startup_step<T>(
+    headers: &mut HeaderMap,
+    default_timeout_ms: u64,
+    step: impl Future<Output = T>,
+) -> ApiResult<T> {
+    let mut step = std::pin::pin!(step);
+    if let Some(output) = step.as_mut().now_or_never() {
+        return Ok(output);
+    }
+    let (start_time, timeout_ms) = (Instant::now(), parse_timeout_ms(headers)?.unwrap_or(default_timeout_ms));
+    if let Ok(output) = timeout(Duration::from_millis(timeout_ms).min(MAX_WAIT), step).await
+        && let remaining_ms @ 1.. = timeout_ms.saturating_sub(start_time.elapsed().as_millis() as u64)
+    {
+        headers.insert("pindb-timeout-ms", remaining_ms.into());
+        return Ok(output);
+    }
+    // An earlier request with the key may have committed.
+    let is_outcome_unknown = headers.contains_key("idempotency-key")
+        && !parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?
+        && parse_choice(headers, "pindb-outcome", [("key", true), ("request", false)])?;
+    let create_error = if is_outcome_unknown { CallError::unknown } else { CallError::not_applied };
+    Err(create_error(ErrorCode::Unavailable, "the node is starting").into())
+}
+
+/// Whether [`wait_for_cluster_state`] can delay a request.
+pub(crate) fn lacks_cluster_state(node: &Node) -> bool {
+    !node.cluster.has_joined() || !node.cluster.clock().is_confirmed()
+}
+
+/// Waits until the node has the cluster time and the directory, as far as `request` needs them.
+pub(crate) async fn wait_for_cluster_state<B>(node: &Node, request: &mut Request<B>) -> ApiResult<()> {
+    let path = request.uri().path();
+    if !path.starts_with("/v1/") {
+        return Ok(());
+    }
+    let is_token_route = path.starts_with("/v1/token");
+    // A request to an entity waits for the entity's route instead.
+    let needs_directory = !path.starts_with("/v1/entities/") || path.ends_with("/pin");
+    let (headers, default_timeout_ms) = (request.headers_mut(), node.http_config.default_timeout_ms);
+    let has_permanent_token =
+        Caller::authenticate(headers, node).is_ok_and(|Caller(grant)| grant.expiry_time_ms.is_none());
+    let clock = node.cluster.clock();
+    if (is_token_route || !has_permanent_token) && !clock.is_confirmed() {
+        wait_for_startup_step(headers, default_timeout_ms, clock.wait_until_synchronized()).await?;
+    }
+    if needs_directory && Caller::authenticate(headers, node).is_ok() {
+        wait_for_startup_step(headers, default_timeout_ms, node.cluster.wait_until_joined()).await?;
+    }
+    Ok(())
+}
