@@ -25,8 +25,12 @@ export class Ledger extends Entity {
 const NAME: &str = "site:site-2:a";
 
 async fn start_cluster() -> TestCluster {
+    start_cluster_with_source(APPLICATION).await
+}
+
+async fn start_cluster_with_source(source: &str) -> TestCluster {
     let arguments = ["--nodes", "5", "--sites", "5", "--set", "host.partition_drain_timeout_ms=20000"];
-    TestCluster::start_with_source(APPLICATION, &arguments).await
+    TestCluster::start_with_source(source, &arguments).await
 }
 
 fn build_entity_request(cluster: &TestCluster, method: Method, suffix: &str) -> reqwest::RequestBuilder {
@@ -121,16 +125,9 @@ async fn a_shutdown_answers_the_first_request_of_a_new_connection() {
     cluster.wait_until_exited("node-1").await;
 }
 
-#[tokio::test]
-async fn a_closed_partition_answers_reads_until_the_object_store_lets_its_move_finish() {
-    let cluster = start_cluster().await;
-    let send_sql = |sql: &str| {
-        send_request(
-            build_entity_request(&cluster, Method::POST, "/sql")
-                .json(&json!({ "statements": [{ "sql": sql }] })),
-        )
-    };
-    let call = start_transfer(&cluster, 8000).await;
+/// Returns once the partition of `NAME` has closed, and its move waits for the failing object store.
+async fn stall_move(cluster: &TestCluster) {
+    let call = start_transfer(cluster, 8000).await;
     send_request(cluster.build_request("node-1", Method::PUT, "/v1/nodes/node-2/drain")).await;
     // A draining partition starts no export, and has passed the check of the object store.
     wait_until("the drain has started", async || {
@@ -148,6 +145,18 @@ async fn a_closed_partition_answers_reads_until_the_object_store_lets_its_move_f
         (send_request(write.json(&body)).await.0 == 503).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_closed_partition_answers_reads_until_the_object_store_lets_its_move_finish() {
+    let cluster = start_cluster().await;
+    let send_sql = |sql: &str| {
+        send_request(
+            build_entity_request(&cluster, Method::POST, "/sql")
+                .json(&json!({ "statements": [{ "sql": sql }] })),
+        )
+    };
+    stall_move(&cluster).await;
     let write = tokio::spawn(send_sql("INSERT INTO entries VALUES ('later')"));
     let (status, body) = send_sql("SELECT value FROM entries").await;
     assert_eq!((status, &body["results"][0]["rows"]), (200, &json!([["debit"], ["credit"]])), "{body}");
@@ -195,4 +204,61 @@ async fn calls_without_a_key_keep_their_order_while_a_failover_waits_for_the_obj
     let query = json!({ "statements": [{ "sql": "SELECT value FROM entries ORDER BY rowid" }] });
     let body = send_request(build_entity_request(&cluster, Method::POST, "/sql").json(&query)).await.1;
     assert_eq!(body["results"][0]["rows"], json!(Vec::from_iter((0..CALL_COUNT).map(|index| [index]))));
+}
+
+#[tokio::test]
+async fn a_constructor_has_no_effect_on_a_former_owner() {
+    let constructor = r#"constructor(ctx, env) {
+      super(ctx, env);
+      if (ctx.storage.sql.exec("SELECT * FROM entries").toArray().at(-1)?.value !== "credit") return;
+      ctx.blockConcurrencyWhile(async () => {
+        await env.Ledger.getByName("site:site-1:bonuses").appendValue("bonus");
+        this.appendValue("granted");
+      });
+    }
+    static migrations"#;
+    let cluster = start_cluster_with_source(&APPLICATION.replace("static migrations", constructor)).await;
+    let (bonuses, query) =
+        (cluster.get_entity("Ledger", "site:site-1:bonuses"), [Statement::new("SELECT * FROM entries")]);
+    assert_eq!(bonuses.query_sql(&query).await.unwrap()[0].rows.len(), 0);
+    stall_move(&cluster).await;
+    let path = format!("/v1/entities/Ledger/{NAME}/call/appendValue");
+    let read = cluster.build_request("node-2", Method::POST, &path).header("pindb-read-only", "true");
+    assert_ne!(send_request(read.header("pindb-timeout-ms", "3000")).await.0, 200);
+    cluster.set_object_store_faults(json!({})).await;
+    let write = build_entity_request(&cluster, Method::POST, "/call/appendValue").json(&[1]);
+    assert_eq!(send_request(write).await.0, 200);
+    assert_eq!(bonuses.query_sql(&query).await.unwrap()[0].rows.len(), 1);
+}
+
+#[tokio::test]
+async fn sql_writes_without_a_key_keep_their_order_on_a_former_owner() {
+    const WRITE_COUNT: u64 = 30;
+    let cluster = start_cluster().await;
+    let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
+    // One connection fixes the order of arrival.
+    let start_sql = |sql: &str| {
+        let request = cluster
+            .build_request("node-2", Method::POST, &format!("/v1/entities/Ledger/{NAME}/sql"))
+            .header("pindb-timeout-ms", "60000")
+            .json(&json!({ "statements": [{ "sql": sql }] }));
+        tokio::spawn(client.execute(request.build().unwrap()))
+    };
+    stall_move(&cluster).await;
+    assert_eq!(start_sql("SELECT 1").await.unwrap().unwrap().status(), 200);
+    // Each attempt waits for a quorum round, so some are in flight when the route changes.
+    cluster.set_node_faults("node-2", json!({ "delay_ms": 50 })).await;
+    let mut writes = Vec::new();
+    for index in 0..WRITE_COUNT {
+        writes.push(start_sql(&format!("INSERT INTO entries VALUES ({index})")));
+        tokio::time::sleep(Duration::from_millis(30)).await;
+    }
+    cluster.set_object_store_faults(json!({})).await;
+    for write in writes {
+        assert_eq!(write.await.unwrap().unwrap().status(), 200);
+    }
+    let response =
+        start_sql("SELECT value FROM entries WHERE rowid > 2 ORDER BY rowid").await.unwrap().unwrap();
+    let body: serde_json::Value = response.json().await.unwrap();
+    assert_eq!(body["results"][0]["rows"], json!(Vec::from_iter((0..WRITE_COUNT).map(|index| [index]))));
 }

@@ -128,6 +128,21 @@ async fn replies_of_a_durable_object_precede_the_close_frame_of_a_forwarding_nod
         .await;
 }
 
+#[tokio::test]
+async fn replies_that_await_an_alarm_precede_the_close_frame_of_a_forwarding_node() {
+    let promise =
+        "new Promise((resolve) => { this.resolve = resolve; this.ctx.storage.setAlarm(Date.now() + 6000); })";
+    let source = APPLICATION
+        .replace(
+            r#"{ Entity } from "pindb:runtime""#,
+            r#"{ DurableObject as Entity } from "cloudflare:workers""#,
+        )
+        .replace("scheduler.wait(3000)", promise)
+        .replace("  fetch(request)", "  alarm() { this.resolve(); }\n  fetch(request)");
+    check_replies_at_forwarder_shutdown(TestCluster::start_with_source(&source, &["--nodes", "6"]).await)
+        .await;
+}
+
 async fn check_replies_at_forwarder_shutdown(cluster: TestCluster) {
     let (_, forwarder) = find_owner_and_forwarder(&cluster).await;
     let mut socket = request_upgrade(&cluster, forwarder, 101).await.upgrade().await.unwrap();

@@ -470,11 +470,14 @@ fn can_abandon_attempt(request: &Request) -> bool {
     request.idempotency_key.is_some() || request.operation.is_read_only()
 }
 
-/// Returns an empty read that tests an unreachable owner for `request`. An attempt of `request` itself could not be
-/// abandoned when the route changes, so later calls would overtake it.
+/// Returns a read that tests an unreachable owner for `request`. An attempt of `request` itself could not be abandoned
+/// when the route changes, so later calls would overtake it.
+///
+/// The owner refuses the empty `idempotency_key` at once, so the probe never waits for the entity or runs a migration.
 fn create_probe(request: &Request) -> Request {
     let operation = Operation::Sql { body: Bytes::from_static(br#"{"statements":[]}"#), read_only: true };
     let mut probe = Request::new(request.key.clone(), operation);
+    probe.idempotency_key = Some(Default::default());
     probe.timeout_ms = request.timeout_ms;
     probe
 }
@@ -515,5 +518,22 @@ pub(crate) fn convert_request_error(code: ErrorCode, recipient: &NodeId, error: 
     match error {
         RequestError::NotSent => CallError::not_applied(code, format!("node {recipient} is unreachable")),
         RequestError::NoReply => CallError::unknown(code, format!("node {recipient} did not reply")),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use pindb_runtime::NativeApplication;
+    use pindb_runtime::testing::{TestHost, create_sql_request};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn probe_is_answered_without_a_job_of_the_entity() {
+        let host = TestHost::start(Arc::new(NativeApplication::default()));
+        let probe = create_probe(&create_sql_request("Ledger", "a", &serde_json::json!([])));
+        let result = host.runtime.execute(probe).now_or_never().expect("the probe must not wait");
+        assert_eq!(result.unwrap_err().code, ErrorCode::BadRequest);
     }
 }

@@ -198,11 +198,16 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
             let (start, end) = (payload.len(), payload.len() + length as usize);
             if start <= MAX_UNCHARGED_BYTES
                 && end > MAX_UNCHARGED_BYTES
-                && !(header.is_final && can_read_ahead(&self.memory, end))
+                && self.is_reading_ahead.load(Relaxed)
             {
-                let is_reading_ahead = &self.is_reading_ahead;
-                poll_fn(|_| if is_reading_ahead.load(Relaxed) { Poll::Pending } else { Poll::Ready(()) })
-                    .await;
+                if header.is_final && can_read_ahead(&self.memory, end) {
+                    // The whole message is reserved, so that other sockets' checks count it.
+                    charge.add_bytes(end);
+                } else {
+                    let is_reading_ahead = &self.is_reading_ahead;
+                    poll_fn(|_| if is_reading_ahead.load(Relaxed) { Poll::Pending } else { Poll::Ready(()) })
+                        .await;
+                }
             }
             while payload.len() < end {
                 if payload.len() == payload.capacity() {
@@ -232,7 +237,7 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
         }
     }
 
-    /// The capacity follows the bytes that have arrived, so a header alone reserves nothing. A message that does not fit
+    /// The capacity follows the bytes that have arrived, so a header alone allocates little. A message that does not fit
     /// is refused, since partly read messages that waited for each other's memory would deadlock.
     fn grow_payload(
         &self,
@@ -243,7 +248,7 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
     ) -> Result<(), Closure> {
         let max_capacity = if is_final { frame_end } else { MAX_MESSAGE_BYTES };
         let capacity = (payload.len() + payload.len() / 2).max(MAX_UNCHARGED_BYTES).min(max_capacity);
-        if capacity > MAX_UNCHARGED_BYTES {
+        if capacity > MAX_UNCHARGED_BYTES.max(charge.get_byte_count()) {
             let byte_count = capacity - charge.get_byte_count();
             if !self.memory.has_space(byte_count, MAX_UNCHARGED_BYTES) {
                 return Err(Closure::new(close_code::AGAIN, CallError::out_of_memory()));

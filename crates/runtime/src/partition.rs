@@ -53,6 +53,8 @@ pub(crate) struct Partition {
     pub drain: Arc<Drain>,
     /// While it has an owner, the slots keep their databases after the close.
     pub retained_slots: Mutex<Weak<RetainedSlots>>,
+    /// Set for the copy from which a former owner answers reads. Its turns can have no external effect.
+    pub is_read_only: AtomicBool,
     /// Also counts the quorum rounds of outputs without a commit.
     unconfirmed_commits: TaskTracker,
     /// Held for reading while a commit registers itself, and for writing while the partition closes.
@@ -79,6 +81,7 @@ impl Partition {
             unstaged_checksums: Mutex::default(),
             drain: Arc::default(),
             retained_slots: Mutex::default(),
+            is_read_only: AtomicBool::new(false),
             unconfirmed_commits: TaskTracker::new(),
             commit_lock: RwLock::new(()),
             is_closed: AtomicBool::new(false),

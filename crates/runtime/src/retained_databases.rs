@@ -3,6 +3,7 @@
 //! The databases pass to a second [`Partition`], which has no alarms and whose log refuses every commit.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
@@ -51,6 +52,7 @@ impl RetainedPartition for RetainedDatabases {
         Box::pin(async move {
             let Partition { host, owned, .. } = &*self.closed_partition;
             let partition = Partition::new(host.clone(), OwnedPartition { log, ..owned.clone() });
+            partition.is_read_only.store(true, Ordering::Relaxed);
             let (target, closed_slots) =
                 (self.read_only_partition.insert(partition.clone()).clone(), self.slots.lock().clone());
             if host.tasks.run_blocking(move || transfer_databases(&closed_slots, &target)).await.is_ok() {

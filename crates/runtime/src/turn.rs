@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, Bound};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -146,6 +147,10 @@ impl<'a> ActiveTurn<'a> {
     fn end_transaction(&mut self) -> Result<Sequence, CallError> {
         if !self.savepoints.is_empty() {
             return Err(EntityError::new("a transaction cannot commit while a nested one is open").into());
+        }
+        // A constructor is exempt from `check_effect`, and a former owner could not commit the record of its effect.
+        if self.store.slot.partition.is_read_only.load(Ordering::Relaxed) && self.has_external_effects() {
+            return Err(CallError::not_owner());
         }
         if let Some(call_id) = self.new_call_id
             && self.activity.calls.get(&call_id).is_some_and(|call| call.has_other_effect.is_none())

@@ -13,6 +13,7 @@ use tokio::time::Instant;
 
 use crate::gate::ReadPolicy;
 use crate::handlers::compute_handler_id;
+use crate::instance::Instance;
 use crate::job::{Job, WebSocketJob};
 use crate::slot::Slot;
 use crate::state::EntityState;
@@ -274,7 +275,7 @@ impl WebSocketInput {
                 let check =
                     self.slot.submit_action(None, ReadPolicy::default(), move |state, slot, responder| {
                         // Dropping `responder` fails the check without a quorum round.
-                        if !state.has_background_work_from(call_id_bound, deadline) {
+                        if !state.has_background_work_from(slot, call_id_bound, deadline) {
                             let sequence = state.get_stored().metadata.sequence;
                             state.send_response(
                                 slot,
@@ -330,15 +331,22 @@ impl WebSocketInput {
 
 impl EntityState {
     /// Whether an event with a `CallId` below `call_id_bound` may have background work that continues before `deadline`.
-    /// The events of other sockets count too, because a handler can await their promises.
-    fn has_background_work_from(&self, call_id_bound: u64, deadline: Instant) -> bool {
-        self.instance.as_ref().is_some_and(|instance| {
-            instance.activity.has_background_work
-                && instance.activity.operations.values().any(|operation| {
+    /// Alarms and the events of other sockets count too, because a handler can await their promises. Work without any
+    /// operation awaits a later event.
+    fn has_background_work_from(&mut self, slot: &Slot, call_id_bound: u64, deadline: Instant) -> bool {
+        let deadline_ms =
+            slot.get_host().environment.get_wall_time_ms() + (deadline - Instant::now()).as_millis() as u64;
+        let has_due_alarm =
+            self.get_stored().metadata.alarm_time_ms.is_some_and(|time_ms| time_ms < deadline_ms);
+        let Some(Instance { activity, .. }) = self.instance.as_deref() else { return false };
+        activity.has_background_work
+            && (has_due_alarm
+                || activity.running_alarm.is_some()
+                || activity.operations.is_empty()
+                || activity.operations.values().any(|operation| {
                     operation.origin_call_id.is_none_or(|call_id| call_id.0 < call_id_bound)
                         && operation.due_time.is_none_or(|time| time < deadline)
-                })
-        })
+                }))
     }
 }
 

@@ -28,7 +28,17 @@ impl CallRouter {
         lifetime: Range<Instant>,
     ) -> Option<CallResult> {
         let result = match self.cluster.get_former_route(&request.key) {
-            Route::Local { .. } => self.execute_locally(&convert_to_read(request)?).await,
+            Route::Local { .. } => {
+                let read = convert_to_read(request)?;
+                // This keeps the position of `request` among the waiting calls. An entity's call has a `CallOrder` instead.
+                let route_change =
+                    self.cluster.wait_until_route_changes(&request.key, &Route::Unknown, lifetime.start);
+                tokio::select! {
+                    biased;
+                    _ = route_change, if request.call_depth == 0 => return None,
+                    result = self.execute_locally(&read) => result,
+                }
+            }
             Route::Remote { node_id, .. } => {
                 self.forward_request(&node_id, &Route::Unknown, &mut convert_to_read(request)?, lifetime)
                     .await

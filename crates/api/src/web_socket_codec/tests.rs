@@ -145,3 +145,29 @@ async fn read_ahead_is_charged_and_bounded_and_keeps_the_order() {
         assert_eq!(memory.get_used_bytes(), 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_uploads_are_read_ahead_within_a_quarter_of_the_budget() {
+    let (memory, frame) = (&MemoryBudget::new(8 * MIB), &encode_frame(0x82, &vec![0; MIB]));
+    let sockets = futures::future::join_all((0..4).map(async |_| {
+        let (server, mut client) = tokio::io::duplex(2 * MIB);
+        let stream = MeteredStream::for_web_socket(server, memory.clone());
+        let connection = stream.connection.clone();
+        let mut events =
+            MessageReader::new(stream, connection, memory.clone(), mpsc::channel(1).0).into_queue();
+        let upload = async {
+            for chunk in frame.chunks(100_000) {
+                client.write_all(chunk).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        };
+        events.read_ahead_during(upload).await;
+        (events, client)
+    }))
+    .await;
+    assert_eq!(memory.get_used_bytes(), 2 * MIB);
+    for (mut events, _client) in sockets {
+        assert!(matches!(events.receive_event().await, Some(ClientEvent::Message(..))));
+    }
+    assert_eq!(memory.get_used_bytes(), 0);
+}

@@ -85,21 +85,35 @@ fn paused_former_owner_answers_no_read_after_its_successor_has_served() {
     });
 }
 
+async fn stall_split(world: &World, target: &Target) {
+    *world.traffic.lock() = None;
+    sleep_ms(3000).await;
+    target.call_owner(WRITE).await.unwrap();
+    sleep_ms(20_000).await;
+    let split = pause_owner_at_manifest_put(target);
+    let (key, pin) = (target.key.clone(), PinTarget::Node(target.owner.context.instance.node_id.clone()));
+    let set_pin =
+        target.owner.run_on_cluster(async move |cluster| cluster.set_entity_pin(&key, Some(pin)).await);
+    set_pin.await.unwrap().unwrap();
+    split.await.set_paused(false);
+    world.store_faults.lock().error_fraction = 1.0;
+    sleep_ms(5000).await;
+}
+
+#[test]
+fn splitting_host_answers_no_read_until_every_host_has_replied_to_end_split_reads() {
+    check_scenario(create_runtime_settings(), async |world, target| {
+        stall_split(world, target).await;
+        target.cut_owner_from(&world.list_nodes_except(&[target.owner.node_index])[..1]);
+        target.assert_owner_answers_none(&[Operation::ReadOnlyCall]).await;
+        assert!(!target.is_log_closed());
+    });
+}
+
 #[test]
 fn splitting_host_answers_reads_until_another_host_claims_a_child() {
     check_scenario(create_runtime_settings(), async |world, target| {
-        *world.traffic.lock() = None;
-        sleep_ms(3000).await;
-        target.call_owner(WRITE).await.unwrap();
-        sleep_ms(20_000).await;
-        let split = pause_owner_at_manifest_put(target);
-        let (key, pin) = (target.key.clone(), PinTarget::Node(target.owner.context.instance.node_id.clone()));
-        let set_pin =
-            target.owner.run_on_cluster(async move |cluster| cluster.set_entity_pin(&key, Some(pin)).await);
-        set_pin.await.unwrap().unwrap();
-        split.await.set_paused(false);
-        world.store_faults.lock().error_fraction = 1.0;
-        sleep_ms(5000).await;
+        stall_split(world, target).await;
         target.call_owner(Operation::ReadOnlyCall).await.unwrap();
         world.store_faults.lock().blocked_nodes.insert(target.owner.node_index);
         world.store_faults.lock().error_fraction = 0.0;

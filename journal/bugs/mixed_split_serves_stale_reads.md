@@ -1,0 +1,8 @@
+# A splitting host answered stale reads beside an earlier build of 0.4.0
+
+- **Found by:** a model that tested the handover fixes and had not written them.
+- **Symptom:** In 2 of 4 stalled splits, the host answered from the parent's state after the child's owner had acknowledged writes.
+- **Cause:** That unreleased build announces protocol version 3, but claims a child without sending `EndSplitReads`.
+- **Fix:** Once the split may be recorded, a read also waits until each host's process has replied to one `EndSplitReads`. The earlier build cannot decode it.
+- **Cost:** One message to each host if a stalled split gets a read. Its reads wait if a host is unreachable then.
+- **Test:** `splitting_host_answers_no_read_until_every_host_has_replied_to_end_split_reads`.
