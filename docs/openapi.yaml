@@ -1062,7 +1062,7 @@ components:
                     rows_affected: { type: integer }
               sequence: { type: integer }
     Replacement:
-      description: The database is replaced, and a restore to previous_sequence undoes that
+      description: The database is replaced. A restore to previous_sequence undoes that, or a deletion if previous_exists is false
       content:
         application/json:
           schema:
@@ -1073,6 +1073,7 @@ components:
                 type: object
                 required: [previous_sequence, size_bytes]
                 properties:
+                  previous_exists: { type: boolean }
                   previous_sequence: { type: integer }
                   size_bytes: { type: integer }
               sequence: { type: integer }

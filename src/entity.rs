@@ -292,7 +292,11 @@ async fn report_replacement(response: reqwest::Response) -> anyhow::Result<()> {
     let size = HumanBytes(response["result"]["size_bytes"].as_u64().unwrap_or_default());
     println!("The database ({size}) is now at sequence {}.", response["sequence"]);
     if let Some(previous_sequence @ 1..) = response["result"]["previous_sequence"].as_u64() {
-        println!("To undo it, restore with --sequence {previous_sequence}.");
+        if response["result"]["previous_exists"] == false {
+            println!("To undo it, delete the entity.");
+        } else {
+            println!("To undo it, restore with --sequence {previous_sequence}.");
+        }
     }
     Ok(())
 }

@@ -377,3 +377,13 @@ async fn a_fork_continues_at_the_successor_of_a_paused_source_owner() {
     assert_eq!(status, 200, "{body}");
     assert_eq!(list_notes(&cluster, &name).await, ["a"]);
 }
+
+#[tokio::test]
+async fn the_restore_of_a_deleted_entity_is_undone_by_a_deletion() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER_ARGUMENTS).await;
+    add_note(&cluster, "n", "a", 0).await;
+    let output = cluster.run_command(&["entity", "delete", "Notebook", "n"]).await.expect_success();
+    let arguments = ["entity", "restore", "Notebook", "n", "--sequence", parse_undo_sequence(&output)];
+    let output = cluster.run_command(&arguments).await.expect_success();
+    assert!(output.contains("To undo it, delete the entity."), "{output}");
+}

@@ -35,8 +35,7 @@ pub(crate) struct Replacement {
     session: Session,
     responder: Responder,
     final_alarm_time_ms: Option<u64>,
-    previous_sequence: Sequence,
-    size_bytes: u64,
+    summary: Value,
     /// When the replacement began, or last appended a commit.
     progress_time: Instant,
 }
@@ -70,8 +69,12 @@ impl Replacement {
     }
 }
 
-fn create_summary(previous_sequence: Sequence, size_bytes: u64) -> Value {
-    json!({ "previous_sequence": previous_sequence, "size_bytes": size_bytes })
+fn create_summary(previous: &StoredEntity, size_bytes: u64) -> Value {
+    json!({
+        "previous_exists": previous.exists(),
+        "previous_sequence": previous.metadata.sequence,
+        "size_bytes": size_bytes,
+    })
 }
 
 /// Adds the idempotency keys of `stored` to `source`.
@@ -98,7 +101,7 @@ fn transfer_keys(
 fn create_source_snapshot(
     slot: &Arc<Slot>,
     source: Database,
-    previous_sequence: Sequence,
+    previous: &StoredEntity,
     fingerprint: Option<Fingerprint>,
 ) -> Result<Snapshot, CallError> {
     let mut snapshot = slot.get_host().storage.open(&source)?.create_snapshot()?;
@@ -108,8 +111,9 @@ fn create_source_snapshot(
     // The result depends on the file's size, which its row may increase.
     loop {
         let size_bytes = snapshot.get_size_bytes();
-        let summary = create_summary(previous_sequence, size_bytes).to_string();
-        source.metadata.sequence = Sequence(previous_sequence.0 + snapshot.count_replacement_commits() - 1);
+        let summary = create_summary(previous, size_bytes).to_string();
+        source.metadata.sequence =
+            Sequence(previous.metadata.sequence.0 + snapshot.count_replacement_commits() - 1);
         let mut store = Store::open(slot, &mut source, &class, Duration::MAX, None)?;
         fingerprint.delete_row(&mut store)?;
         fingerprint.insert_row(&mut store, Progress::Succeeded(summary.into()))?;
@@ -121,20 +125,19 @@ fn create_source_snapshot(
     }
 }
 
-/// Also returns the size of the new database.
+/// Also returns the replacement's result.
 fn open_replacement(
     slot: &Arc<Slot>,
     stored: &StoredEntity,
     source: Database,
     options: ImportOptions,
-) -> Result<(Session, u64), CallError> {
+) -> Result<(Session, Value), CallError> {
     // An upload's size has been checked, and a past commit stays restorable, however many keys are added to either.
     source.remove_size_limit();
     let mut source = StoredEntity::new(source, Default::default());
     transfer_keys(slot, stored, &mut source)?;
-    let snapshot =
-        create_source_snapshot(slot, source.database, stored.metadata.sequence, options.fingerprint)?;
-    let size_bytes = snapshot.get_size_bytes();
+    let snapshot = create_source_snapshot(slot, source.database, stored, options.fingerprint)?;
+    let summary = create_summary(stored, snapshot.get_size_bytes());
     let session = slot.get_host().storage.open(&stored.database)?;
     session.begin_replacement(snapshot.into_consuming())?;
     if options.requires_new_entity && stored.exists() {
@@ -143,7 +146,7 @@ fn open_replacement(
             format!("entity {} already exists", slot.key),
         ));
     }
-    Ok((session, size_bytes))
+    Ok((session, summary))
 }
 
 impl EntityState {
@@ -161,25 +164,18 @@ impl EntityState {
             let result = found.and_then(|result| responder.claim().and(result));
             return self.send_response(slot, responder, result);
         }
-        let metadata = self.get_stored().metadata;
         let final_alarm_time_ms =
             match options.alarm_change.map_or_else(|| self.get_stored().read_alarm_time_ms(slot), Ok) {
                 Ok(time_ms) => time_ms,
                 Err(error) => return self.send_response(slot, responder, Err(error)),
             };
-        let (session, size_bytes) =
+        let (session, summary) =
             match source.and_then(|source| open_replacement(slot, self.get_stored(), source, options)) {
                 Ok(opened) => opened,
                 Err(error) => return self.send_response(slot, responder, Err(error)),
             };
-        let replacement = Replacement {
-            session,
-            responder,
-            final_alarm_time_ms,
-            previous_sequence: metadata.sequence,
-            size_bytes,
-            progress_time: Instant::now(),
-        };
+        let replacement =
+            Replacement { session, responder, final_alarm_time_ms, summary, progress_time: Instant::now() };
         self.exclusive_work = Some(ExclusiveWork::Replacement(Box::new(replacement)));
         (0..MAX_UNCONFIRMED_COMMITS).for_each(|_| slot.enqueue(Job::ContinueReplacement));
     }
@@ -199,8 +195,7 @@ impl EntityState {
                 let stored = self.get_stored();
                 (stored.unstored_results, stored.may_have_pending_erasure) = (None, true);
                 self.disconnect_from_old_database(slot);
-                let summary = create_summary(replacement.previous_sequence, replacement.size_bytes);
-                let response = self.create_json_response(&summary);
+                let response = self.create_json_response(&replacement.summary);
                 return slot.send_output(
                     sequence,
                     true,
