@@ -77,6 +77,12 @@ async fn a_backup_is_restored_beside_the_running_cluster() {
         .map(|block| block[1].trim().to_owned());
     let [back_up, copy_backup, fork, start_fork_node, check_fork] =
         <[String; 5]>::try_from(Vec::from_iter(scripts)).unwrap();
+    // `Archive` cannot write a key with a trailing slash.
+    let create_directory_marker = format!(
+        "curl --silent --show-error --fail --noproxy '*' --aws-sigv4 aws:amz:us-east-1:s3 --user access:secret \
+         --header 'x-amz-content-sha256: UNSIGNED-PAYLOAD' --request PUT --data '' {endpoint}/bookings/backup/"
+    );
+    run_script(&create_directory_marker).await.expect_success();
     assert!(run_script(&back_up).await.expect_success().contains("Verified 1 entities"));
     assert!(call_counter(directory, "first", &url, "addEvent").await.contains("event 2"));
     run_script(&back_up).await.expect_failure("already holds a copy");

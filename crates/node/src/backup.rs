@@ -95,8 +95,9 @@ pub async fn back_up_bucket(
     let stored = match stored {
         Some(stored) => stored,
         None => {
+            // The directory marker that a provider's console creates for the prefix has an empty path.
             ensure!(
-                target.list_paths("").await?.is_empty(),
+                target.list_paths("").await?.iter().all(String::is_empty),
                 "the destination is not empty; use another --prefix"
             );
             target.create_manifest(IDENTITY_PATH, incomplete.clone()).await?
