@@ -10,7 +10,7 @@ use pindb_runtime::CallError;
 use pindb_transport::Network;
 use serde::{Deserialize, Serialize};
 
-use crate::metric_history::SAMPLE_INTERVAL_MS;
+use crate::metric_history::{ActivitySample, SAMPLE_INTERVAL_MS};
 use crate::node::Node;
 use crate::node_queries::{NodeQuery, query_node, query_through_delegate};
 use crate::routes::HistoryQuery;
@@ -70,13 +70,50 @@ pub async fn query_sampled_archive_lags(
     node_id: &NodeId,
     hosts: Vec<NodeId>,
 ) -> Result<BTreeMap<NodeId, Duration>, CallError> {
-    let replies = query_through_delegate(network, node_id, hosts, &HistoryQuery { sample_count: 1 }).await?;
+    let replies = query_through_delegate(network, node_id, hosts, &HistoryQuery { sample_count: 2 }).await?;
     let now_ms = environment.get_wall_time_ms();
     let lags = replies.into_iter().filter_map(|(host, samples)| {
-        let sample = &samples.first()?.activity;
-        let age_ms = now_ms.saturating_sub(sample.time_ms).max(SAMPLE_INTERVAL_MS) + MAX_GAUGE_AGE_MS;
-        let lag = Duration::try_from_secs_f64(sample.archive_lag_seconds).ok()?;
-        Some((host, lag + Duration::from_millis(age_ms)))
+        let previous = samples.get(1).map(|sample| &sample.activity);
+        Some((host, compute_lag_bound(&samples.first()?.activity, previous, now_ms)?))
     });
     Ok(lags.collect())
+}
+
+/// The gauges keep their values after the log has ended. With unarchived commits, only a change since `previous`
+/// shows when they were set.
+fn compute_lag_bound(
+    latest: &ActivitySample,
+    previous: Option<&ActivitySample>,
+    now_ms: u64,
+) -> Option<Duration> {
+    let lag = Duration::try_from_secs_f64(latest.archive_lag_seconds).ok()?;
+    let time_ms = if lag.is_zero() && latest.unarchived_bytes == 0.0 {
+        latest.time_ms
+    } else {
+        previous.filter(|sample| sample.archive_lag_seconds != latest.archive_lag_seconds)?.time_ms
+    };
+    let age_ms = now_ms.saturating_sub(latest.time_ms).max(SAMPLE_INTERVAL_MS) + MAX_GAUGE_AGE_MS;
+    Some(lag + Duration::from_millis(age_ms + latest.time_ms.saturating_sub(time_ms)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unchanged_gauge_with_unarchived_commits_gives_no_bound() {
+        let compute_bound_seconds = |lags: [f64; 2], unarchived_bytes| {
+            let [previous, latest] = [0, 1].map(|index| ActivitySample {
+                time_ms: index as u64 * SAMPLE_INTERVAL_MS,
+                archive_lag_seconds: lags[index],
+                unarchived_bytes,
+                ..ActivitySample::default()
+            });
+            compute_lag_bound(&latest, Some(&previous), latest.time_ms).map(|bound| bound.as_secs())
+        };
+        assert_eq!(compute_bound_seconds([0.0, 0.0], 0.0), Some(3));
+        assert_eq!(compute_bound_seconds([1.0, 3.0], 100.0), Some(8));
+        assert_eq!(compute_bound_seconds([1.0, 1.0], 100.0), None);
+        assert_eq!(compute_bound_seconds([0.0, 0.0], 100.0), None);
+    }
 }

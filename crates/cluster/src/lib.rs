@@ -43,7 +43,9 @@ pub use groups::{is_group_initialized, list_missing_manifests, list_placement_gr
 pub use membership::acceptance::{
     create_accepted_peers, read_boot_version, read_registered_boot_id, record_boot,
 };
-pub use membership::registration::{format_registration_path, is_node_removed, read_registered_address};
+pub use membership::registration::{
+    format_registration_path, is_node_removed, read_latest_log_id, read_registered_address,
+};
 pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};
 pub use ordered_call::run_ordered_call;

@@ -13,7 +13,9 @@ use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pindb_api::{ArchiveLag, query_archive_lag, query_sampled_archive_lags};
 use pindb_archive::{Archive, ArchiveError};
-use pindb_cluster::{read_boot_version, read_coordinator_addresses, read_registered_boot_id};
+use pindb_cluster::{
+    read_boot_version, read_coordinator_addresses, read_latest_log_id, read_registered_boot_id,
+};
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_protocol::partition_manifest::Ownership;
 use pindb_protocol::{BootId, LogId, LogManifest, NodeId, NodeInstance, ProtocolVersion};
@@ -278,13 +280,20 @@ async fn query_outdated_writers(
     let hosts = writers.iter().map(|(_, writer)| writer.node_id.clone()).collect();
     let lags =
         query_sampled_archive_lags(network, &SystemEnvironment::default(), node_id, hosts).await.ok()?;
+    Some(match_lags_to_logs(archive, writers, &lags).await)
+}
+
+/// A sample names no log. It describes another one after its node has restarted or has replaced a sealed log.
+async fn match_lags_to_logs(
+    archive: &Archive,
+    writers: &[(LogId, NodeInstance)],
+    lags: &BTreeMap<NodeId, Duration>,
+) -> Vec<ArchiveLag> {
     let checks = writers.iter().map(async |(log_id, writer)| {
         let lag = *lags.get(&writer.node_id)?;
-        // A sample names no log, and a later process of the node has another one.
-        let boot_id = read_registered_boot_id(archive, &writer.node_id).await.ok()??;
-        (boot_id == writer.boot_id).then_some((*log_id, lag))
+        (read_latest_log_id(archive, writer).await.ok()?? == *log_id).then_some((*log_id, lag))
     });
-    Some(join_all(checks).await.into_iter().flatten().collect())
+    join_all(checks).await.into_iter().flatten().collect()
 }
 
 async fn connect_to_coordinators(
@@ -328,13 +337,34 @@ mod tests {
     /// The elapsed time at which the coordinator "successor" replaces "b".
     const ELECTION_DELAY: Duration = Duration::from_secs(3);
 
+    fn create_archive() -> Archive {
+        let (store, environment) = (object_store::memory::InMemory::new(), SystemEnvironment::default());
+        Archive::new(Arc::new(store), ArchiveConfig::default(), Arc::new(environment), TaskScope::new())
+    }
+
+    #[tokio::test]
+    async fn a_sampled_lag_applies_only_to_the_latest_log_of_the_same_process() {
+        let writer = NodeInstance { node_id: "a".into(), boot_id: BootId(7) };
+        let lags = [(writer.node_id.clone(), Duration::ZERO)].into();
+        for (boot_id, log_ids, expected_count) in
+            [(7, vec![LOG_ID], 1), (8, vec![LOG_ID], 0), (7, vec![LOG_ID, LogId(2)], 0)]
+        {
+            let archive = create_archive();
+            let registration = serde_json::json!({
+                "incarnation": 1, "boot_id": BootId(boot_id), "site": "a", "log_ids": log_ids,
+                "is_drained": false, "is_removed": false,
+            });
+            archive.create_manifest("cluster/nodes/a", registration).await.unwrap();
+            let matched = match_lags_to_logs(&archive, &[(LOG_ID, writer.clone())], &lags).await;
+            assert_eq!(matched.len(), expected_count, "boot_id {boot_id}, log_ids {log_ids:?}");
+        }
+    }
+
     /// Waits for one log. `get_reply` receives a coordinator's id and the elapsed time. Also returns the duration.
     async fn wait_for_log(
         get_reply: impl Fn(&NodeId, Duration) -> Option<Vec<ArchiveLag>>,
     ) -> (Option<bool>, u64) {
-        let (store, environment) = (object_store::memory::InMemory::new(), SystemEnvironment::default());
-        let archive =
-            Archive::new(Arc::new(store), ArchiveConfig::default(), Arc::new(environment), TaskScope::new());
+        let archive = create_archive();
         let start_time = Instant::now();
         let mut logs = PendingLogs {
             archive: &archive,
