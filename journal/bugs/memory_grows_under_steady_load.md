@@ -22,4 +22,4 @@ Without faults a node grew by under 0.15 MiB a minute, so a leak of that size is
 Another run had seven nodes, `host.cache_mib=16`, 2,048 entities of a fixed size, and a kill, pause, isolation or object store fault every 40 s. The two nodes
 that were never killed had 86 to 139 MiB in minutes 5 to 13, and 96 to 124 MiB in minutes 16 to 24. But the largest data directory grew from 70 MiB in
 minute 10 to 134 MiB in minute 24. Three of the five nodes that could be killed had 17 to 59 MiB of disk cache files older than 12 minutes, and the
-two others had none. Whether each restart renews the ten minutes for which unused files stay was not checked. `archive.disk_cache_mib` bounds that cache.
+two others had none. Each restart [renewed the ten minutes](restarts_renew_disk_cache_retention.md) for which unused files stay.

@@ -11,6 +11,7 @@ mod blocks;
 mod disk;
 mod indexes;
 mod pacing;
+mod sweep_counts;
 mod write_through;
 
 use std::collections::BTreeMap;
@@ -230,6 +231,9 @@ impl DiskCache {
                 || part.files.lock().is_empty()
                 || part.unused_sweep_count.fetch_add(1, Relaxed) >= MAX_UNUSED_SWEEPS
         });
+        if let Err(error) = self.save_sweep_counts() {
+            tracing::debug!(%error, "cannot save the sweep counts of the disk cache");
+        }
         if was_disk_full {
             let parts: Vec<_> = self.parts.lock().values().cloned().collect();
             parts.iter().take_while(|_| is_disk_full()).for_each(|part| self.remove_files(part, |_| true));
@@ -253,6 +257,7 @@ impl Archive {
             temporary_file_count: AtomicU64::new(0),
             pending_byte_permits: Arc::new(Semaphore::new(write_through::MAX_PENDING_BYTES)),
         };
+        let mut sweep_counts_bytes = None;
         for (name, size_bytes) in cache.disk.list_files()? {
             let has_room = *cache.used_bytes.get_mut() + size_bytes <= cache.capacity_bytes;
             match parse_file_name(&name) {
@@ -260,8 +265,12 @@ impl Archive {
                     cache.get_part(id).files.lock().push(range);
                     *cache.used_bytes.get_mut() += size_bytes;
                 }
+                None if name == sweep_counts::FILE_NAME => sweep_counts_bytes = Some(size_bytes),
                 _ => _ = cache.disk.remove_file(&name),
             }
+        }
+        if let Some(Err(error)) = sweep_counts_bytes.map(|size_bytes| cache.load_sweep_counts(size_bytes)) {
+            tracing::debug!(%error, "cannot load the sweep counts of the disk cache");
         }
         let cache = self.shared.disk_cache.get_or_init(|| Arc::new(cache)).clone();
         let tasks = self.shared.tasks.to_background_scope();

@@ -123,3 +123,20 @@ async fn a_checkpoint_is_deferred_only_while_a_standby_reports() {
         assert_eq!(source.get_manifest().checkpoint_count, expected_count);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn unused_files_expire_although_the_node_restarts_every_minute() {
+    let directory = tempfile::tempdir().unwrap();
+    let (cluster, disk) =
+        (TestCluster::new(FaultyStore::new(1), create_eager_config(3600), 1), create_disk(&directory));
+    write_history(&mut start_owner(&cluster, &disk, Epoch(0)).await, &mut Model::new(1)).await;
+    let count_files = || std::fs::read_dir(directory.path()).unwrap().count();
+    let initial_count = count_files();
+    for minute in 1..=11 {
+        let host = cluster.start_host().await;
+        host.archive.attach_disk_cache(disk.clone()).unwrap();
+        sleep_seconds(61).await;
+        assert!(minute >= 10 || count_files() >= initial_count, "minute {minute}");
+    }
+    assert_eq!(count_files(), 0);
+}
