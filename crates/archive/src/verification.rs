@@ -64,7 +64,7 @@ impl VerificationReport {
 }
 
 /// Describes each hash range of a placement group that no partition covers.
-fn find_gaps(partitions: &[PartitionId]) -> Vec<String> {
+pub(crate) fn find_gaps(partitions: &[PartitionId]) -> Vec<String> {
     let mut problems = Vec::new();
     for members in partitions.chunk_by(|left, right| left.group == right.group) {
         let ends = [0].into_iter().chain(members.iter().map(|partition| u128::from(partition.last_hash) + 1));

@@ -291,12 +291,15 @@ impl Archive {
         if !is_ordered && has_gap {
             return report_damage(format!("the copy lacks the segment with batch {pruned_index}"));
         }
+        // Pruning comes first, since it removes the damaged segments that no partition replays.
+        let prune_result = self.prune_log(log_id).await;
+        let log = self.require_log_manifest(log_id).await?;
         let written_partitions = self.list_written_partitions(&log).await?;
         match written_partitions.into_iter().find(|partition| !partitions.contains(partition)) {
             Some(partition) => {
                 report_damage(format!("it has commits of partition {partition}, which the copy lacks"))
             }
-            None => self.prune_log(log_id).await,
+            None => prune_result,
         }
     }
 

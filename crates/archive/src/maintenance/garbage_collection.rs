@@ -10,7 +10,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::partition_manifest::{LayerId, LogPosition, PartitionChange, PartitionManifest};
+use pindb_protocol::partition_manifest::{
+    LayerId, LogPosition, LogRange, PartitionChange, PartitionManifest,
+};
 use pindb_protocol::{
     LogChange, LogId, LogManifest, Mutation, PartitionId, PlacementGroup, SegmentReference,
 };
@@ -23,6 +25,7 @@ use crate::format::paths::{
 };
 use crate::format::segment::decode_directory;
 use crate::restore::reader::PartitionReader;
+use crate::verification::find_gaps;
 
 const CONCURRENT_DELETES: usize = 8;
 const CONCURRENT_MANIFEST_READS: usize = 16;
@@ -77,6 +80,31 @@ impl Archive {
         let mut collector = Collector::new(self);
         collector.prune_log(log_id).await?;
         collector.damage.map_or(Ok(()), Err)
+    }
+
+    /// The ranges of the log that any partition replays over its current checkpoint. Returns `None` if a partition
+    /// manifest is missing, damaged or rolled back, since its ranges are then unknown.
+    async fn list_replay_ranges(&self, log_id: LogId) -> Result<Option<Vec<LogRange>>> {
+        let recorded_partitions = self.list_recorded_partitions().await?;
+        let roots = self.list_root_partitions().await?;
+        let groups = BTreeSet::from_iter(roots.iter().map(|root| root.group));
+        let is_group_missing = recorded_partitions.iter().any(|partition| !groups.contains(&partition.group));
+        if is_group_missing || !find_gaps(&roots).is_empty() {
+            return Ok(None);
+        }
+        let mut reads = stream::iter(roots)
+            .map(|root| self.read_leaf_manifests(root))
+            .buffer_unordered(CONCURRENT_MANIFEST_READS);
+        let mut ranges = Vec::new();
+        while let Some(result) = reads.next().await {
+            let leaves = match result {
+                Err(error) if error.is_damage() => return Ok(None),
+                result => result?,
+            };
+            let leaf_ranges = leaves.iter().flat_map(PartitionManifest::get_replay_ranges);
+            ranges.extend(leaf_ranges.filter(|range| range.log_id == log_id));
+        }
+        Ok(Some(ranges))
     }
 
     /// Every stored segment of the logs `first_log..=last_log`, recorded or not, in order of first batch.
@@ -191,7 +219,7 @@ impl<'a> Collector<'a> {
 
     async fn prune_log(&mut self, log_id: LogId) -> Result<LogManifest> {
         let manifest = self.archive.require_log_manifest(log_id).await?;
-        let unused = self.find_checkpointed_prefix(log_id, &manifest.segments).await?;
+        let unused = self.find_checkpointed_prefix(&manifest).await?;
         let Some(through_index) = unused.last().map(|segment| segment.last_batch) else {
             return Ok(manifest);
         };
@@ -203,17 +231,26 @@ impl<'a> Collector<'a> {
         )
     }
 
-    /// The leading `segments` that no restore of a current state replays. A damaged one ends them, since it may hold the
-    /// only copy of a commit.
-    async fn find_checkpointed_prefix<'s>(
-        &mut self,
-        log_id: LogId,
-        segments: &'s [SegmentReference],
-    ) -> Result<&'s [SegmentReference]> {
+    /// The leading segments of `log` that no restore of a current state replays. A damaged one may hold the only copy of
+    /// a commit, unless it is outside every partition's replay ranges.
+    async fn find_checkpointed_prefix<'s>(&mut self, log: &'s LogManifest) -> Result<&'s [SegmentReference]> {
+        let (log_id, segments, mut replay_ranges) = (log.log_id, &log.segments, None);
         for (index, segment) in segments.iter().enumerate() {
             match self.find_segment_use(log_id, segment, |manifest| manifest.checkpoint.replay_start).await? {
                 SegmentUse::Unused | SegmentUse::Empty => continue,
-                SegmentUse::Unknown(error) => self.damage = Some(error),
+                // The writer may have merged the segment since `log` was read.
+                SegmentUse::Unknown(error @ ArchiveError::NotFound(_)) if !log.is_closed() => {
+                    self.damage = Some(error);
+                }
+                SegmentUse::Unknown(error) => {
+                    if replay_ranges.is_none() {
+                        replay_ranges = Box::pin(self.archive.list_replay_ranges(log_id)).await?;
+                    }
+                    match &replay_ranges {
+                        Some(ranges) if !ranges.iter().any(|range| range.overlaps(segment)) => continue,
+                        _ => self.damage = Some(error),
+                    }
+                }
                 SegmentUse::Needed => {}
             }
             return Ok(&segments[..index]);

@@ -4,8 +4,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use pindb_protocol::Epoch;
 use pindb_protocol::partition_manifest::{LayerKind, PartitionRejection};
 use tokio::time::{sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::checkpoint::{compute_replay_bytes, has_checkpoint_backlog, is_checkpoint_due, write_checkpoint};
 use super::compaction::{compact_layers, select_layers};
@@ -28,6 +30,10 @@ const LARGE_CHECKPOINT_BYTES: u64 = 8 << 20;
 const FAILED_JOB_DELAY: Duration = Duration::from_secs(10);
 /// A job that found damage also waits for this multiple of its duration, since it will probably fail again.
 const DAMAGED_JOB_DELAY_FACTOR: u32 = 10;
+/// For the interval divided by this after a claim, no garbage collection competes with a failover or a cold start.
+const COLLECTION_GRACE_DIVISOR: u32 = 12;
+/// Each claim adds a log range. A partition with more gets no grace period, since none of its owners may outlast one.
+const MAX_RANGES_FOR_COLLECTION_GRACE: usize = 16;
 
 /// A standby counts as ready for this long after its last report, so that replacing it starts no checkpoint.
 const STANDBY_GRACE_PERIOD: Duration = Duration::from_secs(60);
@@ -192,8 +198,8 @@ async fn run_garbage_collections(reader: &PartitionReader) {
     let archive = &reader.archive;
     let interval =
         Duration::from_secs(archive.config().garbage_collection_interval_seconds.min(u32::MAX.into()));
+    sleep(compute_first_collection_delay(reader, interval)).await;
     loop {
-        sleep(interval.mul_f64(archive.generate_jitter())).await;
         let guard = archive.shared.garbage_collection_lock.lock().await;
         let start_time = archive.get_monotonic_time();
         let result = Box::pin(collect_garbage(reader)).await;
@@ -201,7 +207,24 @@ async fn run_garbage_collections(reader: &PartitionReader) {
         if !handle_result(reader, "garbage_collection", start_time, result).await {
             return;
         }
+        sleep(interval.mul_f64(archive.generate_jitter())).await;
     }
+}
+
+/// Each partition has a fixed phase within `interval` in cluster time. A claim therefore does not restart the wait, and
+/// partitions that are claimed together are not collected together.
+fn compute_first_collection_delay(reader: &PartitionReader, interval: Duration) -> Duration {
+    let (archive, interval_ms) = (&reader.archive, interval.as_millis() as u64);
+    let manifest = &reader.get_view().manifest.body;
+    // The first owner has no earlier wait to continue.
+    if manifest.epoch <= Epoch(1) {
+        return interval.mul_f64(archive.generate_jitter());
+    }
+    let phase_ms = xxh3_64(reader.partition.to_string().as_bytes()) % interval_ms;
+    let delay = interval - Duration::from_millis((archive.get_wall_time_ms() + phase_ms) % interval_ms);
+    let grace_period = (interval / COLLECTION_GRACE_DIVISOR).mul_f64(archive.generate_jitter());
+    let moves_often = manifest.log_ranges.len() > MAX_RANGES_FOR_COLLECTION_GRACE;
+    if delay < grace_period && !moves_often { delay + grace_period } else { delay }
 }
 
 fn is_damage(result: &MaintenanceResult) -> bool {

@@ -180,3 +180,87 @@ async fn a_deleted_entity_leaves_the_layers_that_an_idle_partition_has_inherited
     assert!(store.list_objects("layers").await.iter().all(|layer| !old_layers.contains(layer)));
     host.assert_contents(&model).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_deleted_entity_leaves_a_partition_that_moves_more_often_than_it_is_collected() {
+    for ownership_seconds in [2, 30] {
+        let store = FaultyStore::new(1);
+        let config = ArchiveConfig { garbage_collection_interval_seconds: 60, ..create_eager_config(60) };
+        let cluster = TestCluster::new(store.clone(), config, 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+        (0..2).for_each(|index| host.append_commit(&mut model, &create_key(index), 10));
+        host.archive_tail().await;
+        sleep_seconds(20).await;
+        let old_objects = [store.list_objects("layers").await, store.list_objects("segments").await].concat();
+        assert_eq!(old_objects.len(), 2);
+        host.append_commit(&mut model, &create_key(0), 0);
+        for _ in 0..330 / ownership_seconds {
+            host = cluster.fail_over(host).await;
+            sleep_seconds(ownership_seconds).await;
+        }
+        let objects = store.list_objects("").await;
+        assert!(old_objects.iter().all(|object| !objects.contains(object)), "{ownership_seconds} s");
+        host.assert_contents(&model).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn garbage_collections_after_a_failover_are_delayed_and_spread_over_the_interval() {
+    let config = ArchiveConfig { checkpoint_age_seconds: 60, ..ArchiveConfig::default() };
+    let cluster = TestCluster::new(FaultyStore::new(1), config, 1);
+    let (mut host, mut model) = (cluster.start_first_host(64).await, Model::new(1));
+    (0..1000).for_each(|index| host.append_commit(&mut model, &create_key(index), 1));
+    let host = cluster.fail_over(host).await;
+    let mut collected_counts = Vec::new();
+    for _ in 0..19 {
+        sleep_seconds(300).await;
+        let manifests = host.partitions.values().map(|(_, source)| source.get_manifest());
+        collected_counts.push(manifests.filter(|manifest| manifest.restore_points.len() > 1).count());
+    }
+    assert_eq!((collected_counts[0], collected_counts[18]), (0, 64));
+    assert!(collected_counts.windows(2).all(|pair| pair[1] - pair[0] <= 16), "{collected_counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_segment_is_pruned_only_if_no_partition_replays_it() {
+    for (is_checkpointed, is_manifest_missing) in [(true, false), (false, false), (false, true)] {
+        let store = FaultyStore::new(1);
+        let config = ArchiveConfig {
+            garbage_collection_interval_seconds: 600,
+            checkpoint_age_seconds: 100_000,
+            merge_segment_count: 0,
+            ..create_eager_config(60)
+        };
+        let cluster = TestCluster::new(store.clone(), config, 1);
+        let (mut host, mut model) = (cluster.start_first_host(2).await, Model::new(1));
+        let log_id = host.log_id;
+        // The other partition collects the log.
+        let mut partitions = host.partitions.keys().copied();
+        let partition = partitions.find(|id| !(id.first_hash..=id.last_hash).contains(&log_id.0)).unwrap();
+        for key in (0..10).map(create_key) {
+            let page_count = if is_checkpointed || !partition.contains(&key) { 1000 } else { 1 };
+            host.append_commit(&mut model, &key, page_count);
+        }
+        host.archive_tail().await;
+        sleep_seconds(10).await;
+        host.release_partition(&mut model, partition, false).await;
+        let host = cluster.fail_over(host).await;
+        let path = store.list_objects("segments").await.remove(0).location;
+        store.objects.put(&path, "truncated".into()).await.unwrap();
+        if is_manifest_missing {
+            store.objects.delete(&format!("partitions/{partition}").into()).await.unwrap();
+        }
+        let count_segments =
+            async || host.archive.read_log_manifest(log_id).await.unwrap().unwrap().segments.len();
+        assert_eq!(count_segments().await, 1);
+        if !is_manifest_missing {
+            let target = TestCluster::new(FaultyStore::new(2), ArchiveConfig::default(), 2).create_archive();
+            cluster.create_archive().copy_objects(&target, "", |_| {}).await.unwrap();
+            assert_eq!(target.reconcile_copy(true).await.unwrap().is_empty(), is_checkpointed);
+            let report = target.verify_contents(|_, _| {}).await.unwrap();
+            assert_eq!((report.is_acceptable(false), report.is_acceptable(true)), (false, is_checkpointed));
+        }
+        sleep_seconds(800).await;
+        assert_eq!(count_segments().await, usize::from(!is_checkpointed));
+    }
+}
