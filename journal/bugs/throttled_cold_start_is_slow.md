@@ -36,3 +36,6 @@ A release build of ff88c36 then ran with 40 sites and the same limit per host, o
 
 The run of 2,400 hosts was stopped after an hour. After 152 s of its cold start, 494 of 76,800 partitions had no owner, and that number was
 still falling. The original collapse came after the cold start, so this run does not exclude it.
+
+`cold_start_of_2400_hosts_finishes_on_a_throttled_object_store` has that scenario with the 60 s deadline of the tests of 24 hosts. It is ignored
+and has never been run; its expected failure follows from the run above.

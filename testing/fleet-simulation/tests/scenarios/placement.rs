@@ -248,6 +248,23 @@ fn cold_start_and_failover_finish_with_less_than_one_get_per_host_and_second() {
     });
 }
 
+/// The limit per host and the deadline are those of `cold_start_finishes_on_a_heavily_throttled_object_store`.
+#[test]
+#[ignore = "needs a release build, about 26 GB of memory and up to an hour"]
+#[should_panic(expected = "the cold start took over 60 s")]
+fn cold_start_of_2400_hosts_finishes_on_a_throttled_object_store() {
+    pindb_fleet_simulation::run_in_virtual_time(async {
+        let mut fleet = Fleet::new(pindb_fleet_simulation::FleetConfig {
+            entities_per_host: 64,
+            writes_per_host_per_second: 2,
+            ..crate::support::build_config(2_400, 40, 1)
+        });
+        fleet.limit_store_gets(5_500);
+        fleet.add_nodes(2_400, &[Role::Host, Role::Relay]).await;
+        assert_within(&fleet, 60, "the cold start", is_converged).await;
+    });
+}
+
 fn check_throttled_cold_start(gets_per_second: u32) {
     pindb_fleet_simulation::run_in_virtual_time(async {
         assert_within(&start_throttled_fleet(gets_per_second).await, 60, "the cold start", is_converged)
