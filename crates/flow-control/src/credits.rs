@@ -25,6 +25,8 @@ struct TimeoutSeries {
     max_limited_timeout: Option<Duration>,
     credit_count: u32,
     last_timeout_time: Instant,
+    /// When the latest call with a timely reply was sent.
+    timely_send_time: Option<Instant>,
     end_time: Instant,
 }
 
@@ -62,6 +64,7 @@ impl Credits {
             max_limited_timeout: None,
             credit_count: MIN_CREDIT_COUNT,
             last_timeout_time: now,
+            timely_send_time: None,
             end_time: now,
         });
         series.count_since_reply = series.count_since_reply.saturating_add(1);
@@ -79,12 +82,17 @@ impl Credits {
     pub fn handle_reply(&mut self, now: Instant, duration: Duration, timeout: Duration) {
         let Some(series) = &mut self.timeouts else { return };
         series.count_since_reply = 0;
+        let send_time = now.checked_sub(duration);
         if series.max_limited_timeout.is_none() || now >= series.end_time {
             self.timeouts = None;
         } else if duration <= timeout / TIMELY_REPLY_DIVISOR {
             series.credit_count = series.credit_count.saturating_add(1);
             series.end_time =
                 (now + timeout + OVERLOAD_TIMEOUT).min(series.last_timeout_time + MAX_LIMIT_EXTENSION);
+            series.timely_send_time = series.timely_send_time.max(send_time);
+        } else if send_time < series.timely_send_time {
+            // A later call had a timely reply, so this one waited in its handler and not in the connection.
+            series.credit_count = series.credit_count.saturating_add(1);
         } else {
             series.credit_count = MIN_CREDIT_COUNT.max(series.credit_count - 1);
         }
@@ -176,5 +184,15 @@ mod tests {
             assert!(credits.is_limited(now + Duration::from_secs(seconds), timeout));
         }
         assert!(credits.is_expired(now + MAX_LIMIT_EXTENSION));
+    }
+
+    #[test]
+    fn a_slow_reply_after_the_timely_reply_of_a_later_call_adds_a_credit() {
+        let (start_time, timeout) = (Instant::now(), Duration::from_secs(4));
+        let (now, mut credits) = (start_time + timeout / 2, Credits::new(start_time));
+        (0..MIN_CREDIT_COUNT).for_each(|_| credits.handle_timeout(start_time, timeout));
+        credits.handle_reply(now, Duration::ZERO, timeout);
+        (0..35).for_each(|_| credits.handle_reply(now, timeout / 2, timeout));
+        assert_eq!((0..1000).filter(|entity_hash| credits.try_acquire(now, *entity_hash)).count(), 100);
     }
 }
