@@ -28,7 +28,7 @@ const MAX_BACKLOG_DELAY_MS: u64 = 50;
 const FULL_CACHE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a replacement waits for the archive without progress. A slow object store can take minutes for a segment.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(300);
-/// Replaces `BACKLOG_TIMEOUT` once other work of the entity waits for the replacement.
+/// Replaces `BACKLOG_TIMEOUT` while a request waits for the replacement.
 const CONTENDED_BACKLOG_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct Replacement {
@@ -188,8 +188,12 @@ impl EntityState {
         };
         let result = abort_on_panic(|| replacement.append_next_commit(slot, self.get_stored()));
         let sequence = self.get_stored().metadata.sequence;
-        let backlog_timeout =
-            if self.deferred_jobs.is_empty() { BACKLOG_TIMEOUT } else { CONTENDED_BACKLOG_TIMEOUT };
+        let has_waiting_request = self
+            .deferred_jobs
+            .iter()
+            .filter_map(Job::get_responder)
+            .any(|responder| !responder.is_abandoned());
+        let backlog_timeout = if has_waiting_request { CONTENDED_BACKLOG_TIMEOUT } else { BACKLOG_TIMEOUT };
         match result {
             Ok(true) => {
                 let stored = self.get_stored();

@@ -623,7 +623,13 @@ async fn an_import_without_progress_is_refused_and_lets_reads_continue() {
     run_until_idle().await;
     assert_eq!(get_value(&host, "Counter", "a").await, 1);
     assert_refused(import.await.unwrap(), ErrorCode::ArchiveBacklog);
-    assert_refused(import_file(&host, "a", chunks, Default::default()).await, ErrorCode::ArchiveBacklog);
+    let import = tokio::spawn(import_file(&host, "a", chunks, Default::default()));
+    run_until_idle().await;
+    let abandoned_call = call_counter(&host, "add", json!([1]));
+    tokio::time::timeout(Duration::from_secs(1), abandoned_call).await.unwrap_err();
+    tokio::time::sleep(Duration::from_secs(60)).await;
+    assert!(!import.is_finished(), "an abandoned call has ended the import");
+    assert_refused(import.await.unwrap(), ErrorCode::ArchiveBacklog);
 }
 
 #[tokio::test]
