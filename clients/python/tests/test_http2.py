@@ -18,7 +18,7 @@ from h2.errors import ErrorCodes
 from h2.exceptions import ProtocolError
 from h2.settings import SettingCodes, Settings
 
-from pindb import AsyncClient, ChangeQuery, PindbError, RequestOptions
+from pindb import AsyncClient, ChangeQuery, Client, PindbError, RequestOptions
 
 Parameters = ParamSpec("Parameters")
 
@@ -305,6 +305,25 @@ async def test_only_a_generated_key_for_an_advertised_url_asks_for_the_outcome_o
                 await entity.call_with_options("hold", [], RequestOptions(idempotency_key="a"))
                 await entity.call("hold")
     assert [call.headers.get("pindb-outcome") for call in node.calls] == [None, None, None, "request"]
+
+
+@run_in_event_loop
+async def test_the_blocking_client_sends_pindb_outcome_only_with_a_generated_key_and_a_route() -> None:
+    def send_calls(url: str) -> None:
+        with Client(url, "token", attempt_timeout_seconds=60) as client:
+            entity = client.get_entity("Flight", "a")
+            entity.call_with_options("hold", [], RequestOptions(idempotency_key="a"))
+            entity.call("hold")
+
+    async with start_node(echo_arguments) as node:
+        routes = {"urls": [node.url], "partitions": [["0" * 16, 0, None]]}
+        for route_table, expected_header in [(None, None), (routes, "request")]:
+            node.route_table, node.calls = route_table, []
+            await asyncio.to_thread(send_calls, node.url)
+            assert {
+                (call.headers["idempotency-key"] == "a", call.headers.get("pindb-outcome"))
+                for call in node.calls
+            } == {(True, None), (False, expected_header)}
 
 
 @run_in_event_loop
