@@ -10,7 +10,7 @@ use rquickjs::{CatchResultExt, Object};
 use crate::builtins::{COMMONJS_MODULE, DISPATCH_MODULE};
 use crate::dispatch::{Dispatcher, call_export};
 use crate::engine::Engine;
-use crate::host::{self, Activity, FetchClient, ForeignFunctions};
+use crate::host::{self, Activity, FetchClient, ForeignEffects, ForeignFunctions};
 use crate::module_table::ModuleTable;
 use crate::{Bundle, JavaScriptConfig};
 
@@ -77,6 +77,9 @@ pub(crate) struct InstanceState {
     pub had_busy_neighbors: bool,
     /// The call that has both begun and ended in the latest turn, unless that has left a function alive.
     pub single_turn_call_id: Option<CallId>,
+    /// Greater than the id of each call that the instance has begun.
+    pub end_call_id: u64,
+    pub foreign_effects: Option<ForeignEffects>,
     /// The net growth of the heap during the instance's turns.
     pub heap_bytes: usize,
     /// The isolate's `writing_turn_count` when the instance was last idle, plus its own such turns since.
@@ -180,6 +183,9 @@ impl Isolate {
             }
             Event::OperationCompleted { .. } => None,
         };
+        if let Some(call_id) = instance.single_turn_call_id {
+            instance.end_call_id = instance.end_call_id.max(call_id.0 + 1);
+        }
         (self.is_in_turn, instance.is_busy) = (true, true);
         instance.had_busy_neighbors = self.has_other_busy_instances;
         self.engine.set_interrupts_delayed(self.has_other_busy_instances);
@@ -215,11 +221,7 @@ impl Isolate {
             instance.has_discarded_code |= output.has_discarded_code;
             self.writing_turn_count += u64::from(output.has_writes);
             instance.expected_writing_turn_count += u64::from(output.has_writes);
-            self.foreign_functions.end_turn(
-                instance.id,
-                matches!(is_idle, Ok(true)),
-                output.foreign_functions,
-            );
+            self.foreign_functions.end_turn(instance, matches!(is_idle, Ok(true)), output.foreign_functions);
             woken_instance_ids = output.woken_instance_ids;
             Ok((is_idle?, output.answers))
         });

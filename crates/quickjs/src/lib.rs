@@ -122,8 +122,7 @@ unsafe extern "C" {
     /// Marks a function or generator as revoked. It still runs, and the functions that it creates are revoked too.
     pub fn JS_RevokeFunction(context: *mut JSContext, function: JSValue);
 
-    /// Returns whether a revoked function is on the stack. It stays true once such a function has enqueued a job or added
-    /// a promise reaction, or a revoked bound function or generator has run, because that code has no revoked frame.
+    /// Returns whether a revoked function or generator is running, or a job or promise reaction that descends from one.
     pub fn JS_MayRunRevokedCode(context: *mut JSContext) -> bool;
 
     /// Does what `then` does with the two `callbacks`, but derives no promise, and so ignores their exceptions. Returns -1

@@ -73,6 +73,7 @@ pub enum RemainingCode {
     /// A function remains that may be the call's, or that can reach the instance's fields. An isolate that another
     /// entity is using also gives this result.
     Probable,
+    /// A function of the call remains, or may have had an effect in another entity's turn.
     Found,
 }
 

@@ -2,23 +2,43 @@
 //!
 //! If the call that created it fails, the search for that call's functions then finds it, even if it has left the
 //! module-level queue from which it ran. So the outcome is `unknown` (X4), and the call's idempotency key is stored.
+//! [`ForeignEffects`] replaces a search that is impossible or inconclusive.
 
 use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use pindb_quickjs as patched;
+use pindb_runtime::CallId;
 use rquickjs::{Ctx, Persistent, Result, Value};
 
 use super::revocation::list_call_functions;
 use super::scope::with_scope;
 use crate::dispatch::Dispatcher;
+use crate::isolate::InstanceState;
 
 const MIN_SWEEP_COUNT: usize = 64;
 
 type StoredFunction = Persistent<Value<'static>>;
 
+/// An instance's `end_call_id` when one of its functions last had an effect in another's turn. It outlives the isolate.
+#[derive(Clone, Default)]
+pub(crate) struct ForeignEffects(Arc<AtomicU64>);
+
+impl ForeignEffects {
+    /// Whether the call with `call_id` began before such an effect.
+    pub fn may_include_call(&self, call_id: CallId) -> bool {
+        call_id.0 < self.0.load(Relaxed)
+    }
+}
+
 #[derive(Default)]
 struct InstanceFunctions {
     functions: Vec<StoredFunction>,
+    effects: ForeignEffects,
+    /// See [`InstanceState::end_call_id`].
+    end_call_id: u64,
     /// The length of `functions` after the latest sweep.
     swept_count: usize,
 }
@@ -54,12 +74,22 @@ impl ForeignFunctions {
     }
 
     /// The functions of an instance that has become idle stay until its next turn, because its commit can still be refused.
-    pub fn end_turn(&mut self, instance_id: u64, is_idle: bool, functions: Vec<(u32, StoredFunction)>) {
+    pub fn end_turn(
+        &mut self,
+        instance: &mut InstanceState,
+        is_idle: bool,
+        functions: Vec<(u32, StoredFunction)>,
+    ) {
         if !is_idle {
-            self.0.entry(instance_id as u32).or_default();
+            let entry = self.0.entry(instance.id as u32).or_default();
+            entry.end_call_id = instance.end_call_id;
+            instance.foreign_effects = Some(entry.effects.clone());
         }
         for (owner, function) in functions {
-            self.0.entry(owner).and_modify(|entry| entry.functions.push(function));
+            self.0.entry(owner).and_modify(|entry| {
+                entry.functions.push(function);
+                entry.effects.0.store(entry.end_call_id, Relaxed);
+            });
         }
     }
 

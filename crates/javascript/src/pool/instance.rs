@@ -249,6 +249,26 @@ impl Instance {
         drop(table);
         self.pool.isolate_released.notify_all();
     }
+
+    /// Returns a result for each of `call_ids`, or none at all if the isolate is corrupt or removed.
+    fn search_isolate(&mut self, call_ids: &[CallId]) -> BTreeMap<CallId, RemainingCode> {
+        let (pool, start_time) = (self.pool.clone(), Instant::now());
+        let mut table = pool.table.lock();
+        while self.reserved_isolate.is_none() {
+            let Some(entry) = self.find_entry(&mut table) else { return BTreeMap::new() };
+            let deadline = entry.reservation_time.min(start_time) + RESET_WAIT_TIMEOUT;
+            if !self.take_isolate(entry, Instant::now())
+                && pool.isolate_released.wait_until(&mut table, deadline).timed_out()
+            {
+                return call_ids.iter().map(|call_id| (*call_id, RemainingCode::Probable)).collect();
+            }
+        }
+        drop(table);
+        let isolate = self.reserved_isolate.as_mut().expect("the loop has reserved the isolate");
+        let remaining_code = isolate.find_remaining_code(self.state.id, call_ids);
+        self.release_reservation();
+        remaining_code
+    }
 }
 
 impl Entity for Instance {
@@ -298,21 +318,18 @@ impl Entity for Instance {
         if call_ids.is_empty() {
             return BTreeMap::new();
         }
-        let (pool, start_time) = (self.pool.clone(), Instant::now());
-        let mut table = pool.table.lock();
-        while self.reserved_isolate.is_none() {
-            let Some(entry) = self.find_entry(&mut table) else { return BTreeMap::new() };
-            let deadline = entry.reservation_time.min(start_time) + RESET_WAIT_TIMEOUT;
-            if !self.take_isolate(entry, Instant::now())
-                && pool.isolate_released.wait_until(&mut table, deadline).timed_out()
+        let mut remaining_code = self.search_isolate(&call_ids);
+        for call_id in call_ids {
+            if remaining_code.get(&call_id) != Some(&RemainingCode::Absent)
+                && self
+                    .state
+                    .foreign_effects
+                    .as_ref()
+                    .is_some_and(|effects| effects.may_include_call(call_id))
             {
-                return call_ids.iter().map(|call_id| (*call_id, RemainingCode::Probable)).collect();
+                remaining_code.insert(call_id, RemainingCode::Found);
             }
         }
-        drop(table);
-        let isolate = self.reserved_isolate.as_mut().expect("the loop has reserved the isolate");
-        let remaining_code = isolate.find_remaining_code(self.state.id, &call_ids);
-        self.release_reservation();
         remaining_code
     }
 

@@ -159,6 +159,7 @@ async fn function_of_a_call_whose_key_cannot_commit_has_no_effect() {
     let members = "static write(entity) { entity.append(1); }
         static async writeLater(entity, promise) { await promise; entity.append(1); }
         static *generate() { globalThis.entity.append(1); }
+        static async *generateAsync() { await 0; globalThis.entity.append(1); }
         static resume(entity) { globalThis.entity = entity; globalThis.generator.next(); }
         static invoke(entity) { globalThis.create(entity)(); }
         static resolve(entity) { const { promise, resolve } = Promise.withResolvers(); globalThis.wait(entity, promise); resolve(); }";
@@ -167,7 +168,10 @@ async fn function_of_a_call_whose_key_cannot_commit_has_no_effect() {
         "(entity) => entity.env.Test.getByName(entity.ctx.id.name).append(1)",
         "(entity) => Test.writeLater(entity)",
         "(entity) => setTimeout(Test.write, 0, entity)",
+        "(entity) => Promise.resolve(entity).then().then(Test.write)",
         "Test.write.bind(null)",
+        "Test.writeLater.bind(null)",
+        "(globalThis.generator = Test.generateAsync(), Test.resume)",
         "(globalThis.generator = Test.generate(), Test.resume)",
         "(globalThis.create = (entity) => () => entity.append(1), Test.invoke)",
         "(globalThis.wait = (entity, promise) => Test.writeLater(entity, promise), Test.resolve)",
@@ -200,6 +204,41 @@ async fn reset_in_a_large_heap_revokes_only_the_effects_of_a_function() {
     call_method(&host, &neighbor, "validate").await.unwrap();
     assert_eq!(run_task(&host, &neighbor).await, json!([]));
     host.execute_json(create_keyed_request("run")).await.unwrap();
+}
+
+#[tokio::test]
+async fn caller_of_a_revoked_validator_can_write() {
+    let members = "static *generate() { yield 1; }
+        static async *generateAsync() { yield 1; }
+        static resume() { return globalThis.generator.next(); }
+        async validate() { await globalThis.validator(1); this.append(1); }";
+    for validator in [
+        "Math.abs.bind(null)",
+        "(value) => Promise.resolve(value).then(Math.abs)",
+        "async (value) => { await value; return Promise.all([value]); }",
+        "(globalThis.generator = Test.generate(), Test.resume)",
+        "(globalThis.generator = Test.generateAsync(), Test.resume)",
+    ] {
+        let body = format!("globalThis.validator = {validator}; this.append(2);");
+        let host = start_host(&body, members, Default::default()).await;
+        let neighbor = add_busy_neighbor(&host).await;
+        refuse_keyed_call(&host).await;
+        host.log.set_refusal(None);
+        call_method(&host, &neighbor, "validate").await.expect(validator);
+    }
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the neighbor's call failed")]
+async fn callback_of_a_revoked_limiter_can_write() {
+    let body = "globalThis.limit = (callback) => callback(); this.append(2);";
+    let members = "write() { globalThis.limit(() => this.append(1)); }";
+    let host = start_host(body, members, Default::default()).await;
+    let neighbor = add_busy_neighbor(&host).await;
+    refuse_keyed_call(&host).await;
+    host.log.set_refusal(None);
+    assert!(call_method(&host, &neighbor, "write").await.is_ok(), "the neighbor's call failed");
 }
 
 #[tokio::test]
@@ -239,7 +278,9 @@ async fn fail_call_after_its_function(end_call: impl AsyncFnOnce(&mut TestHost))
     let members = "gate = Promise.withResolvers();
         open() { this.gate.resolve(); this.stayBusy(); }
         fail() { this.gate.reject(new Error('failure')); }
-        abort() { this.ctx.abort(); }";
+        abort() { this.ctx.abort(); }
+        writeInLargeHeap() { globalThis.buffer = new Uint8Array(10 << 20); this.gate.resolve(); this.append(2); }
+        loop() { while (true); }";
     let mut host = start_host(body, members, Default::default()).await;
     let (neighbor, runtime) = (add_busy_neighbor(&host).await, host.runtime.clone());
     let (result, ()) = tokio::join!(biased; runtime.execute(create_keyed_request("run")), async {
@@ -257,6 +298,21 @@ async fn function_that_another_entity_has_run_counts_as_an_effect() {
     for method in ["fail", "abort"] {
         fail_call_after_its_function(async |host| _ = call_method(host, "a", method).await).await;
     }
+}
+
+#[tokio::test]
+async fn function_that_another_entity_has_run_counts_in_a_large_heap() {
+    fail_call_after_its_function(async |host| {
+        host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
+        call_method(host, "a", "writeInLargeHeap").await.unwrap_err();
+        host.log.set_refusal(None);
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn function_that_another_entity_has_run_counts_after_an_interrupt() {
+    fail_call_after_its_function(async |host| _ = call_method(host, "a", "loop").await).await;
 }
 
 /// A known issue.

@@ -62,8 +62,10 @@ pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(),
     let (slot, mut row_count) = (store.slot, 0_usize);
     let resumed_key_hashes: BTreeSet<_> =
         list_call_fingerprints(store.begin()?)?.iter().map(|fingerprint| fingerprint.key_hash).collect();
+    // An import or a restore is how an operator repairs a damaged entity, so it ends the refusal of unknown keys.
+    LOST_KEYS.delete_row(store)?;
+    store.commit_without_log()?;
     let mut copy_row = |row: ResultRow| {
-        // An import is how an operator repairs a damaged entity, so it ends the refusal of unknown keys.
         if row.fingerprint != LOST_KEYS
             && !resumed_key_hashes.contains(&row.fingerprint.key_hash)
             && row.fingerprint.find_row_id(store)?.is_none()

@@ -4,6 +4,7 @@ use std::sync::{Arc, Once, OnceLock};
 use std::time::Duration;
 
 use pindb_protocol::{PartitionSource, RestoreError};
+use pindb_runtime::ImportOptions;
 use pindb_runtime::testing::TestHost;
 
 use crate::fixtures::*;
@@ -122,6 +123,18 @@ async fn an_import_ends_the_refusal_that_follows_damaged_keys() {
     let restored = host.source.restore_entity(&source_key).await.unwrap();
     lose_deleted_keys(&mut host).await;
     host.runtime.restore_database(&create_key("a"), restored, Default::default()).await.unwrap();
+    host.runtime.execute(create_keyed_write(1)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_restore_of_a_state_with_lost_keys_ends_the_refusal() {
+    let (mut host, key) = (start_host(), create_key("a"));
+    lose_deleted_keys(&mut host).await;
+    host.runtime.execute(create_call("add", json!([1]))).await.unwrap();
+    host.archive_log();
+    let restored = host.source.restore_entity(&key).await.unwrap();
+    let options = ImportOptions { keeps_idempotency_keys: true, ..Default::default() };
+    host.runtime.restore_database(&key, restored, options).await.unwrap();
     host.runtime.execute(create_keyed_write(1)).await.unwrap();
 }
 
