@@ -23,14 +23,15 @@ export class Ledger extends Entity {
 "#;
 /// An entity of node-2.
 const NAME: &str = "site:site-2:a";
+const CLUSTER_ARGUMENTS: [&str; 6] =
+    ["--nodes", "5", "--sites", "5", "--set", "host.partition_drain_timeout_ms=20000"];
 
 async fn start_cluster() -> TestCluster {
     start_cluster_with_source(APPLICATION).await
 }
 
 async fn start_cluster_with_source(source: &str) -> TestCluster {
-    let arguments = ["--nodes", "5", "--sites", "5", "--set", "host.partition_drain_timeout_ms=20000"];
-    TestCluster::start_with_source(source, &arguments).await
+    TestCluster::start_with_source(source, &CLUSTER_ARGUMENTS).await
 }
 
 fn build_entity_request(cluster: &TestCluster, method: Method, suffix: &str) -> reqwest::RequestBuilder {
@@ -229,6 +230,38 @@ async fn a_constructor_has_no_effect_on_a_former_owner() {
     let write = build_entity_request(&cluster, Method::POST, "/call/appendValue").json(&[1]);
     assert_eq!(send_request(write).await.0, 200);
     assert_eq!(bonuses.query_sql(&query).await.unwrap()[0].rows.len(), 1);
+}
+
+#[tokio::test]
+async fn a_former_owner_leaves_no_rejected_promise_in_a_module_variable() {
+    let classes = r#"
+      let price;
+      export class Config extends Entity { getPrice() { return 5; } }
+      export class Account extends Entity {
+        constructor(ctx, env) {
+          super(ctx, env);
+          price ??= env.Config.getByName("site:site-1:config").getPrice();
+        }
+        getPrice() { return price; }
+      }"#;
+    // All entities of node-2's site must be in the stalled partition.
+    let arguments = [&CLUSTER_ARGUMENTS[..], &["--set", "cluster.group_partitions_per_host=1"]].concat();
+    let cluster = TestCluster::start_with_source(&format!("{APPLICATION}{classes}"), &arguments).await;
+    let read_price = |class: &str, timeout_ms: u64| {
+        let path = format!("/v1/entities/{class}/{NAME}/call/getPrice");
+        let read = cluster.build_request("node-2", Method::POST, &path).header("pindb-read-only", "true");
+        send_request(read.header("pindb-timeout-ms", timeout_ms))
+    };
+    stall_move(&cluster).await;
+    let query = json!({ "statements": [{ "sql": "SELECT 1" }] });
+    assert_eq!(send_request(build_entity_request(&cluster, Method::POST, "/sql").json(&query)).await.0, 200);
+    let waiting_read = tokio::spawn(read_price("Account", 60_000));
+    // The choice of an isolate is not deterministic, so this asserts that the former owner runs no JavaScript at all.
+    let (status, body) = read_price("Config", 3000).await;
+    assert_eq!(status, 503, "{body}");
+    cluster.set_object_store_faults(json!({})).await;
+    let (status, body) = waiting_read.await.unwrap();
+    assert_eq!((status, &body["result"]), (200, &json!(5)), "{body}");
 }
 
 #[tokio::test]

@@ -30,6 +30,11 @@ impl Application for JavaScriptApplication {
         &self.classes
     }
 
+    /// The instances of an isolate share its module-level variables.
+    fn has_shared_state(&self) -> bool {
+        true
+    }
+
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError> {
         Ok(Box::new(Instance::new(&self.pool, key)))
     }

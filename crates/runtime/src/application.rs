@@ -26,6 +26,9 @@ pub trait Application: Send + Sync + 'static {
     /// Creates the in-memory instance for `key`, whose class is one of `list_classes`. The instance has no
     /// access to its database before its first event.
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError>;
+
+    /// Whether instances share memory that an aborted turn can leave inconsistent. If so, a former owner runs no call.
+    fn has_shared_state(&self) -> bool;
 }
 
 /// How deployments have changed the existing migrations of a class.

@@ -9,11 +9,11 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_protocol::{CommitLog, EntityKey, OwnedPartition, RetainedPartition};
 
-use crate::CallError;
 use crate::host::Host;
 use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
+use crate::{CallError, Operation};
 
 /// The partition's close fills it.
 pub(crate) type RetainedSlots = Mutex<Vec<Arc<Slot>>>;
@@ -74,7 +74,12 @@ impl Drop for RetainedDatabases {
 }
 
 impl Host {
-    pub fn get_read_only_slot(&self, key: &EntityKey) -> Result<Arc<Slot>, CallError> {
+    pub fn get_read_only_slot(&self, key: &EntityKey, operation: &Operation) -> Result<Arc<Slot>, CallError> {
+        let can_run = matches!(operation, Operation::Sql { .. })
+            || self.find_class(key.class()).is_ok_and(|class| !class.application.has_shared_state());
+        if !can_run {
+            return Err(CallError::not_owner());
+        }
         let partitions = self.read_only_partitions.lock();
         let partition = partitions.iter().rfind(|partition| partition.owned.partition.contains(key));
         partition.ok_or_else(CallError::not_owner)?.get_slot(key)

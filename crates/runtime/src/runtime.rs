@@ -196,7 +196,7 @@ impl Runtime {
                 return Err(CallError::bad_request("this operation accepts no idempotency key"));
             }
             let slot = match self.get_slot(&key) {
-                Err(_) if operation.is_read_only() => self.host.get_read_only_slot(&key)?,
+                Err(_) if operation.is_read_only() => self.host.get_read_only_slot(&key, &operation)?,
                 result => result?,
             };
             let create_job = move |responder| {
