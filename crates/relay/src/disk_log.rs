@@ -70,7 +70,7 @@ pub struct DiskLog {
 impl DiskLog {
     /// Replays what `disk` holds and durably records `boot_id` on it. `published_runs` holds results of
     /// [`Self::get_progress`] from earlier runs. A disk that lacks their frames counts as a copy. If they are unknown
-    /// (`None`), so does a disk without the exit record of its last run.
+    /// (`None`), or empty despite [`Self::record_publication`], so does a disk without the exit record of its last run.
     pub async fn open(
         disk: Arc<dyn Disk>,
         limits: DiskLimits,
@@ -85,6 +85,11 @@ impl DiskLog {
             let watermarks = Watermarks::new(disk.open_file(COPY_NAMES[0])?);
             let synced_ends = watermarks.read_synced_ends()?;
             let (state, mut contents) = replay_files(&*disk, catalog.unwrap_or_default(), &synced_ends)?;
+            if published_runs.as_ref().is_none_or(|runs| !runs.is_empty()) {
+                watermarks.record_publication()?;
+            }
+            let was_published = watermarks.has_publication_record()?;
+            let published_runs = published_runs.filter(|runs| !runs.is_empty() || !was_published);
             let is_rolled_back = published_runs.map(|runs| {
                 contents.boot_ids.last().is_some_and(|&last_id| is_rolled_back(last_id, &synced_ends, &runs))
             });
@@ -113,6 +118,12 @@ impl DiskLog {
             Box::pin(async { drop(sender.send(open_log.await)) }),
         )?;
         receiver.await.map_err(|_| io::Error::other("the relay was stopped while it read its disk"))?
+    }
+
+    /// Records that a result of [`Self::get_progress`] was published, so that [`Self::open`] detects its deletion.
+    pub async fn record_publication(self: &Arc<Self>) -> io::Result<()> {
+        let log = self.clone();
+        self.tasks.run_blocking(move || log.watermarks.record_publication()).await
     }
 
     /// Starts to write. Call it once. The flusher runs on the relay thread, which it blocks during each sync.

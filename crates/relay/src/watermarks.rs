@@ -1,5 +1,5 @@
-//! Three records that reveal the loss of synced frames: the end and the number of the last one, whether the files are
-//! a copy, and whether their last run had ended when they were copied.
+//! Four records that reveal the loss of synced frames: the end and the number of the last one, whether the files are
+//! a copy, whether their last run had ended when they were copied, and whether their progress was published.
 //!
 //! Each is `checksum: u64, value: u64*` in a sector of its own, behind the catalog in `catalog-a`, so it
 //! needs no free space. A record with a wrong checksum, as on the disk of an earlier release, means no information.
@@ -21,6 +21,7 @@ use crate::{DiskFile, SECTOR_BYTES};
 
 const FIELD_BYTES: usize = 8;
 const ORIGIN_OFFSET: usize = MAX_ENCODED_CATALOG_BYTES;
+const PUBLICATION_OFFSET: usize = ORIGIN_OFFSET + SECTOR_BYTES;
 /// In another page than the origin, which is rarely written.
 const EXIT_OFFSET: usize = ORIGIN_OFFSET + 4096 + SECTOR_BYTES;
 /// Written alternately, so that a torn write leaves the record of the last acknowledged frame.
@@ -123,6 +124,15 @@ impl Watermarks {
         let offset = SYNCED_END_OFFSETS[frame_count as usize % SYNCED_END_OFFSETS.len()];
         self.write_record(offset, [end.salt, end.end_offset as u64, boot_id.0, frame_count])?;
         self.file.sync_data().await
+    }
+
+    pub fn has_publication_record(&self) -> io::Result<bool> {
+        Ok(self.read_record(PUBLICATION_OFFSET)? == Some([1]))
+    }
+
+    /// Records that the progress was published. The next write of a synced end makes the record durable.
+    pub fn record_publication(&self) -> io::Result<()> {
+        if self.has_publication_record()? { Ok(()) } else { self.write_record(PUBLICATION_OFFSET, [1]) }
     }
 
     /// Returns `boot_ids` up to the last run that may have outlived a copy of the files, and records it for later runs.

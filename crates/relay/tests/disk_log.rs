@@ -394,7 +394,11 @@ async fn only_a_disk_that_lacks_published_frames_counts_as_a_copy() {
         );
         assert_eq!(open.await.unwrap().1.copied_boot_ids, expected);
         disk.lose_power(|| 0);
-        assert_eq!(Run::start(disk, 3).await.contents.copied_boot_ids, expected);
+        // `later_runs` omits the first run, so only the disk can reveal its rollback.
+        let later_runs = vec![RunProgress { boot_id: BootId(2), frame_count: 0 }];
+        let environment = Arc::new(SystemEnvironment::default());
+        let open = DiskLog::open(disk, LIMITS, BootId(3), Some(later_runs), environment, TaskScope::new());
+        assert_eq!(open.await.unwrap().1.copied_boot_ids, expected);
     }
 }
 
@@ -478,4 +482,20 @@ async fn without_published_progress_only_a_disk_with_an_exit_record_is_trusted()
     pindb_relay::ExitRecord::prepare(directory.path(), BootId(1)).unwrap().write().unwrap();
     assert_eq!(read_copied_boot_ids(2).await, []);
     assert_eq!(read_copied_boot_ids(3).await, [BootId(1), BootId(2)]);
+}
+
+#[tokio::test]
+async fn absent_progress_counts_as_deleted_only_after_a_publication() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = LocalDisk::open(directory.path()).unwrap();
+    let count_copied_boots = async |boot_id, runs| {
+        let environment = Arc::new(SystemEnvironment::default());
+        let open =
+            DiskLog::open(disk.clone(), LIMITS, BootId(boot_id), Some(runs), environment, TaskScope::new());
+        open.await.unwrap().1.copied_boot_ids.len()
+    };
+    assert_eq!(count_copied_boots(1, Vec::new()).await, 0);
+    assert_eq!(count_copied_boots(2, Vec::new()).await, 0);
+    assert_eq!(count_copied_boots(3, vec![RunProgress { boot_id: BootId(2), frame_count: 0 }]).await, 0);
+    assert_eq!(count_copied_boots(4, Vec::new()).await, 3);
 }

@@ -44,35 +44,47 @@ pub async fn find_relay_progress_problems(archive: &Archive) -> Result<Vec<Strin
     reads.buffered(CONCURRENT_READS).try_filter_map(async |problem| Ok(problem)).try_collect().await
 }
 
-/// Publishes the progress of `disk_log` after each `PUBLICATION_INTERVAL` in which it has changed.
-pub(crate) async fn run_publisher(archive: Archive, node_id: NodeId, disk_log: Arc<DiskLog>) {
-    let (archive, path) = (&archive, &format_progress_path(&node_id));
+/// Publishes the progress of `disk_log` after each `PUBLICATION_INTERVAL` in which it has changed. Unless
+/// `object_exists`, it also does so at once, so that later snapshots of the disk have the publication record.
+pub(crate) async fn run_publisher(
+    archive: Archive,
+    node_id: NodeId,
+    disk_log: Arc<DiskLog>,
+    object_exists: bool,
+) {
+    let (archive, disk_log, path) = (&archive, &disk_log, &format_progress_path(&node_id));
     let store_progress = |progress| async move {
-        let result = publish_progress(archive, path, progress).await;
+        let mut result = publish_progress(archive, path, progress).await;
         if result.as_ref().is_err_and(ArchiveError::is_damage) && archive.delete_object(path).await.is_ok() {
-            return publish_progress(archive, path, progress).await;
+            result = publish_progress(archive, path, progress).await;
+        }
+        if result.is_ok()
+            && let Err(error) = disk_log.record_publication().await
+        {
+            tracing::warn!(%error, "cannot record on the relay's disk that its progress was published");
         }
         result
     };
-    schedule_publications(|| disk_log.get_progress(), store_progress).await;
+    schedule_publications(|| disk_log.get_progress(), store_progress, object_exists).await;
 }
 
 async fn schedule_publications<F: Future<Output = Result<(), ArchiveError>>>(
     get_progress: impl Fn() -> RunProgress,
     store_progress: impl Fn(RunProgress) -> F,
+    object_exists: bool,
 ) {
-    let (mut published_count, mut failure_count) = (0, 0_u64);
-    let mut timer = sleep(PUBLICATION_INTERVAL);
+    let (mut published_count, mut failure_count) = (object_exists.then_some(0), 0_u64);
+    let mut timer = sleep(if object_exists { PUBLICATION_INTERVAL } else { Duration::ZERO });
     loop {
         timer.await;
         // The interval includes the publication, since an outage can delay a put until `progress` is stale.
         timer = sleep(PUBLICATION_INTERVAL);
         let progress = get_progress();
-        if progress.frame_count == published_count {
+        if Some(progress.frame_count) == published_count {
             continue;
         }
         match store_progress(progress).await {
-            Ok(()) => (published_count, failure_count) = (progress.frame_count, 0),
+            Ok(()) => (published_count, failure_count) = (Some(progress.frame_count), 0),
             Err(error) => {
                 failure_count += 1;
                 if failure_count.is_power_of_two() {
@@ -125,7 +137,7 @@ mod tests {
                 published_counts.lock().push(progress.frame_count);
                 Ok(())
             };
-            let publisher = schedule_publications(get_progress, store_progress);
+            let publisher = schedule_publications(get_progress, store_progress, true);
             tokio::time::timeout_at(outage_end + Duration::from_secs(30), publisher).await.unwrap_err();
             assert_eq!(published_counts.lock().last(), Some(&outage_end_seconds));
         }

@@ -96,6 +96,7 @@ impl RelayService {
         } else {
             read_published_runs(&archive, &instance.node_id).await.map_err(io::Error::other)?
         };
+        let object_exists = published_runs.as_ref().is_none_or(|runs| !runs.is_empty());
         let (disk_log, contents) = DiskLog::open(
             disk.clone(),
             limits,
@@ -105,7 +106,12 @@ impl RelayService {
             tasks.clone(),
         )
         .await?;
-        tasks.spawn(run_publisher(archive.clone(), instance.node_id.clone(), disk_log.clone()));
+        tasks.spawn(run_publisher(
+            archive.clone(),
+            instance.node_id.clone(),
+            disk_log.clone(),
+            object_exists,
+        ));
         let logs = contents.logs.iter().map(|(&log_id, range)| (log_id, *range.end())).collect();
         let copied_boot_ids = contents.copied_boot_ids;
         let contents = DiskContents { boot_ids: contents.boot_ids, logs };

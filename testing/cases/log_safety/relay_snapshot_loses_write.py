@@ -11,19 +11,9 @@ Cause: the snapshot is newer than the progress that the relay publishes once a m
 import shutil
 import signal
 import time
-from collections.abc import Callable
 from pathlib import Path
 
-from harness import (
-    SELECT_ENTRIES,
-    Cluster,
-    Verdict,
-    require_condition,
-    retry_request,
-    run_case,
-    start_cluster,
-    wait_until,
-)
+from harness import SELECT_ENTRIES, Verdict, require_condition, retry_request, run_case, start_cluster, wait_until
 
 ROLES = ["host"] * 2 + ["relay"] * 5
 TOPOLOGY = 'sites = ["a", "b"]\nround_trip_ms = [[0, 0], [0, 0]]\n'
@@ -33,9 +23,7 @@ EMPTY_RELAYS, LAGGING_RELAYS = ["node-3", "node-4"], ["node-6", "node-7"]
 VALUES = ["first", "second"]
 
 
-def read_after_crash(
-    restores_snapshot: bool, after_snapshot: Callable[[Cluster], None] = lambda _: None
-) -> list[str] | None:
+def read_after_crash(restores_snapshot: bool) -> list[str] | None:
     """Return the entity's values after the recovery, or None if it is unavailable."""
     with start_cluster(topology=TOPOLOGY) as cluster:
         directory = Path(cluster.nodes[THIRD_RELAY]["data_directory"]) / "relay"
@@ -45,7 +33,6 @@ def read_after_crash(
         cluster.call_method(ENTITY, "appendValue", VALUES[0]).require_success()
         time.sleep(0.5)
         shutil.copytree(directory, snapshot_directory)
-        after_snapshot(cluster)
         cluster.set_faults(f"/nodes/{OWNER}", blocked_nodes=LAGGING_RELAYS)
         cluster.call_method(ENTITY, "appendValue", VALUES[1]).require_success()
         crashed_nodes = [THIRD_RELAY, *EMPTY_RELAYS, OWNER]

@@ -161,25 +161,35 @@ async fn a_blocked_recovery_waits_for_the_operator() {
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_that_precedes_the_published_progress_counts_as_the_third_loss() {
     for restores_snapshot in [false, true] {
-        check_third_relay(restores_snapshot, ProtocolVersion::V3, false).await;
+        check_third_relay(restores_snapshot, ProtocolVersion::V3, None).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_counts_as_the_third_loss_during_an_upgrade() {
-    check_third_relay(true, ProtocolVersion::V2, false).await;
+    check_third_relay(true, ProtocolVersion::V2, None).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_counts_as_the_third_loss_if_its_published_progress_is_damaged() {
-    check_third_relay(true, ProtocolVersion::V3, true).await;
+    check_third_relay(true, ProtocolVersion::V3, Some(ProgressFault::Damage)).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_counts_as_the_third_loss_if_its_published_progress_is_deleted() {
+    check_third_relay(true, ProtocolVersion::V3, Some(ProgressFault::Deletion)).await;
+}
+
+enum ProgressFault {
+    Damage,
+    Deletion,
 }
 
 /// Crashes the writer and three relays, of which two return with empty disks, and checks the recovery's result.
 async fn check_third_relay(
     restores_snapshot: bool,
     cluster_version: ProtocolVersion,
-    damages_progress: bool,
+    progress_fault: Option<ProgressFault>,
 ) {
     let (cluster, log, entity) = start_writing().await;
     let snapshot = cluster.get_node(3).disk.copy_disk();
@@ -187,8 +197,11 @@ async fn check_third_relay(
     [4, 5].into_iter().for_each(|index| cluster.get_node(index).disk.set_sync_delay(ONE_DAY));
     sleep(SECOND / 2).await;
     (0..=3).for_each(|index| cluster.get_node(index).crash());
-    if damages_progress {
-        cluster.get_observer().archive.put_object("recovery/relays/node-3", "damaged").await.unwrap();
+    let (archive, path) = (cluster.get_observer().archive, "recovery/relays/node-3");
+    match progress_fault {
+        Some(ProgressFault::Damage) => archive.put_object(path, "damaged").await.unwrap(),
+        Some(ProgressFault::Deletion) => archive.delete_object(path).await.unwrap(),
+        None => {}
     }
     let third_disk = if restores_snapshot { snapshot } else { cluster.get_node(3).disk };
     for (index, disk) in (1..).zip([create_disk(), create_disk(), third_disk]) {
