@@ -8,7 +8,4 @@
   still in flight can be overtaken. The case had 25 inversions in 4 failovers before, and 2 in 28 afterwards. Those two swapped neighbors that were sent 60 ms apart on separate
   connections, in one run at a load average of 245. Whether the node received them in their order is unknown.
 - **Cost:** One more round trip if the same owner becomes reachable again.
-- **Still open:** The case `failover_reorders_waiting_calls` keeps sending 200 calls a second while the route changes. Calls then
-  overtook up to 670 earlier ones, in 3 of 5 runs without keys and 3 of 4 with keys. At 20 calls a second, 8 of 8 runs passed. Whether the
-  overtaking calls had waited themselves is unknown. No fix was tried.
 - **Test:** `calls_without_a_key_keep_their_order_while_a_failover_waits_for_the_object_store`.

@@ -144,6 +144,13 @@ impl CallRouter {
         let deadline =
             arrival_time + Duration::from_millis(request.timeout_ms.unwrap_or(self.default_timeout_ms));
         let mut route = self.cluster.get_route(&request.key);
+        if request.call_depth == 0
+            && let Some(stale_route) = self.cluster.find_due_route(&request.key)
+            && let Some(_charge) =
+                self.memory.try_charge_waiting_request(request.operation.get_payload_bytes())
+        {
+            route = Box::pin(self.refresh_route(&request.key, &stale_route, arrival_time..deadline)).await?;
+        }
         let (mut earlier_outcome, mut needs_probe) = (Outcome::NotApplied, false);
         loop {
             request.timeout_ms = Some((deadline - Instant::now()).as_micros().div_ceil(1000) as u64);

@@ -71,6 +71,8 @@ impl EntityWaiters {
 pub(crate) struct RouteWaiters {
     table: Mutex<WaiterTable>,
     next_number: AtomicU64,
+    /// The number of [`WaiterGuard`]s. While it is 0, a new call need not lock `table`.
+    guard_count: AtomicU64,
 }
 
 /// Removes the waiter of a call that is cancelled or has timed out.
@@ -78,6 +80,7 @@ struct WaiterGuard<'a>(&'a RouteWaiters, &'a EntityKey, WaiterId);
 
 impl Drop for WaiterGuard<'_> {
     fn drop(&mut self) {
+        self.0.guard_count.fetch_sub(1, Ordering::SeqCst);
         let mut table = self.0.table.lock();
         let Some(entity) = table.get_mut(self.1) else { return };
         entity.remove_waiter(self.2);
@@ -121,6 +124,7 @@ async fn wait_for_change(
         }
         let (wakeup, receiver) = Wakeup::for_current_call();
         table.entry(key.clone()).or_insert_with(EntityWaiters::new).insert_waiter(stale_route, id, wakeup);
+        source.get_waiters().guard_count.fetch_add(1, Ordering::SeqCst);
         Some(receiver)
     });
     let Some(mut receiver) = receiver else { return true };
@@ -135,6 +139,16 @@ async fn wait_for_change(
         }
     }
     true
+}
+
+fn find_due_route(source: &impl RouteSource, key: &EntityKey) -> Option<Route> {
+    if source.get_waiters().guard_count.load(Ordering::SeqCst) == 0 {
+        return None;
+    }
+    source.update_waiters(key, |table, route| {
+        let mut stale_routes = table.get(key)?.by_stale_route.iter().map(|(stale_route, _)| stale_route);
+        stale_routes.find(|stale_route| **stale_route != route).cloned()
+    })
 }
 
 /// Starts the tasks that resume the due waiters. No route may change until this returns.
@@ -201,6 +215,12 @@ impl RouteSource for Cluster {
 }
 
 impl Cluster {
+    /// Returns the stale route of calls to `key` that have yet to be resumed after a route change. A new call that
+    /// passes it to [`Self::refresh_route`] is resumed after them.
+    pub fn find_due_route(&self, key: &EntityKey) -> Option<Route> {
+        find_due_route(self, key)
+    }
+
     /// Returns once the route in memory differs from `stale_route`. Calls resume in the order of `arrival_time`.
     pub async fn wait_until_route_changes(
         &self,

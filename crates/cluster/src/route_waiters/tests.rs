@@ -111,3 +111,22 @@ async fn earlier_calls_go_first_again_if_the_route_changes_while_calls_resume() 
     join_all(calls).await;
     assert_eq!(*routes.attempts.lock(), [(0, 2), (1, 2), (0, 3), (1, 3), (2, 3), (3, 3)]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_arrives_after_the_route_change_follows_the_due_calls() {
+    let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
+    let key = EntityKey::new("Flight", "moved").unwrap();
+    for index in [1, 0] {
+        let routes = routes.clone();
+        tokio::spawn(run_ordered_call(async move {
+            routes.send_call("moved", Route::Unknown, start_time, index).await
+        }));
+    }
+    tokio::time::sleep(Duration::from_millis(1)).await;
+    assert_eq!(find_due_route(&*routes, &key), None);
+    routes.set_epoch(2);
+    routes.send_call("moved", find_due_route(&*routes, &key).unwrap(), start_time, 2).await;
+    assert_eq!(*routes.attempts.lock(), [(0, 2), (1, 2), (2, 2)]);
+    assert_eq!(find_due_route(&*routes, &key), None);
+    assert_eq!(routes.waiters.guard_count.load(Ordering::SeqCst), 0);
+}
