@@ -12,6 +12,7 @@ The hash that decided on a reset was missing for idle instances, and each rule f
 | A snapshot before each turn of a busy instance | A rollback restores objects in place, so waiting calls keep their references. It is a QuickJS array, so the garbage collector needs no new code. |
 | No restoration after an effect of an earlier turn | The turn's changes may describe a commit, a request or a cleared timer, which stay. |
 | No restoration of a change that follows a write's exception | It may discard the stale cache that caused the exception. |
+| No restoration without a waiting call, except after a refusal of the log | It can [bring back the cause of the failure](bugs/rollback_restores_cause_of_failure.md). |
 | The hash verifies each restoration | If it differs, a second snapshot puts the changed state back, and the instance is reset as before. |
 | Objects of top-level code are not restored | Module-level variables, which stay changed, may describe them. |
 

@@ -169,14 +169,19 @@ function endInstanceIfIdle(session: Session): boolean {
   return true;
 }
 
+/** Whether a handler that has not run in this turn has an unanswered call. */
+function hasCallOutsideTurn({ unansweredCallCount }: Session): boolean {
+  if (unansweredCallCount === 0) return false;
+  let turnCallCount = 0;
+  for (const { callId, responseTurnId } of turnHandlers)
+    if (callId !== undefined && responseTurnId === undefined) turnCallCount++;
+  return unansweredCallCount > turnCallCount;
+}
+
 /** Whether a handler that has not run in this turn has an unanswered call or an operation. */
-function hasWorkOutsideTurn({ operations, unansweredCallCount }: Session): boolean {
-  if (unansweredCallCount > 0) {
-    let turnCallCount = 0;
-    for (const { callId, responseTurnId } of turnHandlers)
-      if (callId !== undefined && responseTurnId === undefined) turnCallCount++;
-    if (unansweredCallCount > turnCallCount) return true;
-  }
+function hasWorkOutsideTurn(session: Session): boolean {
+  if (hasCallOutsideTurn(session)) return true;
+  const { operations } = session;
   if (operations !== undefined)
     for (const { context } of operations.values())
       if (context.handler.turnId !== currentTurnId && !context.handler.isCancelled) return true;
@@ -204,9 +209,12 @@ function revertFields(
   failures: TurnFailures,
   handlers: Handler[],
   turnDelta: number,
+  isTransient = false,
 ): boolean {
   if (hasNoRemainingChange(handlers, turnDelta)) return true;
   if (handlers.length > 1 && removeResolveFunction(session, handlers)) return true;
+  // The earlier fields may have caused the failure, so a reset is preferred unless it would fail another call (X3).
+  if (!isTransient && !hasCallOutsideTurn(session)) return false;
   if (!isTurnReversible(session, turnDelta) || !canRestoreFields(failures) || !restoreFields(session))
     return false;
   for (const handler of turnHandlers) handler.isCancelled = true;
@@ -238,7 +246,7 @@ function commitTurn(session: Session, turnDelta: number): void {
   const hasStaleFields = isFatal
     ? turnDelta !== 0
     : (isTransient || failedHandlers.length > 0) &&
-      !revertFields(session, failures, isTransient ? turnHandlers : failedHandlers, turnDelta);
+      !revertFields(session, failures, isTransient ? turnHandlers : failedHandlers, turnDelta, isTransient);
   if (hasStaleFields || turnHandlers.length > 1) recordSharedState();
   // A promise or function of a call that outlives its operations may be work for another handler (X4).
   for (const handler of turnHandlers)

@@ -419,3 +419,23 @@ async fn waiting_call_retains_no_snapshot() {
     let calls = ["readLog", "poll", "getValue"].map(|method| call_method(&host, "a", method));
     assert_eq!(futures::future::join_all(calls).await[2], Ok(json!(true)));
 }
+
+#[tokio::test]
+async fn rollback_without_a_waiting_call_does_not_restore_the_cause_of_the_failure() {
+    for body in [
+        "this.insertRow(this.nextId++)",
+        "await scheduler.wait(1); this.insertRow(this.nextId++)",
+        "for (const id of this.batch.splice(0)) this.insertRow(id)",
+        "this.sql.exec('DELETE FROM log WHERE 0'); if (this.nextId++ === 1) throw new Error('conflict')",
+    ] {
+        let host = start_class(&format!(
+            "heartbeat = setInterval(() => {{}}, 1e6); nextId = this.readLog().length + 1; batch = [];
+             insertRow(id) {{ this.sql.exec('INSERT INTO log (rowid) VALUES (?)', id); }}
+             createConflict() {{ this.append(1); this.batch.push(1); }}
+             async run() {{ {body}; }}"
+        ));
+        call_method(&host, "a", "createConflict").await.unwrap();
+        call_method(&host, "a", "run").await.unwrap_err();
+        assert_eq!(call_method(&host, "a", "run").await, Ok(json!(null)), "{body}");
+    }
+}
