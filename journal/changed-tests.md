@@ -74,6 +74,34 @@ Each was read by a model that tested the change and had not written it.
 | The audit | `host.idempotency_max_commits` is raised, after 38 keys were applied twice. | The test was wrong: each key was at least 850 s and 100,602 commits old, and so past its documented lifetime. No assertion changes. Unit tests cover the expiry. |
 | The tests of a copy's `origin` and of reads before the epoch record | Removed with their reverted fixes | Each bug has an expected failure again. |
 
+## Changes after ff88c36
+
+A model that had not written them read each change up to 47d6738. It ran the 14 deleted or renamed cases on a release build of that commit, and did not run the other tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `instance_with_restored_fields_accepts_the_callback_of_its_entity_call` | Renamed from `instance_with_stale_fields_…`. Its change is now undone, so the instance is no longer stale. | **Weaker.** The behavior that it tested was removed: after an irreversible change, the callback waits and its caller gets 503 after 6.7 s, where ff88c36 answered 200. That needs a fix or an expected failure. |
+| `owner_records_no_release_while_its_successor_claims_on_a_slow_store` | It replaced an uncommitted test, whose limit of 21 s failed with a mean of 27 s (34 s before the fix). | **Weaker.** The limit was a guess, and no promise. The new test checks the cause exactly, but its only limit on the duration is the simulation's 60 s, which 34 s would meet. It needs a limit derived from the claim's number of requests. The bug's entry should record the 27 s. |
+| `reset_in_a_large_heap_stores_the_key` | This expected failure became `reset_in_a_large_heap_revokes_only_the_effects_of_a_function`. | As strict about a second effect: the retry runs, and the function must have none. The open part, a turn with over 64 live functions, has no expected failure. |
+| `reset_during_an_sql_transaction_stores_the_key_afterwards`, `reset_during_backpressure_stores_the_key_afterwards` | A busy entity shares the isolate. | As strict, with the same assertions. An unshared isolate is now discarded, which a new test covers under backpressure, but not during a SQL transaction. |
+| concurrent_calls.rs, durable_methods.rs | Two expected failures must pass, and the test that expected the waiting call's failure is deleted. | Stricter. |
+| Two tests in refused_commits.rs | The waiting call must succeed if the change can be undone. | Stricter: the retry must still store exactly 1. |
+| `later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_calls` | Renamed from `later_call_reaches_a_new_instance_after_any_change_of_a_field` | Stricter: each former change must still be invisible, and each has an exact result for the waiting call. |
+| The two tests of a stale instance's timers | They freeze the instance. | As strict: that keeps them on the path of the reset. |
+| `later_call_reads_no_change_from_an_earlier_turn_or_from_before_a_failed_write` | `not_applied` instead of `unknown` for a private field, and five more cases | Stricter. |
+| Two tests in deleted_keys.rs | A retry after damaged history must be refused. | Stricter: one had required its success, and the other was an expected failure. |
+| Python's `test_only_a_generated_key_asks_for_the_outcome_of_one_request` | Replaced by a test with and without an advertised URL | As strict about the header, with four combinations instead of two. It uses the asynchronous client, so no test checks the blocking client's header. |
+| The fault `wall_clock_offset_ms` | It applies before the cluster clock is created. | As strict: a restarted node has a wrong clock from its start, as a real one does. Offsets and assertions are unchanged, and steps of a running node's clock are still tested. A step during startup no longer is. |
+| `a_stream_that_only_turns_foreign_keys_off_is_refused`, `a_snapshot_that_precedes_the_published_progress_counts_as_the_third_loss`, `replies_precede_the_close_frame_of_a_forwarding_node_that_shuts_down`, the test of published progress | Their bodies are shared with new cases, and damaged progress must be reported. | Stricter. |
+| disk_log.rs, credits.rs, archive_wait.rs, the audit of R2, the simulated store and hosts, the case `relay_snapshot_loses_write` | New parameters, whose values give the former behavior | As strict. |
+| The cases `rolled_back_field_fails_waiting_calls` and `store_outage_during_move_stops_reads` | Renamed, and narrowed to what is open | Allowed: both former versions pass. |
+| The cases `block_holds_back_own_timeout`, `cached_function_prevents_retry`, `failed_write_keeps_reverted_field`, `forwarder_shutdown_drops_durable_object_reply`, `ping_behind_message_waits_for_handler`, `refused_background_write_blocks_entity`, `store_outage_during_idle_move_stops_reads`, `unhashed_field_change_stays_visible` and `unkeyed_waiting_calls_are_reordered` | Deleted | Allowed: each passes unchanged, and each fix has a test. |
+| The case `reset_forgets_key_of_queued_call` | Deleted | Allowed: its precondition, that the queued function has an effect, is what the fix prevents. It passes without that line. |
+| The cases `damaged_history_prevents_backups` and `same_name_copy_is_reported_damaged` | Deleted | Allowed: both still fail unchanged, but each had asked for an option. The new tests check the result with and without it. |
+
+Both weaker tests have since got an expected-failure case for what they no longer check: `stale_instance_blocks_callback` and
+`slow_store_drain_stops_writes`. The blocking Python client's header has a test again.
+
 ## Earlier changes
 
 | Commit | Verdict |
