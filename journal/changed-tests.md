@@ -102,6 +102,10 @@ A model that had not written them read each change up to 47d6738. It ran the 14 
 Both weaker tests have since got an expected-failure case for what they no longer check: `stale_instance_blocks_callback` and
 `slow_store_drain_stops_writes`. The blocking Python client's header has a test again.
 
+`only_a_disk_that_lacks_published_frames_counts_as_a_copy` failed after 09c403d, because its last reopening passed empty progress, which now means a
+deleted object. It passes progress that omits the first run instead. Another model read the change: the expected values are the same, and still
+only the disk can reveal the rollback, so it is as strict.
+
 ## Earlier changes
 
 | Commit | Verdict |
