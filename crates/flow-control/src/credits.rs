@@ -175,10 +175,10 @@ mod tests {
         let (now, timeout) = (Instant::now(), Duration::from_secs(4));
         let mut credits = Credits::new(now);
         (0..MIN_CREDIT_COUNT).for_each(|_| credits.handle_timeout(now, timeout));
-        // All calls are sent at `now`, so none is overtaken by a later one.
-        for (reply_count, duration) in [(100, timeout), (30, timeout / 4), (10, timeout / 2)] {
-            (0..reply_count).for_each(|_| credits.handle_reply(now + duration, duration, timeout));
-        }
+        (0..100).for_each(|_| credits.handle_reply(now, timeout, timeout));
+        (0..30).for_each(|_| credits.handle_reply(now, timeout / 4, timeout));
+        // These calls were sent after the timely ones, which therefore have not overtaken them.
+        (0..10).for_each(|_| credits.handle_reply(now + timeout / 2, timeout / 2, timeout));
         assert_eq!((0..1000).filter(|entity_hash| credits.try_acquire(now, *entity_hash)).count(), 84);
         for seconds in 1..MAX_LIMIT_EXTENSION.as_secs() {
             credits.handle_reply(now + Duration::from_secs(seconds), Duration::ZERO, timeout);
