@@ -96,8 +96,12 @@ fn list_absent_segments(
             next_batch = next_batch.max(segment.last_batch.next());
         }
         if range.last_batch.is_none_or(|last_batch| next_batch <= last_batch) {
-            // The path omits `next_batch`, which rises during a verification and would make each error distinct.
-            paths.push(format!("the last ones in {SEGMENT_DIRECTORY}/{}/", range.log_id));
+            paths.push(if next_batch == range.first_batch {
+                format!("all from {}", format_prefix(next_batch))
+            } else {
+                // The path omits `next_batch`, which rises during a verification and would make each error distinct.
+                format!("the last ones in {SEGMENT_DIRECTORY}/{}/", range.log_id)
+            });
         }
     }
     paths
@@ -264,5 +268,25 @@ impl Archive {
             }
         }
         run.summary.index_damage.as_deref().cloned().map_or(Ok(()), Err)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pindb_protocol::{Epoch, LogId, PlacementGroup};
+
+    use super::*;
+
+    #[test]
+    fn a_range_without_segments_is_named_by_its_first_batch() {
+        let range = LogRange {
+            partition: PartitionId { group: PlacementGroup::DEFAULT, first_hash: 0, last_hash: u64::MAX },
+            epoch: Epoch(1),
+            log_id: LogId(7),
+            first_batch: BatchIndex(1),
+            last_batch: None,
+        };
+        let paths = list_absent_segments([range].into_iter(), &[]);
+        assert_eq!(paths, ["all from segments/0000000000000007/000000000001-"]);
     }
 }
