@@ -162,7 +162,8 @@ impl Stream {
     async fn send_pipeline(&self, body: &Value) -> anyhow::Result<(PipelineResponse, u64)> {
         let path = format!("{}/v3/pipeline", self.entity_path);
         let build_request = || {
-            let mut request = self.client.build_request(Method::POST, &path);
+            let mut request =
+                self.client.build_request(Method::POST, &path).header("user-agent", "pindb-sql");
             if let Some(timeout) = self.options.timeout {
                 request = request.header("pindb-timeout-ms", timeout.as_millis() as u64).timeout(2 * timeout);
             }

@@ -47,7 +47,6 @@ pub(crate) struct Host {
     /// The targets of the imports, restores and forks that have selected their class. Each may create its entity.
     pub pending_replacements: Mutex<Vec<Weak<EntityKey>>>,
     pub sql_streams: crate::sql::StreamRegistry,
-    pub lost_pragmas: crate::sql::LostPragmas,
     pub outgoing_calls: tokio_util::task::TaskTracker,
     pub metrics: HostMetrics,
     pub last_id: AtomicU64,

@@ -102,7 +102,6 @@ impl Runtime {
             read_only_partitions: Default::default(),
             pending_replacements: Default::default(),
             sql_streams: Default::default(),
-            lost_pragmas: Default::default(),
             outgoing_calls: Default::default(),
             metrics: HostMetrics::register(),
             last_id: Default::default(),

@@ -27,7 +27,7 @@ pub use error::StorageError;
 pub use export::{Export, PendingExport};
 pub use import::Import;
 pub use replacement::{count_staging_commits, may_have_staged_pages};
-pub use session::{ConnectionState, Session};
+pub use session::{ActionRefusal, ConnectionState, Session};
 pub use snapshot::Snapshot;
 pub use sqlite::{
     BlobLocation, MAX_VALUE_BYTES, SqlPermissions, Statement, get_clock_read_count, install_math_functions,

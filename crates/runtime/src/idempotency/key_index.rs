@@ -37,6 +37,15 @@ fn insert_bucket(session: &Session, first_hash: u32, entries: &[Entry]) -> Resul
         .map(drop)
 }
 
+fn read_entries(session: &Session, first_hash: u32) -> Result<Vec<Entry>> {
+    session.read_internal_blob(TABLE_NAME, first_hash.into(), |_, blob| blob.as_chunks().0.to_vec())
+}
+
+fn update_bucket(session: &Session, first_hash: u32, entries: &[Entry]) -> Result<()> {
+    let mut update = session.prepare_internal("UPDATE _pindb_keys SET entries = ? WHERE first_hash = ?")?;
+    update.execute((entries.as_flattened(), first_hash)).map(drop)
+}
+
 fn get_hash(entry: &Entry) -> u32 {
     (u64::from_be_bytes(*entry) >> 32) as u32
 }
@@ -99,8 +108,21 @@ impl Bucket {
         Ok(self.matching_entries.iter().filter_map(|entry| find_row_id(entry, &row_ids)).collect())
     }
 
+    fn encode_entry(&self, row_id: i64) -> Entry {
+        (u64::from(self.hash) << 32 | u64::from(row_id as u32)).to_be_bytes()
+    }
+
+    /// For a key that is deleted and inserted repeatedly, whose entries no split of the bucket could separate.
+    pub fn remove_row_id(self, session: &Session, row_id: i64) -> Result<()> {
+        let mut entries = read_entries(session, self.first_hash)?;
+        let entry_count = entries.len();
+        entries.retain(|entry| *entry != self.encode_entry(row_id));
+        entries.resize(entry_count, FREE_ENTRY);
+        update_bucket(session, self.first_hash, &entries)
+    }
+
     pub fn insert_row_id(self, session: &Session, row_id: i64) -> Result<()> {
-        let entry = (u64::from(self.hash) << 32 | u64::from(row_id as u32)).to_be_bytes();
+        let entry = self.encode_entry(row_id);
         let Some(entry_index) = self.free_entry_index else {
             return insert_into_full_bucket(session, self.first_hash, entry);
         };
@@ -112,8 +134,7 @@ impl Bucket {
 
 /// Drops expired entries, and then grows or splits the bucket unless a quarter of it is free.
 fn insert_into_full_bucket(session: &Session, first_hash: u32, new_entry: Entry) -> Result<()> {
-    let mut entries: Vec<Entry> =
-        session.read_internal_blob(TABLE_NAME, first_hash.into(), |_, blob| blob.as_chunks().0.to_vec())?;
+    let mut entries = read_entries(session, first_hash)?;
     entries.push(new_entry);
     let row_ids = read_row_id_range(session)?;
     entries.retain(|entry| find_row_id(entry, &row_ids).is_some());
@@ -128,8 +149,7 @@ fn insert_into_full_bucket(session: &Session, first_hash: u32, new_entry: Entry)
         }
     }
     add_free_entries(&mut entries);
-    let mut update = session.prepare_internal("UPDATE _pindb_keys SET entries = ? WHERE first_hash = ?")?;
-    update.execute((entries.as_flattened(), first_hash)).map(drop)
+    update_bucket(session, first_hash, &entries)
 }
 
 fn add_free_entries(entries: &mut Vec<Entry>) {

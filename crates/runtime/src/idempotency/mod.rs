@@ -4,6 +4,7 @@
 
 mod erasure;
 mod expiry;
+mod flags;
 mod key_index;
 mod lost_keys;
 mod read_results;
@@ -18,6 +19,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use erasure::{begin_erasure, finish_erasure};
+pub(crate) use flags::{StoredFlag, read_flag, write_flag};
 pub(crate) use key_index::Bucket;
 use pindb_protocol::ProtocolVersion;
 use pindb_storage::Session;

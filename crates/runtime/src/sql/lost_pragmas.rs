@@ -1,32 +1,128 @@
-//! The entities whose clients may still believe that foreign keys are off.
+//! Protects the child rows of a client that may still believe that foreign keys are off.
 //!
-//! Some libSQL clients close their stream, and so lose its pragmas, after each statement outside a transaction.
+//! libSQL clients close their stream, and so lose its pragmas, after a statement outside a transaction. Their next
+//! stream has only its HTTP headers in common with the closed one. So the entity stores a flag for each such client,
+//! which is set while that client's latest `PRAGMA foreign_keys` is `OFF`.
 
-use std::time::Duration;
+use std::hash::Hash;
 
-use hashlink::LruCache;
-use parking_lot::Mutex;
-use pindb_protocol::EntityKey;
-use tokio::time::Instant;
+use pindb_storage::{ActionRefusal, tokenize_sql};
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_128_with_seed};
 
-const MAX_ENTITY_COUNT: usize = 4096;
-const RETENTION: Duration = Duration::from_secs(600);
+use super::stream_runner::StreamRunner;
+use super::{SqlCommand, SqlStep};
+use crate::CallError;
+use crate::idempotency::{StoredFlag, read_flag, write_flag};
 
-/// When a stream of each entity last closed with foreign keys off.
-pub(crate) struct LostPragmas(Mutex<LruCache<EntityKey, Instant>>);
+/// How long a flag has an effect, unless it is set and its client has [`PragmaScope::Connection`].
+const RETENTION_MS: u64 = 600_000;
+/// Separates the keys of flags from idempotency keys.
+const FLAG_KEY_SEED: u64 = 1;
 
-impl Default for LostPragmas {
-    fn default() -> Self {
-        Self(Mutex::new(LruCache::new(MAX_ENTITY_COUNT)))
+/// For how long the users of a client library expect a pragma to last. The values are the top 32 bits of a stream id,
+/// whose next 32 bits identify the client. So the request needs no field that older nodes cannot decode.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u32)]
+pub enum PragmaScope {
+    /// The library documents each stream as a separate connection.
+    Stream = 0x7069_6e00,
+    /// The library presents a series of streams as one connection.
+    Connection = 0x7069_6e01,
+}
+
+impl PragmaScope {
+    /// `client` must be equal for all streams of one connection.
+    pub fn create_stream_id(self, client: impl Hash, random_bits: u64) -> u128 {
+        let mut hasher = Xxh3Default::new();
+        client.hash(&mut hasher);
+        (self as u128) << 96 | u128::from(hasher.digest() as u32) << 64 | u128::from(random_bits)
     }
 }
 
-impl LostPragmas {
-    pub(super) fn record_loss(&self, key: &EntityKey) {
-        self.0.lock().insert(key.clone(), Instant::now());
+#[derive(Clone, Copy)]
+pub(super) struct StreamClient {
+    scope: PragmaScope,
+    flag_key: u128,
+}
+
+impl StreamClient {
+    /// Returns `None` if `stream_id` is not from [`PragmaScope::create_stream_id`].
+    pub fn from_stream_id(stream_id: u128) -> Option<Self> {
+        let scope = [PragmaScope::Stream, PragmaScope::Connection]
+            .into_iter()
+            .find(|scope| *scope as u128 == stream_id >> 96)?;
+        Some(Self { scope, flag_key: xxh3_128_with_seed(&(stream_id >> 64).to_le_bytes(), FLAG_KEY_SEED) })
     }
 
-    pub(super) fn has_recent_loss(&self, key: &EntityKey) -> bool {
-        self.0.lock().peek(key).is_some_and(|loss_time| loss_time.elapsed() < RETENTION)
+    fn select_refusal(self, flag: Option<StoredFlag>) -> ActionRefusal {
+        match flag.map(|flag| (flag.is_set, flag.age_ms < RETENTION_MS)) {
+            Some((true, is_recent)) if is_recent || self.scope == PragmaScope::Connection => {
+                ActionRefusal::All
+            }
+            // Generated migrations turn foreign keys on between two rebuilds.
+            Some((_, true)) => ActionRefusal::DropTable,
+            _ => ActionRefusal::None,
+        }
+    }
+}
+
+fn can_write(step: &SqlStep) -> bool {
+    match &step.command {
+        SqlCommand::Execute { statement, .. } => {
+            !tokenize_sql(&statement.sql).next().is_some_and(|keyword| keyword.eq_ignore_ascii_case("select"))
+        }
+        SqlCommand::ExecuteScript(_) => true,
+        SqlCommand::Describe(_) | SqlCommand::GetAutocommit | SqlCommand::Close => false,
+    }
+}
+
+impl StreamRunner<'_, '_> {
+    /// Precedes `steps` on a new session, before it gets the stream's connection state.
+    pub fn load_lost_pragma(&mut self, client: StreamClient, steps: &[SqlStep]) -> Result<(), CallError> {
+        if !steps.iter().any(can_write) {
+            return Ok(());
+        }
+        let flag = read_flag(&mut self.store, client.flag_key)?;
+        let refusal = client.select_refusal(flag);
+        self.store.session.set_action_refusal(refusal);
+        if refusal == ActionRefusal::All
+            && flag.is_some_and(|flag| flag.age_ms > RETENTION_MS / 2)
+            && client.scope == PragmaScope::Connection
+        {
+            // This postpones the flag's expiry. After an error, the client's next request tries again.
+            _ = write_flag(&mut self.store, client.flag_key, true, || self.responder.claim());
+        }
+        Ok(())
+    }
+
+    /// Follows the last step of a request, outside a transaction. `is_refused` means that the request has only
+    /// turned foreign keys off, and gets an error for that.
+    pub fn store_lost_pragma(
+        &mut self,
+        client: StreamClient,
+        is_closing: bool,
+        is_refused: bool,
+    ) -> Result<(), CallError> {
+        let session = &self.store.session;
+        let (has_new_pragma, is_off) = (session.take_foreign_keys_pragma(), !session.enforces_foreign_keys());
+        let needs_update = match client.scope {
+            // Such a library can open a second stream for a transaction, or abandon a stream after an error.
+            PragmaScope::Connection => has_new_pragma || (is_off && is_closing),
+            PragmaScope::Stream if is_off => is_closing,
+            PragmaScope::Stream => has_new_pragma,
+        };
+        if !needs_update {
+            return Ok(());
+        }
+        let connection_state = session.get_connection_state();
+        let was_set =
+            client.select_refusal(read_flag(&mut self.store, client.flag_key)?) == ActionRefusal::All;
+        // `executescript` of the Python package `libsql` hides the refusal.
+        let is_set = is_off && (was_set || !is_refused || client.scope == PragmaScope::Connection);
+        if is_off || was_set {
+            write_flag(&mut self.store, client.flag_key, is_set, || self.responder.claim())?;
+        }
+        self.store.session.set_connection_state(connection_state);
+        Ok(())
     }
 }

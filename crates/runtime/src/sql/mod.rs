@@ -16,7 +16,7 @@ mod transaction_control;
 pub(crate) use batch::run_batch;
 pub(crate) use checkpoint::StreamRegistry;
 pub use encoded_rows::EncodedRows;
-pub(crate) use lost_pragmas::LostPragmas;
+pub use lost_pragmas::PragmaScope;
 pub(crate) use migration_script::run_migration_script;
 pub use statement::{SqlStatement, SqlValue};
 pub(crate) use stream::OpenTransaction;

@@ -13,6 +13,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::SqlStatement;
 use super::checkpoint::Checkpoint;
+use super::lost_pragmas::StreamClient;
 use super::stream_runner::{ResponseSize, StreamRunner};
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
@@ -181,7 +182,7 @@ impl EntityState {
             && !is_closing
             && !self.deferred_jobs.is_empty()
             && !slot.partition.drain.is_started();
-        let (class, suspended, mut transaction, start_time) = match self.exclusive_work.take() {
+        let (class, suspended, transaction, start_time) = match self.exclusive_work.take() {
             Some(ExclusiveWork::SqlTransaction(open)) if is_in_transaction => {
                 (open.class, open.suspended, open.transaction, open.start_time)
             }
@@ -195,17 +196,7 @@ impl EntityState {
         };
         let interrupt = Interrupt::new(slot.clone(), Duration::MAX, Some(responder.deadline));
         let store = Store::resume(slot, self.get_stored(), &class, suspended, interrupt);
-        if !transaction.is_open() {
-            store.session.set_connection_state(checkpoint.connection_state);
-        }
-        if is_transaction_lost {
-            transaction.track_control(TransactionControl::Begin { read_only: false })?;
-            transaction.is_aborted = true;
-        }
         let initial_sequence = store.get_sequence();
-        let had_foreign_keys = store.session.enforces_foreign_keys();
-        let lost_pragmas = &slot.get_host().lost_pragmas;
-        store.session.set_has_lost_pragma(!request.read_only && lost_pragmas.has_recent_loss(&slot.key));
         let response_size =
             RefCell::new(ResponseSize { memory: ResponseMemory::new(slot.get_host()), byte_count });
         let mut runner = StreamRunner {
@@ -220,17 +211,26 @@ impl EntityState {
             is_suspended: false,
             script_offset,
         };
-        let result = request.steps[runner.results.len()..]
+        let client = StreamClient::from_stream_id(request.stream_id).filter(|_| !request.read_only);
+        if !runner.transaction.is_open() {
+            client.map_or(Ok(()), |client| runner.load_lost_pragma(client, &request.steps))?;
+            runner.store.session.set_connection_state(checkpoint.connection_state);
+        }
+        if is_transaction_lost {
+            runner.transaction.track_control(TransactionControl::Begin { read_only: false })?;
+            runner.transaction.is_aborted = true;
+        }
+        let had_foreign_keys = runner.store.session.enforces_foreign_keys();
+        let mut result = request.steps[runner.results.len()..]
             .iter()
             .try_for_each(|step| if runner.is_suspended { Ok(()) } else { runner.run_step(step) });
-        if has_checkpoint && is_closing && !runner.store.session.enforces_foreign_keys() {
-            // A request that has both the pragma and other statements is a complete script.
-            let is_pragma_lost = !had_foreign_keys
-                || (runner.store.get_sequence() == initial_sequence
-                    && runner.refuse_unused_foreign_key_pragma(&request.steps));
-            if is_pragma_lost && !request.read_only {
-                lost_pragmas.record_loss(&slot.key);
-            }
+        if result.is_ok() && has_checkpoint && !runner.is_suspended && !runner.transaction.is_open() {
+            let is_refused = is_closing
+                && had_foreign_keys
+                && !runner.store.session.enforces_foreign_keys()
+                && runner.store.get_sequence() == initial_sequence
+                && runner.refuse_unused_foreign_key_pragma(&request.steps);
+            result = client.map_or(Ok(()), |client| runner.store_lost_pragma(client, is_closing, is_refused));
         }
         let StreamRunner { store, transaction, start_time, mut results, is_suspended, script_offset, .. } =
             runner;

@@ -80,6 +80,10 @@ impl Stream {
         }
     }
 
+    fn with_client(name: &str, scope: PragmaScope, client: &str) -> Self {
+        Self { stream_id: scope.create_stream_id(client, rand::random()), ..Self::new(name) }
+    }
+
     async fn execute_statement(
         &mut self,
         host: &TestHost,
@@ -425,28 +429,113 @@ async fn a_stream_that_only_turns_foreign_keys_off_is_refused() {
     }
 }
 
+const FLIGHT_TABLES: &str = "CREATE TABLE flight (id INTEGER PRIMARY KEY); INSERT INTO flight VALUES (0), (1), (2);
+    CREATE TABLE booking (id REFERENCES flight ON DELETE CASCADE ON UPDATE CASCADE); INSERT INTO booking VALUES (1);
+    CREATE TABLE crew (id REFERENCES flight ON DELETE SET NULL); INSERT INTO crew VALUES (2)";
+
+async fn count_bookings(host: &TestHost, name: &str) -> SqlValue {
+    let rows = Stream::new(name).execute_sql(host, "SELECT count(*) FROM booking").await;
+    rows.unwrap().unwrap().remove(0).remove(0)
+}
+
 #[tokio::test]
 async fn a_drop_after_the_end_of_a_stream_without_foreign_keys_keeps_child_rows() {
     let host = start_host();
-    let schema = "CREATE TABLE flight (id INTEGER PRIMARY KEY); INSERT INTO flight VALUES (1);
-        CREATE TABLE booking (id REFERENCES flight ON DELETE CASCADE); INSERT INTO booking VALUES (1)";
     for (name, first_sql, last_script, is_drop_refused) in [
         ("refused", "SELECT 1", FOREIGN_KEYS_OFF, true),
         ("closed", FOREIGN_KEYS_OFF, "CREATE TABLE new_flight (id)", true),
         ("enabled", FOREIGN_KEYS_OFF, "PRAGMA foreign_keys = ON", false),
-        ("script", "SELECT 1", "PRAGMA foreign_keys = OFF; INSERT INTO flight VALUES (2)", false),
+        ("script", "SELECT 1", "PRAGMA foreign_keys = OFF; INSERT INTO flight VALUES (3)", true),
     ] {
-        Stream::new(name).execute_and_close(&host, schema).await.unwrap();
-        let mut stream = Stream::new(name);
+        let open_stream = || Stream::with_client(name, PragmaScope::Stream, "client");
+        open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
+        let mut stream = open_stream();
         stream.execute_sql(&host, first_sql).await.unwrap().unwrap();
         assert_eq!(stream.execute_and_close(&host, last_script).await.is_err(), name == "refused");
-        let result = Stream::new(name).execute_and_close(&host, "DROP TABLE flight").await;
+        let result = open_stream().execute_and_close(&host, "DROP TABLE flight").await;
         assert_eq!(result.is_err(), is_drop_refused, "{name}");
-        let rows = Stream::new(name).execute_sql(&host, "SELECT count(*) FROM booking").await.unwrap();
-        assert_eq!(rows.unwrap(), [[SqlValue::Integer(is_drop_refused.into())]], "{name}");
+        assert_eq!(count_bookings(&host, name).await, SqlValue::Integer(is_drop_refused.into()), "{name}");
         let rebuild = "PRAGMA foreign_keys = OFF; DROP TABLE IF EXISTS flight";
-        Stream::new(name).execute_and_close(&host, rebuild).await.unwrap();
+        open_stream().execute_and_close(&host, rebuild).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_client_with_a_lost_pragma_runs_no_foreign_key_action_even_after_a_failover() {
+    for scope in [PragmaScope::Stream, PragmaScope::Connection] {
+        let (mut host, open_stream) = (start_host(), || Stream::with_client("a", scope, "client"));
+        // The entity does not exist yet.
+        open_stream().execute_and_close(&host, "PRAGMA foreign_keys = OFF; SELECT 1").await.unwrap();
+        open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
+        host.fail_over();
+        let mut stream = open_stream();
+        stream
+            .send_commands(&host, [SqlCommand::Describe("PRAGMA foreign_keys = ON".into())])
+            .await
+            .unwrap()
+            .unwrap();
+        for sql in ["BEGIN", "PRAGMA foreign_keys = ON"] {
+            stream.execute_sql(&host, sql).await.unwrap().unwrap();
+        }
+        for sql in [
+            "DELETE FROM flight",
+            "DELETE FROM flight WHERE id = 2",
+            "REPLACE INTO flight VALUES (1)",
+            "UPDATE OR IGNORE flight SET id = id + 10",
+            "UPDATE OR FAIL flight SET id = id + 10 RETURNING id",
+            "DROP TABLE flight",
+        ] {
+            let result = stream.execute_sql(&host, sql).await.unwrap();
+            assert_eq!(result, Err(rusqlite::ffi::SQLITE_CONSTRAINT_FOREIGNKEY), "{sql}");
+            let select = "SELECT count(*), sum(flight.id), booking.id, crew.id FROM flight, booking, crew";
+            let rows = stream.execute_sql(&host, select).await.unwrap().unwrap();
+            assert_eq!(rows, [[3, 3, 1, 2].map(SqlValue::Integer)], "{sql}");
+        }
+        stream.execute_and_close(&host, "DELETE FROM flight WHERE id = 0; COMMIT").await.unwrap();
+
+        let delete = "DELETE FROM flight WHERE id = (SELECT max(id) FROM flight)";
+        for sql in ["PRAGMA foreign_keys = ON", delete] {
+            Stream::with_client("a", scope, "other").execute_and_close(&host, sql).await.unwrap();
+        }
+        open_stream().execute_and_close(&host, delete).await.unwrap_err();
+        open_stream().execute_and_close(&host, "PRAGMA foreign_keys = ON").await.unwrap();
+        open_stream().execute_and_close(&host, "DROP TABLE flight").await.unwrap_err();
+        open_stream().execute_and_close(&host, delete).await.unwrap();
+        assert_eq!(count_bookings(&host, "a").await, SqlValue::Integer(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_pragma_expires_only_for_a_client_whose_streams_are_connections() {
+    for (scope, expected_count) in [(PragmaScope::Stream, 0), (PragmaScope::Connection, 1)] {
+        let host = start_simulated_host(HostConfig::default());
+        let open_stream = || Stream::with_client("a", scope, "client");
+        open_stream()
+            .execute_and_close(&host, &format!("{FOREIGN_KEYS_OFF}; {FLIGHT_TABLES}"))
+            .await
+            .unwrap();
+        for _ in 0..2 {
+            tokio::time::sleep(Duration::from_secs(700)).await;
+            let result = open_stream().execute_and_close(&host, "DELETE FROM flight").await;
+            assert_eq!(result.is_err(), scope == PragmaScope::Connection);
+            assert_eq!(count_bookings(&host, "a").await, SqlValue::Integer(expected_count));
+        }
+    }
+}
+
+#[tokio::test]
+async fn repeated_pragmas_do_not_grow_the_database() {
+    let (host, open_stream) = (start_host(), || Stream::with_client("a", PragmaScope::Connection, "client"));
+    open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
+    let page_count = open_stream().execute_sql(&host, "PRAGMA page_count").await.unwrap();
+    for index in 0..1000 {
+        open_stream()
+            .execute_sql(&host, &format!("PRAGMA foreign_keys = {}", index % 2))
+            .await
+            .unwrap()
+            .unwrap();
+    }
+    assert_eq!(open_stream().execute_sql(&host, "PRAGMA page_count").await.unwrap(), page_count);
 }
 
 #[tokio::test]

@@ -15,6 +15,9 @@ pub struct ConnectionState {
     pub(super) data_version: u32,
     /// The database's checksum when this connection last observed or changed it.
     pub(super) checksum: Option<u64>,
+    /// Whether `PRAGMA foreign_keys` has been assigned since [`Session::take_foreign_keys_pragma`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(super) has_foreign_keys_pragma: bool,
 }
 
 impl ConnectionState {

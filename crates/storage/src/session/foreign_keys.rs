@@ -7,14 +7,26 @@
 //! `DROP TABLE` all the same, SQLite runs the `ON DELETE` actions of the child tables. `protect_child_rows`
 //! prevents that.
 
+use std::ffi::CStr;
 use std::rc::Rc;
 
 use rusqlite::ffi;
 
-use super::{Session, convert_to_sql_error};
+use super::{ConnectionState, Session, convert_to_sql_error};
 use crate::sqlite::{
     EntityConnection, Setting, create_sql_error, quote_identifier, tokenize_sql, unquote_name,
 };
+
+/// The statements that fail instead of running a foreign key action, because their client may rely on the
+/// `PRAGMA foreign_keys = OFF` of an earlier stream.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ActionRefusal {
+    #[default]
+    None,
+    DropTable,
+    /// Becomes `DropTable` once the session's own SQL has assigned the pragma.
+    All,
+}
 
 /// Lasts until the session's transaction ends.
 #[derive(Clone, Copy, Default)]
@@ -52,10 +64,23 @@ impl Session {
         self.is_enabled(Setting::ForeignKeys)
     }
 
-    /// Makes a `DROP TABLE` with `ON DELETE` actions fail, because the client may rely on the
-    /// `PRAGMA foreign_keys = OFF` of a closed stream.
-    pub fn set_has_lost_pragma(&self, has_lost_pragma: bool) {
-        self.has_lost_pragma.set(has_lost_pragma);
+    pub fn set_action_refusal(&self, refusal: ActionRefusal) {
+        self.action_refusal.set(refusal);
+    }
+
+    /// Whether an assignment to `PRAGMA foreign_keys` has taken effect since the previous call of this function.
+    pub fn take_foreign_keys_pragma(&self) -> bool {
+        let state = self.connection_state.get();
+        self.connection_state.set(ConnectionState { has_foreign_keys_pragma: false, ..state });
+        state.has_foreign_keys_pragma
+    }
+
+    pub(super) fn get_action_refusal_reason(&self) -> Option<&'static CStr> {
+        static REASON: &CStr = c"because this client's PRAGMA foreign_keys = OFF has ended with an earlier stream; \
+            send that pragma and the statement as one script, or run PRAGMA foreign_keys = ON to allow the action";
+        (self.action_refusal.get() == ActionRefusal::All
+            && !self.connection_state.get().has_foreign_keys_pragma)
+            .then_some(REASON)
     }
 
     /// Fails as SQLite's `COMMIT` would for a deferred violation, and leaves the transaction open.
@@ -92,6 +117,7 @@ impl Session {
             if scope.is_in_declared_transaction || scope.savepoint_depth > 0 {
                 return Ok(());
             }
+            self.connection_state.update(|state| ConnectionState { has_foreign_keys_pragma: true, ..state });
         }
         self.store_setting(setting, is_enabled);
         // This one affects the commit. The others can wait for the next statement.
@@ -108,7 +134,9 @@ impl Session {
             WHERE tables.type = 'table' AND tables.name <> ?1 COLLATE NOCASE \
             AND keys.\"table\" = ?1 COLLATE NOCASE AND keys.on_delete NOT IN ('NO ACTION', 'RESTRICT')";
         let scope = self.foreign_key_scope.get();
-        if !((scope.was_disabled || self.has_lost_pragma.get()) && self.enforces_foreign_keys()) {
+        if !((scope.was_disabled || self.action_refusal.get() != ActionRefusal::None)
+            && self.enforces_foreign_keys())
+        {
             return Ok(());
         }
         if scope.was_disabled && !scope.is_in_declared_transaction {

@@ -10,7 +10,7 @@ mod responses;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{StatusCode, Version, header};
+use axum::http::{HeaderMap, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
@@ -69,10 +69,11 @@ async fn execute_pipeline(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
     version: Version,
+    headers: HeaderMap,
     body: RequestBody,
 ) -> ApiResult<Response> {
     let body: PipelineBody = parse_body(&node, body)?;
-    let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
+    let mut pipeline = Pipeline::new(body.baton, &headers, node.http_config.max_body_mib << 20)?;
     let kinds: Vec<_> =
         body.requests.into_iter().map(|request| pipeline.add_request(request)).collect::<ApiResult<_>>()?;
     let (results, sequence, memory) = run_steps(&node, &target, &mut pipeline).await?;
@@ -86,10 +87,11 @@ async fn execute_cursor(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
     version: Version,
+    headers: HeaderMap,
     body: RequestBody,
 ) -> ApiResult<Response> {
     let body: CursorBody = parse_body(&node, body)?;
-    let mut pipeline = Pipeline::new(body.baton, node.http_config.max_body_mib << 20)?;
+    let mut pipeline = Pipeline::new(body.baton, &headers, node.http_config.max_body_mib << 20)?;
     pipeline.add_request(StreamRequest::Batch { batch: body.batch })?;
     let (results, _, memory) = run_steps(&node, &target, &mut pipeline).await?;
     let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });

@@ -2,8 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use axum::http::{HeaderMap, header};
 use pindb_runtime::{
-    EncodedRows, ErrorCode, SqlCommand, SqlStatement, SqlStep, SqlStreamResponse, StepCondition,
+    EncodedRows, ErrorCode, PragmaScope, SqlCommand, SqlStatement, SqlStep, SqlStreamResponse, StepCondition,
 };
 use serde::{Deserialize, Serialize};
 
@@ -49,11 +50,28 @@ pub(super) struct Pipeline {
     remaining_sql_bytes: usize,
 }
 
+/// Identifies the client by its token and its library. Its address and TCP connection can change between two streams.
+fn create_stream_id(headers: &HeaderMap) -> u128 {
+    // libSQL's Rust client and its bindings send `library_version`.
+    let (user_agent, library_version) =
+        (headers.get(header::USER_AGENT), headers.get("x-libsql-client-version"));
+    // The SQL shell has one stream for its whole session.
+    if user_agent.is_some_and(|user_agent| user_agent == "pindb-sql") {
+        return rand::random();
+    }
+    let scope = if library_version.is_some() { PragmaScope::Connection } else { PragmaScope::Stream };
+    scope.create_stream_id((headers.get(header::AUTHORIZATION), user_agent, library_version), rand::random())
+}
+
 impl Pipeline {
-    pub fn new(baton: Option<String>, max_sql_bytes: usize) -> ApiResult<Self> {
+    pub fn new(baton: Option<String>, headers: &HeaderMap, max_sql_bytes: usize) -> ApiResult<Self> {
         let stream: StreamState = match baton {
             Some(baton) => decode_token("baton", &baton)?,
-            None => StreamState { id: rand::random(), is_in_transaction: false, stored_sql: BTreeMap::new() },
+            None => StreamState {
+                id: create_stream_id(headers),
+                is_in_transaction: false,
+                stored_sql: BTreeMap::new(),
+            },
         };
         let checkpoint = stream.stored_sql.get(&CHECKPOINT_ID).cloned().unwrap_or_default();
         Ok(Self {
