@@ -9,6 +9,16 @@ use libsqlite3_sys::sqlite3;
 /// Its rollback journal does not outlast the process, and supplies the content of each page whose number it is given.
 pub const SQLITE_IOCAP_PRIVATE: c_int = 0x4000_0000;
 
+/// When FTS5 erases the terms of deleted rows in place.
+#[repr(C)]
+pub enum InPlaceErasure {
+    None = 0,
+    /// At its next flush.
+    Immediate = 1,
+    /// The flush writes delete markers and passes each to `marker_hook`, for a later command `pindb-erase`.
+    Deferred = 2,
+}
+
 unsafe extern "C" {
     /// Has the effect of `BEGIN`.
     pub fn sqlite3_begin_deferred(connection: *mut sqlite3) -> c_int;
@@ -24,9 +34,9 @@ unsafe extern "C" {
     pub fn sqlite3_refuse_foreign_key_actions(connection: *mut sqlite3, reason: *const c_char);
 
     /// Makes SQLite call `hook` for each row that is deleted from a full-text table or updated in it, unless the table
-    /// sets FTS5's option `secure-delete`. `root_page` is that of the shadow table with the index's leaves. If `hook`
-    /// returns 1, the terms of the pending deletions are erased in place. It must return 0 if `index_bytes` is 0, which
-    /// means that the index does not support that.
+    /// sets FTS5's option `secure-delete`. `root_page` is that of the shadow table with the index's leaves. The result
+    /// applies to all deletions that FTS5 has not flushed. It must be `None` if `index_bytes` is 0, which means that the
+    /// index cannot erase in place.
     pub fn sqlite3_full_text_delete_hook(
         connection: *mut sqlite3,
         hook: unsafe extern "C" fn(
@@ -34,7 +44,14 @@ unsafe extern "C" {
             root_page: u32,
             term_count: u64,
             index_bytes: u64,
-        ) -> c_int,
+        ) -> InPlaceErasure,
+        marker_hook: unsafe extern "C" fn(
+            context: *mut c_void,
+            root_page: u32,
+            term: *const u8,
+            term_bytes: c_int,
+            row_id: i64,
+        ),
         context: *mut c_void,
     );
 

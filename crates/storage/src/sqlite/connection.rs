@@ -206,7 +206,6 @@ impl EntityConnection {
         }
         self.set_counters(counters);
         self.max_orphan_count.set(None);
-        self.full_text_deletions.take();
         // SQLite has reset the first without recompiling statements. The second would affect internal queries.
         let settings = self.settings.get().with(Setting::DeferForeignKeys, false);
         self.apply_settings(settings.with(Setting::ReverseUnorderedSelects, false))?;
@@ -283,13 +282,14 @@ impl EntityConnection {
                 Err(StorageError::InvalidState("a statement is still open"))
             }
             None => self.check_orphan_count().and_then(|()| {
-                self.merge_full_text_indexes()?;
+                self.erase_full_text_terms()?;
                 if let MainFile::Entity(transaction) = &mut *self.inner.get_files().main.borrow_mut() {
                     transaction.begin_commit();
                 }
                 self.execute_internal("COMMIT")
             }),
         };
+        self.full_text_deletions.take();
         // SQLite ignores the errors of a few file operations.
         if let Some(error) = result.err().or_else(|| self.inner.get_files().failure.get().cloned()) {
             self.rollback();
@@ -339,6 +339,7 @@ impl EntityConnection {
             }
             self.confirm_schema();
         }
+        self.full_text_deletions.take();
         files.main.take();
     }
 

@@ -121,10 +121,48 @@ fn a_deletion_after_a_large_write_commits() {
 }
 
 #[test]
-#[should_panic(expected = "CommitTooLarge")]
 fn a_large_write_after_a_deletion_commits() {
     let entity = create_entity_with_files();
     entity.execute(&format!("{DELETE_500_NOTES}; {}", format_file_insert(1950))).unwrap();
+}
+
+#[test]
+fn a_deletion_erases_the_terms_of_a_row_that_was_updated_in_bulk() {
+    let storage = create_storage(64 << 20);
+    for definition in &FTS5_DEFINITIONS[..4] {
+        let entity = create_entity(&storage, definition, 10_000);
+        entity.execute("UPDATE notes SET body = body || ' updated' WHERE rowid < 50").unwrap();
+        entity.execute("DELETE FROM notes WHERE rowid = 0").unwrap();
+        assert!(!has_marker(&entity, "notes"), "{definition}");
+        entity.assert_integrity();
+    }
+}
+
+#[test]
+fn a_deferred_erasure_follows_the_rest_of_its_transaction() {
+    let storage = create_storage(64 << 20);
+    for definition in &FTS5_DEFINITIONS[..4] {
+        let entity = create_entity(&storage, definition, 10_000);
+        let session = entity.begin();
+        session.begin_savepoint().unwrap();
+        session
+            .execute_batch("DELETE FROM notes WHERE rowid < 40; INSERT INTO notes (notes) VALUES ('flush')")
+            .unwrap();
+        session.rollback_savepoint().unwrap();
+        let sql = "DELETE FROM notes WHERE rowid < 20; INSERT INTO notes (rowid, body) VALUES (1, 'common');
+            ALTER TABLE notes RENAME TO renamed";
+        session.execute_batch(sql).unwrap();
+        entity.commit(&session).unwrap();
+        drop(session);
+        assert!(!has_marker(&entity, "renamed"), "{definition}");
+        assert_eq!(entity.query_integer("SELECT count(*) FROM renamed ('common')"), 9982, "{definition}");
+        assert_eq!(
+            entity.query_integer("SELECT v FROM renamed_config WHERE k = 'version'"),
+            5,
+            "{definition}"
+        );
+        entity.assert_integrity();
+    }
 }
 
 #[test]
@@ -216,6 +254,18 @@ fn a_row_that_was_indexed_twice_matches_no_query_after_its_deletion() {
 
 #[test]
 fn random_transactions_give_the_index_of_plain_sqlite() {
+    compare_random_transactions(&create_storage(8 << 20), "hex(zeroblob(100))");
+}
+
+#[test]
+fn random_transactions_with_deferred_erasure_give_the_index_of_plain_sqlite() {
+    // Only two terms of a transaction are erased immediately, and the index is too large to be merged for a few rows.
+    let config = StorageConfig { max_commit_bytes: 4 << 20, ..StorageConfig::default() };
+    compare_random_transactions(&Storage::new(config, None).unwrap(), "hex(zeroblob(400))");
+}
+
+/// `term_suffix` is an expression that pads the terms of the initial rows.
+fn compare_random_transactions(storage: &Storage, term_suffix: &str) {
     // `$N` is a rowid, and `$T` a text.
     const STATEMENTS: &[&str] = &[
         "REPLACE INTO notes (rowid, body) VALUES ($N, '$T')",
@@ -228,17 +278,16 @@ fn random_transactions_give_the_index_of_plain_sqlite() {
         "INSERT INTO notes (notes, rank) VALUES ('merge', $N % 7 - 3)",
         "SELECT rowid FROM notes ('word1* OR row$N') ORDER BY rowid DESC",
     ];
-    let storage = create_storage(8 << 20);
     for (seed, definition) in (0..).zip(FTS5_DEFINITIONS) {
         let mut random = StdRng::seed_from_u64(seed);
         let schema = format!(
             "CREATE VIRTUAL TABLE notes USING {definition}; INSERT INTO notes (notes, rank) VALUES ('pgsz', 1000);
              CREATE VIRTUAL TABLE terms USING fts5vocab (notes, instance);
              WITH RECURSIVE series(n) AS (SELECT 1000 UNION ALL SELECT n + 1 FROM series LIMIT 300)
-             INSERT INTO notes (rowid, body) SELECT n, 'word1 row' || n || hex(zeroblob(100)) FROM series"
+             INSERT INTO notes (rowid, body) SELECT n, 'word1 row' || n || {term_suffix} FROM series"
         );
         let entities = [(); 2].map(|()| {
-            let entity = TestEntity::with_sql(&storage, &schema);
+            let entity = TestEntity::with_sql(storage, &schema);
             (open_image(&entity.export()), entity)
         });
         for _ in 0..150 {
