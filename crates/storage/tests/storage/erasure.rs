@@ -112,6 +112,35 @@ fn an_export_has_no_deleted_terms_coordinates_or_index_samples() {
 }
 
 #[test]
+fn a_deletion_or_an_update_erases_an_rtree_entry() {
+    let storage = create_storage(8 << 20);
+    let coordinate = i32::from_be_bytes(*b"qzQZ");
+    for sql in [
+        "DELETE FROM boxes WHERE id = 0",
+        "UPDATE boxes SET x0 = 1, x1 = 2 WHERE id = 0",
+        "DELETE FROM boxes",
+    ] {
+        for row_count in [0, 1000] {
+            let setup = format!(
+                "CREATE VIRTUAL TABLE boxes USING rtree_i32(id, x0, x1);
+                 WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series LIMIT {row_count})
+                 INSERT INTO boxes SELECT n, n, n FROM series;
+                 INSERT INTO boxes VALUES (0, {coordinate}, {coordinate})"
+            );
+            let entity = TestEntity::with_sql(&storage, &setup);
+            let count_nodes = || {
+                entity
+                    .query_integer("SELECT count(*) FROM boxes_node WHERE instr(data, CAST('qzQZ' AS BLOB))")
+            };
+            assert!(count_nodes() > 0);
+            entity.execute(sql).unwrap();
+            assert_eq!(count_nodes(), 0, "{sql}, with {row_count} other rows");
+            entity.assert_integrity();
+        }
+    }
+}
+
+#[test]
 fn a_deletion_zeroes_its_pages_with_a_small_commit() {
     for deletion in ["DELETE FROM items", "DELETE FROM items WHERE id > 0", "DROP TABLE items"] {
         let entity = TestEntity::with_items(&create_storage(64 << 20), 2000);
