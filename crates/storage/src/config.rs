@@ -32,6 +32,11 @@ pub struct StorageConfig {
 }
 
 impl StorageConfig {
+    /// The limit on an exported file. A replacement adds idempotency keys to a database even past `max_database_bytes`.
+    pub(crate) fn get_export_limit_bytes(&self) -> u64 {
+        self.max_database_bytes.saturating_add((self.max_database_bytes / 8).max(64 << 20))
+    }
+
     pub(crate) fn get_effective_commit_limit_bytes(&self) -> u64 {
         self.max_commit_bytes.min(self.max_log_commit_bytes)
     }

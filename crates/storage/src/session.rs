@@ -334,10 +334,24 @@ impl Session {
 
     /// The size of the SQLite file, with the changes of the transaction.
     pub fn get_size_bytes(&self) -> u64 {
-        let read_page_count =
-            || self.prepare_internal("PRAGMA page_count")?.query_row([], |row| row.get::<_, u32>(0));
-        let page_count = self.has_writes().then(read_page_count).and_then(|result| result.ok());
+        let page_count =
+            self.has_writes().then(|| self.count_pages("PRAGMA page_count")).and_then(|result| result.ok());
         page_count.map_or_else(|| self.database.get_size_bytes(), crate::cache::convert_to_bytes)
+    }
+
+    /// Fails if the file exceeds `max_database_bytes` even without its free pages.
+    pub fn check_used_size(&self) -> Result<()> {
+        let page_count =
+            self.count_pages("PRAGMA page_count")?.saturating_sub(self.count_pages("PRAGMA freelist_count")?);
+        let limit_bytes = self.storage.0.cache.config.max_database_bytes;
+        if crate::cache::convert_to_bytes(page_count) > limit_bytes {
+            return Err(StorageError::DatabaseTooLarge { limit_bytes });
+        }
+        Ok(())
+    }
+
+    fn count_pages(&self, pragma: &str) -> rusqlite::Result<u32> {
+        self.prepare_internal(pragma)?.query_row([], |row| row.get(0))
     }
 
     /// Captures the published state. No transaction or prepared commit may be open.

@@ -94,6 +94,7 @@ fn prepare_upload(
         )));
     }
     migrations::create_internal_tables(session, &hashes)?;
+    session.check_used_size()?;
     // With a stated count the migrations stay pending, so that SQL can first repair the rows that they fail on.
     match options.applied_migration_count {
         Some(_) => Ok(()),

@@ -650,6 +650,31 @@ async fn later_keys_do_not_prevent_the_replacement_by_a_full_database() {
 }
 
 #[tokio::test]
+async fn an_export_may_exceed_the_database_limit_only_by_its_keys() {
+    let large_host = start_host();
+    let sql = "CREATE TABLE large AS SELECT randomblob(970000) AS data; CREATE VIRTUAL TABLE notes USING fts5(body)";
+    large_host.run_sql("Counter", "a", sql).await.unwrap();
+    for index in 0..1500 {
+        large_host
+            .execute_json(with_key(create_call("add", json!([1])), &format!("key-{index}")))
+            .await
+            .unwrap();
+    }
+    // An export rewrites this index, whose last pages are past the limit of `host`.
+    large_host.run_sql("Counter", "a", "INSERT INTO notes VALUES (hex(randomblob(3000)))").await.unwrap();
+    let host = start_host_with(HostConfig { max_database_mib: 1, ..HostConfig::default() });
+    let chunks = export_file(&large_host, "a").await;
+    assert!(chunks.concat().len() > 1 << 20);
+    import_file(&host, "a", chunks, Default::default()).await.unwrap();
+    import_file(&host, "b", export_file(&host, "a").await, Default::default()).await.unwrap();
+    large_host.run_sql("Counter", "a", "INSERT INTO large VALUES (randomblob(100000))").await.unwrap();
+    assert_refused(
+        import_file(&host, "c", export_file(&large_host, "a").await, Default::default()).await,
+        ErrorCode::TooLarge,
+    );
+}
+
+#[tokio::test]
 async fn the_export_of_a_moved_entity_interrupts_no_turn() {
     let (start_sender, mut start_receiver) = tokio::sync::mpsc::unbounded_channel();
     let class = create_counter_class().with_method("runLongTurn", move |_, turn, ()| {

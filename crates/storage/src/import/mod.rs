@@ -29,7 +29,7 @@ pub struct Import {
 
 impl Import {
     pub(crate) fn new(cache: &Arc<Cache>) -> Self {
-        Self { cache: cache.clone(), file: TemporaryFile::new(cache) }
+        Self { cache: cache.clone(), file: TemporaryFile::new(cache).with_export_limit() }
     }
 
     /// Appends the next bytes of the file. This writes to the spill files when memory is short.
@@ -45,6 +45,7 @@ impl Import {
 
     /// Validates the file, and converts it if its format differs from that of entity databases.
     /// This blocks for a time proportional to the file's size, plus that of the SQL in its schema, which `should_stop` can interrupt.
+    /// Only an export may exceed `max_database_bytes`, so that the caller can remove its keys before `Session::check_used_size`.
     pub fn finish(mut self, should_stop: impl FnMut() -> bool + Clone + Send + 'static) -> Result<Database> {
         let size_bytes = self.file.get_size_bytes();
         // SQLite would accept an empty file, but a request that lost its body must not erase a database.
@@ -70,6 +71,14 @@ impl Import {
         source.sqlite.progress_handler(INSTRUCTIONS_PER_INTERRUPT_CHECK, Some(should_stop.clone()))?;
         let explain_error = |error| convert_to_import_error(source.get_files().explain_error(error));
         install_math_functions(&source.sqlite)?;
+        let limit_bytes = self.cache.config.max_database_bytes;
+        if size_bytes > limit_bytes
+            && !list_schema_objects(&source.sqlite)
+                .map(|objects| is_export(&objects))
+                .map_err(|error| explain_error(error.into()))?
+        {
+            return Err(StorageError::DatabaseTooLarge { limit_bytes });
+        }
         validation::validate_database(&source.sqlite).map_err(explain_error)?;
         // Until its first checkpoint, such a database has all its content in the write-ahead log.
         if header[JOURNAL_VERSIONS_OFFSET] == 2 && list_schema_objects(&source.sqlite)?.is_empty() {
@@ -120,6 +129,10 @@ struct SchemaObject {
     /// False for views, triggers and virtual tables.
     has_pages: bool,
     sql: String,
+}
+
+fn is_export(objects: &[SchemaObject]) -> bool {
+    objects.iter().any(|object| object.name == "_pindb_schema")
 }
 
 /// Omits the indexes that constraints create, which have no SQL.

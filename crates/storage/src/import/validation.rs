@@ -6,7 +6,7 @@ use std::ffi::CStr;
 
 use rusqlite::{Connection, ffi};
 
-use super::{SchemaObject, list_schema_objects, quote_identifier};
+use super::{SchemaObject, is_export, list_schema_objects, quote_identifier};
 use crate::error::{Result, StorageError};
 use crate::sqlite::{VirtualTableDefinition, find_internal_name, is_internal_name};
 
@@ -37,7 +37,7 @@ pub(super) fn validate_database(connection: &Connection) -> Result<()> {
 /// Keeps `integrity_check` from refusing what ordinary SQL can write: a full-text index that differs from its external
 /// content, and, in an export, rows that violate a CHECK constraint. Pages and b-tree indexes are still checked.
 fn exclude_content_checks(connection: &Connection, objects: &[SchemaObject]) -> Result<()> {
-    let is_export = objects.iter().any(|object| object.name == "_pindb_schema");
+    let is_export = is_export(objects);
     connection.pragma_update(None, "ignore_check_constraints", is_export)?;
     let mut unchecked_modules = BTreeSet::<&CStr>::new();
     for object in objects.iter().filter(|object| object.kind == "table" && !object.has_pages) {

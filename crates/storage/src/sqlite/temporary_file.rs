@@ -13,6 +13,7 @@ use crate::{Database, Snapshot};
 pub(crate) struct TemporaryFile {
     pages: Arc<PageTable>,
     size_bytes: u64,
+    limit_bytes: u64,
     /// Has the unwritten pages below `base_page_count`.
     base: Option<Arc<Snapshot>>,
     base_page_count: u32,
@@ -20,13 +21,19 @@ pub(crate) struct TemporaryFile {
 
 impl TemporaryFile {
     pub fn new(cache: &Arc<Cache>) -> Self {
-        Self { pages: PageTable::new(cache), size_bytes: 0, base: None, base_page_count: 0 }
+        let limit_bytes = cache.config.max_database_bytes;
+        Self { pages: PageTable::new(cache), size_bytes: 0, limit_bytes, base: None, base_page_count: 0 }
+    }
+
+    /// Lets the file grow to the size of the largest export.
+    pub fn with_export_limit(self) -> Self {
+        Self { limit_bytes: self.pages.cache.config.get_export_limit_bytes(), ..self }
     }
 
     /// A copy of `base`, an unread snapshot, that holds only the pages which are written to it.
     pub fn copy_on_write(base: Arc<Snapshot>) -> Self {
-        let (pages, size_bytes) = (PageTable::new(base.get_cache()), base.get_size_bytes());
-        Self { pages, size_bytes, base_page_count: base.page_count, base: Some(base) }
+        let (file, size_bytes) = (Self::new(base.get_cache()).with_export_limit(), base.get_size_bytes());
+        Self { size_bytes, base_page_count: base.page_count, base: Some(base), ..file }
     }
 
     pub fn into_database(self) -> Result<Database> {
@@ -70,9 +77,11 @@ impl VirtualFile for TemporaryFile {
     }
 
     fn write(&mut self, offset: u64, input: &[u8]) -> Result<()> {
-        let (end, limit_bytes) = (offset + input.len() as u64, self.pages.cache.config.max_database_bytes);
-        if end > limit_bytes {
-            return Err(StorageError::DatabaseTooLarge { limit_bytes });
+        let end = offset + input.len() as u64;
+        if end > self.limit_bytes {
+            return Err(StorageError::DatabaseTooLarge {
+                limit_bytes: self.pages.cache.config.max_database_bytes,
+            });
         }
         for (page_index, page_range, input_range) in split_at_pages(offset, input.len()) {
             let mut page = ZERO_PAGE;
