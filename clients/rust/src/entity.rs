@@ -30,9 +30,14 @@ pub fn encode_path_segment(text: &str) -> Result<String, Error> {
     encode_name(text).map(Cow::into_owned)
 }
 
-/// Returns `/v1/entities/{class}/{name}`.
+/// Returns `/v1/entities/{class}/{name}`. The names `.` and `..` are in base64url, since URL parsers remove them.
 pub fn format_entity_path(class: &str, name: &str) -> Result<String, Error> {
-    Ok(["/v1/entities/", &encode_name(class)?, "/", &encode_name(name)?].concat())
+    let (separator, encoded_name) = match name {
+        "." => ("~base64url/", "Lg".into()),
+        ".." => ("~base64url/", "Li4".into()),
+        _ => ("/", encode_name(name)?),
+    };
+    Ok(["/v1/entities/", &encode_name(class)?, separator, &encoded_name].concat())
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -92,10 +92,14 @@ async fn a_client_that_does_not_wait_gives_up_on_an_unreachable_cluster() {
 }
 
 #[test]
-fn names_that_a_url_would_change_are_refused() {
+fn names_that_a_url_would_change_are_encoded_or_refused() {
     let client = Client::new(ClientConfig::new(["http://127.0.0.1:1"], "token")).unwrap();
-    for name in ["", ".", ".."] {
-        assert_eq!(client.get_entity("Flight", name).err().unwrap().kind, ErrorKind::InvalidRequest);
+    for (class, name) in [("Flight", ""), (".", "a"), ("..", "a")] {
+        assert_eq!(client.get_entity(class, name).err().unwrap().kind, ErrorKind::InvalidRequest);
+    }
+    for (name, encoded_name) in [(".", "Lg"), ("..", "Li4")] {
+        let path = pindb_client::format_entity_path("Flight", name).unwrap();
+        assert_eq!(path, format!("/v1/entities/Flight~base64url/{encoded_name}"));
     }
 }
 
