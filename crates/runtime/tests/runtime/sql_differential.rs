@@ -1,6 +1,7 @@
 //! The same SQL through each interface and on plain SQLite connections.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use rand::prelude::*;
 use rusqlite::Connection;

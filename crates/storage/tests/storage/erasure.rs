@@ -99,7 +99,8 @@ fn an_export_has_no_deleted_terms_coordinates_or_index_samples() {
              DELETE FROM a_b WHERE rowid = 2"
         );
         let written_entity = TestEntity::with_sql(&create_storage(8 << 20), &sql);
-        for (entity, is_erased) in [(import_sql(&sql), false), (written_entity, definition.contains("fts"))] {
+        for (entity, is_erased) in [(import_sql(&sql), false), (written_entity, definition.contains("USING"))]
+        {
             assert_eq!(count_matches(&entity.export(), pattern) == 0, is_erased, "{definition}");
             let image = read_export(&entity, "");
             assert_eq!(count_matches(&image, pattern), 0, "{definition}");
