@@ -36,7 +36,7 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
   the wait would time out instead, unless the move were postponed (`planned_move_ends_long_call`).
 - **GP13, erasure.** [`deleteAll()` erases all stored results](bugs/known_stored_results_outlast_delete_all.md).
   [Full-text terms](bugs/known_deleted_fts_terms_stay_in_bucket.md) and the other remnants in docs/archive.md stay
-  (`large_fts4_index_keeps_deleted_terms`, `rtree_keeps_deleted_entry`). Patching SQLite to overwrite deleted R-tree cells and the copies that
+  (`large_fts4_index_keeps_deleted_terms`). [R-tree cells are erased](bugs/rtree_keeps_deleted_entry.md). Patching SQLite to overwrite the copies that
   a rebalance leaves was not tried.
 
 ## Not fixed, because the stronger promise is impossible

@@ -4,6 +4,7 @@
 - **Symptom:** With `host.max_database_mib=2` and 1,500 later keys, the export has 2,179,072 bytes, and its import gets 413. This is a regression:
   0.3.0 exports 2,084,864 bytes and imports them.
 - **Cause:** A restore now keeps the later idempotency keys, also beyond the limit, which still applies to an upload.
-- **Fix:** None, and none was tried, for lack of time. The import needs a higher limit.
-- **Left to try:** Give an upload a bounded allowance above the limit, and then check its size without the pages of the idempotency keys.
-- **Test:** The case `export_of_restored_database_is_refused`, an expected failure.
+- **Fix:** An uploaded export may exceed the limit by an eighth or 64 MiB. Its pages in use must fit once its keys are dropped. The copy in
+  which an export merges full-text indexes had the same limit, and gets the same allowance. A database that has later filled the pages of
+  expired keys with rows is above the limit by its own data, so its export still needs a higher one.
+- **Test:** `an_export_may_exceed_the_database_limit_only_by_its_keys`, in crates/runtime/tests/runtime/administration.rs.

@@ -6,5 +6,5 @@
 - **Fix:** The limit no longer applies to the source of a replacement; an upload is checked before. Dropping keys instead would let a retry
   run twice.
 - **Test:** `later_keys_do_not_prevent_the_replacement_by_a_full_database`, in crates/runtime/tests/runtime/administration.rs.
-- **Cost:** A database can exceed the limit by its keys, and the import of its export then needs a higher limit. A restore or fork ignores a
+- **Cost:** A database can exceed the limit by its keys, which [an import now allows for](export_of_restored_database_is_refused.md). A restore or fork ignores a
   limit that was lowered after its commit.

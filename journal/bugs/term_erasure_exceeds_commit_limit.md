@@ -6,10 +6,12 @@
   `log.max_commit_mib`.
 - **Fix:** Erasure in place also has to fit in what remains of the log's limit. Where a count of written pages leaves too little, their
   deltas are measured: a count alone would keep the terms in any transaction that deletes or updates 128 MiB of pages.
-- **Still open:** Writes that follow the deletion can exceed the limit, because FTS5 erases at the next savepoint. A fix would write delete
-  markers first, keep their terms across schema changes, and erase markers and entries at the commit. It was not built: it would change how
-  every deletion edits the index, to avoid a clean refusal of transactions above half the limit. Without erasure, deleted terms stay in the
-  bucket, which is worse. A separate allowance for erased pages does not fit either: a commit could then have 192 MiB, whereas the log
-  admits at most two thirds of `log.max_unarchived_mib`, which is 170 MiB, and that only while it is empty.
-- **Test:** `a_deletion_after_a_large_write_commits`, `a_deletion_fits_the_commit_limit_of_the_log`, and the expected failure
-  `a_large_write_after_a_deletion_commits`, in crates/storage/tests/storage/full_text_erasure.rs.
+- **Second fix:** Writes that followed the deletion could still exceed the limit, because FTS5 erased at the next savepoint. After a
+  transaction's first 64 terms, it now writes delete markers, and the commit erases each marker with its entries while the limit allows.
+  Those 64 terms can take 1/512 of the limit; deferring them too would add a segment to every small deletion. Both paths now remove all
+  entries of a term and row, since a row that was updated with markers otherwise kept its terms after its deletion. A separate allowance for
+  erased pages was rejected: a commit could then have 192 MiB, whereas the log admits at most 170 MiB.
+- **Cost:** A deferred term takes three lookups instead of one. With 50,000 rows of 50 words, deleting one row takes 12 to 13 ms instead of 8 to
+  12 ms, and deleting 50 takes 540 to 660 ms instead of 180 to 240 ms (medians of three alternating runs of debug builds on a busy machine).
+- **Test:** `a_deletion_after_a_large_write_commits`, `a_large_write_after_a_deletion_commits`, `a_deletion_fits_the_commit_limit_of_the_log`
+  and the tests of deferred erasure, in crates/storage/tests/storage/full_text_erasure.rs.

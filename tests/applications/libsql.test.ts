@@ -102,6 +102,17 @@ test("a table rebuild keeps child rows, and an infinite REAL arrives", async () 
   assert.equal((await client.execute("SELECT id FROM children")).rows[0].id, Infinity);
 });
 
+test("a lost foreign key pragma refuses cascades until it is turned on", async () => {
+  const client = await connectClient("Account/lost-pragma");
+  await client.executeMultiple(`PRAGMA foreign_keys = OFF; CREATE TABLE parents (id PRIMARY KEY);
+    CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE);
+    INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1)`);
+  await assert.rejects(client.execute("DELETE FROM parents"), /action of children.*PRAGMA foreign_keys = ON/);
+  await client.execute("PRAGMA foreign_keys = ON");
+  await client.execute("DELETE FROM parents");
+  assert.equal((await client.execute("SELECT id FROM children")).rows.length, 0);
+});
+
 test("an interactive transaction commits or rolls back", async () => {
   const client = await connectClient("Account/transactions");
   for (const ending of ["rollback", "commit"] as const) {

@@ -1,7 +1,6 @@
 //! The same SQL through each interface and on plain SQLite connections.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use rand::prelude::*;
 use rusqlite::Connection;
@@ -506,17 +505,17 @@ async fn a_client_with_a_lost_pragma_runs_no_foreign_key_action_even_after_a_fai
     }
 }
 
-#[tokio::test(start_paused = true)]
+#[tokio::test]
 async fn a_lost_pragma_expires_only_for_a_client_whose_streams_are_connections() {
     for (scope, expected_count) in [(PragmaScope::Stream, 0), (PragmaScope::Connection, 1)] {
-        let host = start_simulated_host(HostConfig::default());
+        let host = start_host();
         let open_stream = || Stream::with_client("a", scope, "client");
         open_stream()
             .execute_and_close(&host, &format!("{FOREIGN_KEYS_OFF}; {FLIGHT_TABLES}"))
             .await
             .unwrap();
-        for _ in 0..2 {
-            tokio::time::sleep(Duration::from_secs(700)).await;
+        for offset_ms in [700_000, 1_400_000] {
+            host.environment.set_wall_clock_offset_ms(offset_ms);
             let result = open_stream().execute_and_close(&host, "DELETE FROM flight").await;
             assert_eq!(result.is_err(), scope == PragmaScope::Connection);
             assert_eq!(count_bookings(&host, "a").await, SqlValue::Integer(expected_count));

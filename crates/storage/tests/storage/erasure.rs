@@ -99,7 +99,15 @@ fn an_export_has_no_deleted_terms_coordinates_or_index_samples() {
              DELETE FROM a_b WHERE rowid = 2"
         );
         let written_entity = TestEntity::with_sql(&create_storage(8 << 20), &sql);
-        for (entity, is_erased) in [(import_sql(&sql), false), (written_entity, definition.contains("USING"))]
+        // Plain SQLite leaves a removed cell in its node.
+        let remnant_sql = match definition.contains("rtree") {
+            true => {
+                "; UPDATE a_b_node SET data = CAST(substr(data, 1, 32) || x'449a5000' || substr(data, 37) AS BLOB)"
+            }
+            false => "",
+        };
+        let imported_entity = import_sql(&(sql + remnant_sql));
+        for (entity, is_erased) in [(imported_entity, false), (written_entity, definition.contains("USING"))]
         {
             assert_eq!(count_matches(&entity.export(), pattern) == 0, is_erased, "{definition}");
             let image = read_export(&entity, "");
