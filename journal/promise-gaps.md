@@ -65,5 +65,4 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
   docs/http-api.md now has the exception that docs/runtime.md had.
 - **GP12, `internal`.** It is a bug or a damaged object. A retry repairs neither, and no client retries it. docs/http-api.md now agrees.
   A separate code for damage was not tried; 0.3.0 documents `internal` for the change feed (`missing_segment_is_reported_as_bug`).
-- **GP14, old buckets.** No release after 0.1.0 reads its internal tables, and docs/deployment.md now promises the upgrade from 0.2.0 on.
-  A migration of those tables was not tried (`first_format_version_is_refused`, which imports such a table and does not run 0.1.0).
+- **GP14, old buckets.** [The internal tables of 0.1.0 are now converted](bugs/first_format_version_is_refused.md).

@@ -103,7 +103,7 @@ pub(crate) fn read_applied_hashes(session: &Session) -> Result<Vec<u64>, CallErr
             let hash_bytes = if row.as_ref().column_count() > 2 { row.get(2)? } else { Vec::new() };
             Ok((row.get(0)?, row.get(1)?, hash_bytes))
         })?;
-    if format_version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&format_version) {
         let message =
             format!("the entity has format version {format_version}; this build reads {FORMAT_VERSION}");
         return Err(CallError::not_applied(ErrorCode::SchemaTooNew, message));
@@ -111,6 +111,34 @@ pub(crate) fn read_applied_hashes(session: &Session) -> Result<Vec<u64>, CallErr
     let mut hashes: Vec<_> = hash_bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
     hashes.resize(migration_count.min(MAX_MIGRATION_COUNT) as usize, UNKNOWN_HASH);
     Ok(hashes)
+}
+
+/// Converts the internal tables of version 0.1.0, and returns whether the database had them.
+pub(crate) fn upgrade_format(session: &Session) -> rusqlite::Result<bool> {
+    let is_first_format =
+        session.prepare_internal("SELECT 1 FROM _pindb_schema WHERE format_version = 1")?.exists([])?;
+    if is_first_format {
+        idempotency::convert_first_format(session)?;
+        session.prepare_internal("UPDATE _pindb_schema SET format_version = ?")?.execute([FORMAT_VERSION])?;
+    }
+    Ok(is_first_format)
+}
+
+/// Gives [`upgrade_format`] its own commit, so that idempotency keys work even if a migration of the class fails.
+fn commit_format_upgrade(store: &mut Store<'_>) -> Result<(), CallError> {
+    if upgrade_format(store.begin()?).map_err(|error| store.abort(error.into()))? {
+        store.commit(|| Ok(()))?;
+    }
+    Ok(())
+}
+
+/// Makes the entity's idempotency keys readable, without running a migration of its class.
+pub(crate) fn upgrade_entity_format(slot: &Arc<Slot>, stored: &mut StoredEntity) -> Result<(), CallError> {
+    if stored.migration_digest.is_some() || !stored.read_existence(slot)? {
+        return Ok(());
+    }
+    let class = slot.get_host().find_class(slot.key.class())?;
+    commit_format_upgrade(&mut Store::open(slot, stored, &class, Duration::MAX, None)?)
 }
 
 /// Runs and records the migrations of `class` that the database lacks.
@@ -177,6 +205,8 @@ fn commit_pending_migrations(
     if !store.stored.exists() {
         return Ok(());
     }
+    commit_format_upgrade(&mut store)?;
+    store.begin()?;
     if let Err(error) = slot.check_quarantine(QuarantineLevel::ApplicationCode)
         && read_applied_hashes(&store.session)?.len() < class.definition.migrations.len()
     {

@@ -105,7 +105,9 @@ fn prepare_upload(
 fn prepare_archived_state(session: &Session, class: &Class, options: ImportOptions) -> Result<(), CallError> {
     let hashes = migrations::read_applied_hashes(session)?;
     class.check_applied_migrations(&hashes)?;
-    if !options.keeps_idempotency_keys {
+    if options.keeps_idempotency_keys {
+        migrations::upgrade_format(session)?;
+    } else {
         migrations::drop_internal_tables(session)?;
         durable::drop_tables(session)?;
         migrations::create_internal_tables(session, &hashes)?;

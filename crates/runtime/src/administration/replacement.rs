@@ -157,6 +157,8 @@ impl EntityState {
         options: ImportOptions,
         responder: Responder,
     ) {
+        // A replacement must also repair a database that cannot be upgraded.
+        _ = crate::migrations::upgrade_entity_format(slot, self.get_stored());
         if let Some(fingerprint) = options.fingerprint
             && let Some(found) = fingerprint.read_result(slot, self.get_stored()).transpose()
         {

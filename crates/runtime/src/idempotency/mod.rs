@@ -4,6 +4,7 @@
 
 mod erasure;
 mod expiry;
+mod first_format;
 mod flags;
 mod key_index;
 mod lost_keys;
@@ -19,6 +20,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub(crate) use erasure::{begin_erasure, finish_erasure};
+pub(crate) use first_format::convert_first_format;
 pub(crate) use flags::{StoredFlag, read_flag, write_flag};
 pub(crate) use key_index::Bucket;
 use pindb_protocol::ProtocolVersion;

@@ -4,6 +4,7 @@ mod administration;
 mod alarms;
 mod asynchronous_calls;
 mod deleted_keys;
+mod first_format;
 mod fixtures;
 mod handover;
 mod idempotency;
