@@ -74,11 +74,20 @@ impl Cluster {
         (own_sites.len(), other_sites.into_iter().collect())
     }
 
+    /// Returns whether the absent nodes are known.
+    async fn load_absent_nodes_once(&self) -> bool {
+        self.absent_nodes.0.lock().is_some() || self.load_absent_nodes().await.is_ok()
+    }
+
+    /// Excludes the removed nodes. It is `None` if the registrations cannot be read.
+    pub(crate) async fn count_registered_nodes(&self) -> Option<usize> {
+        // In this order, a node that joins between the two listings is not omitted.
+        self.load_absent_nodes_once().await.then(|| self.list_absent_nodes().len() + self.list_nodes().len())
+    }
+
     /// [`Self::list_nodes`] and the absent nodes, which are down and whose roles and URL are unknown.
     pub async fn list_all_nodes(&self) -> Vec<NodeStatus> {
-        if self.absent_nodes.0.lock().is_none() {
-            let _ = tokio::time::timeout(ON_DEMAND_LOAD_TIMEOUT, self.load_absent_nodes()).await;
-        }
+        let _ = tokio::time::timeout(ON_DEMAND_LOAD_TIMEOUT, self.load_absent_nodes_once()).await;
         let absent_nodes = self.list_absent_nodes();
         let mut statuses = self.list_nodes();
         statuses.extend(absent_nodes.into_iter().map(|(id, site)| NodeStatus {

@@ -6,13 +6,14 @@
 mod offset_bounds;
 mod synchronization;
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering};
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveError};
 use pindb_executor::{Environment, Timer};
-use tokio::sync::SetOnce;
+use tokio::sync::{Notify, SetOnce};
 
 use self::offset_bounds::OffsetBounds;
 pub(crate) use self::synchronization::synchronize_clock;
@@ -23,7 +24,9 @@ pub struct ClusterClock {
     local: Arc<dyn Environment>,
     /// Cluster time minus monotonic time.
     offset_us: AtomicI64,
-    object_store_sample: OnceLock<OffsetBounds>,
+    object_store_sample: Mutex<Option<OffsetBounds>>,
+    /// Notified when `object_store_sample` has prevented an update of `offset_us`.
+    store_contradicted: Notify,
     synchronized: SetOnce<()>,
 }
 
@@ -43,7 +46,8 @@ impl ClusterClock {
         Arc::new(Self {
             offset_us: measure_local_offset_us(&*local).into(),
             local,
-            object_store_sample: OnceLock::new(),
+            object_store_sample: Mutex::default(),
+            store_contradicted: Notify::new(),
             synchronized: SetOnce::new(),
         })
     }
@@ -54,7 +58,8 @@ impl ClusterClock {
         let time_us = archive.read_object_store_time().await?.as_micros() as u64;
         let exchange = start_time..self.get_monotonic_time();
         // `Last-Modified` is rounded to a second, in either direction.
-        _ = self.object_store_sample.set(OffsetBounds::from_reading(time_us, exchange).widen_by(1_000_000));
+        *self.object_store_sample.lock() =
+            Some(OffsetBounds::from_reading(time_us, exchange).widen_by(1_000_000));
         Ok(())
     }
 
@@ -73,7 +78,7 @@ impl ClusterClock {
         self.synchronized.initialized()
             || self
                 .object_store_sample
-                .get()
+                .lock()
                 .is_some_and(|sample| sample.contains_offset(self.get_offset_us()))
     }
 
