@@ -116,14 +116,11 @@ async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
          --credentials with another source"
     );
     let files = ClusterFiles::new(arguments.output_directory);
-    files.create_directory()?;
+    let _lock = files.lock_directory()?;
 
     let archive = open_archive(&store_config)?;
-    let cluster_secret = Secret::generate();
-    let admin_token =
-        tokio::time::timeout(OBJECT_STORE_TIMEOUT, initialize_bucket(&archive, &cluster_secret)).await;
-    let admin_token = admin_token.context("the object store did not answer")??;
-
+    let cluster_secret =
+        files.read_pending_secret(&store_config.format_url()).unwrap_or_else(Secret::generate);
     let mut config = toml::toml! {
         [node]
         listen = "0.0.0.0:7400"
@@ -137,8 +134,13 @@ async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
         initial_site_hosts = (arguments.hosts.div_ceil(arguments.sites))
     };
     config.insert("object_store".into(), toml::Value::try_from(store_config)?);
-    files.write_config(&config)?;
+    // The secret is saved before the bucket depends on it, so that the command can be run again after an interruption.
+    files.write_pending_config(&config)?;
+    let admin_token =
+        tokio::time::timeout(OBJECT_STORE_TIMEOUT, initialize_bucket(&archive, &cluster_secret)).await;
+    let admin_token = admin_token.context("the object store did not answer")??;
     files.write_credentials(&cluster_secret, &admin_token)?;
+    files.commit_pending_config()?;
     print!("Created the cluster. ");
     files.print_instructions("pindb deploy APPLICATION_DIRECTORY");
     Ok(())

@@ -1,26 +1,28 @@
 //! The files that hold a new cluster's configuration and credentials.
 
-use std::fs::File;
+use std::fs::{File, TryLockError};
 use std::io::Write;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
-use pindb_node::Secret;
+use pindb_node::{NodeConfig, Secret};
 use pindb_transport::ClusterAuthority;
 
 pub struct ClusterFiles {
     directory: PathBuf,
     pub config_path: PathBuf,
+    /// Holds the configuration of an unfinished `pindb cluster init`.
+    pending_path: PathBuf,
     token_path: PathBuf,
     certificate_path: PathBuf,
 }
 
 impl ClusterFiles {
     pub fn new(directory: PathBuf) -> Self {
-        let [config_path, token_path, certificate_path] =
-            ["node.toml", "admin-token", "ca.pem"].map(|name| directory.join(name));
-        Self { directory, config_path, token_path, certificate_path }
+        let [config_path, pending_path, token_path, certificate_path] =
+            ["node.toml", "node.toml.pending", "admin-token", "ca.pem"].map(|name| directory.join(name));
+        Self { directory, config_path, pending_path, token_path, certificate_path }
     }
 
     /// Fails if the directory has one of the files.
@@ -30,6 +32,36 @@ impl ClusterFiles {
         }
         let result = std::fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.directory);
         result.with_context(|| format!("cannot create {}", self.directory.display()))
+    }
+
+    /// Like [`Self::create_directory`], but accepts the files of an unfinished initialization. Returns a lock that excludes
+    /// other initializations.
+    pub fn lock_directory(&self) -> anyhow::Result<File> {
+        if !self.pending_path.exists() || self.config_path.exists() {
+            self.create_directory()?;
+        }
+        let path = self.directory.display();
+        let directory = File::open(&self.directory).with_context(|| format!("cannot open {path}"))?;
+        // Some network file systems cannot lock a directory.
+        let is_locked = matches!(directory.try_lock(), Err(TryLockError::WouldBlock));
+        ensure!(!is_locked && !self.config_path.exists(), "another `pindb cluster init` is using {path}");
+        Ok(directory)
+    }
+
+    /// The secret of an unfinished initialization of `bucket_url`.
+    pub fn read_pending_secret(&self, bucket_url: &str) -> Option<Secret> {
+        let config: NodeConfig = toml::from_str(&std::fs::read_to_string(&self.pending_path).ok()?).ok()?;
+        (config.object_store.format_url() == bucket_url).then_some(config.security.cluster_secret)
+    }
+
+    pub fn write_pending_config(&self, config: &toml::Table) -> anyhow::Result<()> {
+        self.write_private_file(&self.pending_path, &config.to_string())
+    }
+
+    pub fn commit_pending_config(&self) -> anyhow::Result<()> {
+        std::fs::rename(&self.pending_path, &self.config_path)
+            .and_then(|()| File::open(&self.directory)?.sync_all())
+            .with_context(|| format!("cannot write {}", self.config_path.display()))
     }
 
     pub fn write_config(&self, config: &toml::Table) -> anyhow::Result<()> {

@@ -233,3 +233,23 @@ async fn cluster_secret_is_rotated_one_node_at_a_time() {
         .await
         .expect_failure("another security.cluster_secret");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_initialization_that_has_not_saved_its_files_can_be_run_again() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    let endpoint = start_object_store(directory);
+    // A directory at the token's path fails the command after its last write to the bucket.
+    std::fs::create_dir_all(directory.join("first/admin-token")).unwrap();
+    std::fs::write(directory.join("first/node.toml.pending"), "").unwrap();
+    initialize_cluster(directory, &endpoint, "first", "first").await.expect_failure("cannot write");
+    std::fs::remove_dir(directory.join("first/admin-token")).unwrap();
+
+    initialize_cluster(directory, &endpoint, "first", "first").await.expect_success();
+    initialize_cluster(directory, &endpoint, "first", "first").await.expect_failure("node.toml exists");
+    let (_node, url) = start_node(directory, "a").await;
+    run_client_command(directory, &url, &["token", "list"], "first/ca.pem", "").await.expect_success();
+
+    std::fs::rename(directory.join("first/node.toml"), directory.join("first/node.toml.pending")).unwrap();
+    initialize_cluster(directory, &endpoint, "first", "first").await.expect_failure("already holds cluster");
+}

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 pub(crate) use pindb_api::IDENTITY_PATH;
-use pindb_api::{Permissions, Scope, create_token};
+use pindb_api::{Permissions, Scope, create_token, revoke_all_tokens};
 use pindb_archive::{Archive, ArchiveError, UpdateError};
 use pindb_cluster::{read_boot_version, record_boot};
 use pindb_protocol::{NodeInstance, ProtocolVersion};
@@ -116,16 +116,21 @@ pub(crate) async fn update_identity(
     archive.update_manifest(IDENTITY_PATH, change).await.map_err(|UpdateError::Archive(error)| error)
 }
 
-/// Creates a cluster's state in an unused bucket, and returns a revocable token with the `admin` scope.
+/// Creates a cluster's state in an unused bucket, and returns a revocable token with the `admin` scope. It
+/// completes an earlier call with the same `cluster_secret`, unless a node has started since.
 pub async fn initialize_bucket(archive: &Archive, cluster_secret: &Secret) -> anyhow::Result<String> {
     archive.check_object_store().await?;
     let identity = BucketIdentity::generate(cluster_secret);
     let stored = create_identity(archive, identity.clone()).await?;
-    ensure!(
-        stored == identity,
-        "the bucket already holds cluster {}; use another bucket or prefix",
-        stored.cluster_id
-    );
+    if stored != identity {
+        ensure!(
+            stored.has_secret(cluster_secret) && stored.location.is_none(),
+            "the bucket already holds cluster {}; use another bucket or prefix",
+            stored.cluster_id
+        );
+        // The earlier call may have created a token that was not saved.
+        revoke_all_tokens(archive).await?;
+    }
     create_admin_token(archive).await
 }
 
