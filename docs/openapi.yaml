@@ -782,6 +782,21 @@ paths:
   /v1/nodes/{id}/drain:
     parameters:
       - { name: id, in: path, required: true, schema: { type: string } }
+    get:
+      operationId: getDrainProgress
+      summary: Count the open logs whose manifests in the bucket have the node as a relay
+      security: [{ token: [admin] }]
+      responses:
+        "200":
+          description: The count includes the logs of unreachable hosts, and those that wait for a recovery.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [relayed_log_count]
+                properties:
+                  relayed_log_count: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
     put:
       operationId: drainNode
       summary: Start to move a node's work away

@@ -13,6 +13,8 @@ use crate::connection::ConnectionOptions;
 use crate::output::format_value;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The interval after a request that reads every host's log manifests.
+const BUCKET_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
@@ -66,6 +68,19 @@ pub async fn run_node_command(command: NodeCommand) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The list of nodes omits the logs that the answering node has not heard of, so the bucket must confirm its count.
+async fn read_relayed_log_count(client: &Client, drain_path: &str) -> Result<usize, pindb_client::Error> {
+    #[derive(Deserialize)]
+    struct DrainProgress {
+        relayed_log_count: usize,
+    }
+    match client.request_json::<DrainProgress>(Method::GET, drain_path, None).await {
+        // During a rolling upgrade, the answering node may not support this method.
+        Err(error) if error.code == "bad_request" => Ok(0),
+        result => Ok(result?.relayed_log_count),
+    }
+}
+
 async fn wait_until_drained(client: &Client, node_id: &str, timeout: Duration) -> anyhow::Result<()> {
     #[derive(Deserialize)]
     struct NodeList {
@@ -73,6 +88,7 @@ async fn wait_until_drained(client: &Client, node_id: &str, timeout: Duration) -
     }
     let start_time = Instant::now();
     let progress = indicatif::ProgressBar::new_spinner();
+    let drain_path = format!("/v1/nodes/{}/drain", encode_path_segment(node_id)?);
     let mut required_ids = BTreeSet::from([node_id.into()]);
     loop {
         let list: NodeList = client.request_json(Method::GET, "/v1/nodes", None).await?;
@@ -83,9 +99,22 @@ async fn wait_until_drained(client: &Client, node_id: &str, timeout: Duration) -
             list.nodes.iter().find(|node| node.url.is_empty() && required_ids.contains(&node.id));
         let node = list.nodes.iter().find(|node| node.id.as_str() == node_id);
         let NodeStatus { partition_count, relayed_log_count, .. } = node.context("the node was removed")?;
+        let mut poll_interval = POLL_INTERVAL;
         let message = match unknown_node {
             Some(unknown_node) => format!("the node that answers has not heard from {}", unknown_node.id),
-            None if partition_count + relayed_log_count == 0 => return Ok(()),
+            None if partition_count + relayed_log_count == 0 => {
+                poll_interval = BUCKET_POLL_INTERVAL;
+                match read_relayed_log_count(client, &drain_path).await {
+                    Ok(0) => return Ok(()),
+                    Ok(log_count) => format!(
+                        "{node_id} still relays {log_count} logs of hosts that are unreachable or not recovered"
+                    ),
+                    Err(error) if error.kind.is_transient() => {
+                        format!("cannot read the logs' relays: {error}")
+                    }
+                    Err(error) => return Err(error.into()),
+                }
+            }
             None => format!(
                 "{node_id} still owns {partition_count} partitions and relays {relayed_log_count} logs"
             ),
@@ -95,7 +124,7 @@ async fn wait_until_drained(client: &Client, node_id: &str, timeout: Duration) -
             "{message}; draining needs another active host and four active relays"
         );
         progress.set_message(message);
-        tokio::time::sleep(POLL_INTERVAL).await;
+        tokio::time::sleep(poll_interval).await;
     }
 }
 

@@ -6,7 +6,7 @@ use pindb_archive::{Archive, connect_object_store};
 use pindb_client::{Method, Statement};
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::NodeConfig;
-use pindb_test_support::{TestCluster, wait_until};
+use pindb_test_support::{TestCluster, send_request, wait_until};
 use serde_json::Value;
 
 const APPLICATION: &str = r#"import { Entity } from "pindb:runtime"; export class Flight extends Entity {}"#;
@@ -61,7 +61,7 @@ async fn a_running_node_is_never_removed() {
     let other_ids = ["node-1", "node-2", "node-3", "node-4"];
     cluster.set_node_faults("node-5", serde_json::json!({ "blocked_nodes": other_ids })).await;
     let removal = cluster.build_request("node-1", Method::DELETE, "/v1/nodes/node-5");
-    let (status, body) = pindb_test_support::send_request(removal).await;
+    let (status, body) = send_request(removal).await;
     assert_eq!(status, 400, "{body}");
 }
 
@@ -72,7 +72,7 @@ async fn a_node_that_is_cut_off_lists_no_recovery_of_a_healthy_host() {
     cluster.set_node_faults("node-5", serde_json::json!({ "blocked_nodes": other_ids })).await;
     let body = wait_until("node-5 reports its isolation", async || {
         let listing = cluster.build_request("node-5", Method::GET, "/v1/recoveries");
-        let (status, body) = pindb_test_support::send_request(listing).await;
+        let (status, body) = send_request(listing).await;
         assert!(status == 503 || body["recoveries"] == serde_json::json!([]), "{body}");
         (status == 503).then_some(body)
     })
@@ -90,9 +90,8 @@ async fn a_damaged_registration_of_a_stopped_node_fails_an_empty_list() {
     let archive =
         Archive::new(store, config.archive, Arc::new(SystemEnvironment::default()), TaskScope::new());
     let path = "cluster/nodes/node-5";
-    let list_recoveries = async || {
-        pindb_test_support::send_request(cluster.build_request("node-1", Method::GET, "/v1/recoveries")).await
-    };
+    let list_recoveries =
+        async || send_request(cluster.build_request("node-1", Method::GET, "/v1/recoveries")).await;
     let is_list_empty =
         async || (list_recoveries().await.1["recoveries"] == serde_json::json!([])).then_some(());
     cluster.destroy_nodes(&["node-5"]).await;
@@ -109,4 +108,29 @@ async fn a_damaged_registration_of_a_stopped_node_fails_an_empty_list() {
     // The logs of a running node are known from its heartbeats.
     archive.put_object("cluster/nodes/node-2", "damaged").await.unwrap();
     wait_until("no recovery is listed again", &is_list_empty).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_list_stops_naming_a_relay_once_that_is_removed() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
+    let location = cluster.wait_for_full_ensemble(&cluster.get_entity("Flight", "MF100")).await;
+    let lost_relays = [0, 1, 2].map(|index| location.relays[index].as_str());
+    cluster.destroy_nodes(&[&[location.owner.as_str()], &lost_relays[..]].concat()).await;
+    wait_for_report(&cluster, &location.owner, "pindb node remove").await;
+    // The two nodes that remain have no quorum, so they attempt no recovery.
+    let node_ids = cluster.file.nodes.iter().map(|node| &node.id);
+    let other_ids =
+        node_ids.filter(|&node_id| *node_id != location.owner && !location.relays.contains(node_id));
+    cluster.destroy_nodes(&Vec::from_iter(other_ids.map(String::as_str))).await;
+    let (asked_id, removal_path) = (&location.relays[3], format!("/v1/nodes/{}", lost_relays[0]));
+    wait_until("the relay is removed", async || {
+        (send_request(cluster.build_request(asked_id, Method::DELETE, &removal_path)).await.0 == 200)
+            .then_some(())
+    })
+    .await;
+
+    let (_, response) = send_request(cluster.build_request(asked_id, Method::GET, "/v1/recoveries")).await;
+    let reports = response["recoveries"].as_array().unwrap();
+    let report = reports.iter().find(|report| report["writer"] == location.owner).unwrap();
+    assert!(!report["message"].as_str().unwrap().contains(lost_relays[0]), "{report}");
 }

@@ -212,6 +212,7 @@ test("cluster operations match the description", async () => {
   await checkOperation("removeNode", { path: { id: thirdNode.id } });
   await checkOperation("unpinEntity");
   await checkOperation("drainNode", { path: { id: secondNode.id } });
+  await checkOperation("getDrainProgress", { path: { id: secondNode.id } });
   await checkOperation("undrainNode", { path: { id: secondNode.id } });
 
   const metrics = await (await checkOperation<Blob>("getMetrics")).text();

@@ -58,6 +58,16 @@ impl Cluster {
         Ok(())
     }
 
+    /// The node's client URL. The directory lacks it if this node has not heard from that one since it started.
+    pub async fn find_node_url(&self, node_id: &NodeId) -> Result<Option<String>, AdministrationError> {
+        if let Some(status) = self.list_nodes().into_iter().find(|status| status.id == *node_id) {
+            return Ok(Some(status.url));
+        }
+        let registration: Option<Registration> =
+            self.archive.read_manifest(&format_registration_path(node_id)).await?;
+        Ok(registration.filter(|current| !current.is_removed).and_then(|current| current.url))
+    }
+
     /// Removes a stopped node permanently. Recoveries stop waiting for its disk (R7), and its id cannot be reused.
     pub async fn remove_node(&self, node_id: &NodeId) -> Result<(), AdministrationError> {
         let membership = &self.membership;

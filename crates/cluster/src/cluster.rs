@@ -116,7 +116,7 @@ impl Cluster {
     ) {
         let membership = &self.membership;
         let NodeContext { instance, site, tasks, .. } = &membership.context;
-        let register = || register_node(membership, &self.archive, &description.peer_address);
+        let register = || register_node(membership, &self.archive, &description);
         let registration = retry_until_success(membership, "register this node", register).await;
         if registration.is_removed {
             return membership.mark_superseded();

@@ -22,6 +22,7 @@ mod ownership;
 mod partition_directory;
 mod placement;
 mod recovery_list;
+mod registered_logs;
 mod retry;
 mod route_waiters;
 mod routing;

@@ -1,18 +1,24 @@
 //! The operator's list of recoveries that cannot finish.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pindb_archive::ArchiveError;
 use pindb_protocol::NodeId;
 use pindb_replication::{BlockedRecovery, list_blocked_recoveries, list_unrecovered_logs};
 
 use crate::Cluster;
-use crate::membership::registration::{Registration, format_registration_path, list_registered_nodes};
+use crate::failover::close_if_silent;
+use crate::membership::registration::list_registered_nodes;
 use crate::messages::{Ping, send_request};
+use crate::registered_logs::RegisteredLogs;
 
 const MAX_CONCURRENT_REQUESTS: usize = 64;
 const PING_TIMEOUT: Duration = Duration::from_secs(1);
+/// If a new attempt takes longer, the list has the report of the previous one.
+const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 
 #[derive(Debug, thiserror::Error)]
 pub enum RecoveryListError {
@@ -27,46 +33,40 @@ pub enum RecoveryListError {
 
 impl Cluster {
     /// Lists every open log whose writer is not heard, whether or not a node has attempted its recovery.
-    pub async fn list_blocked_recoveries(&self) -> Result<Vec<BlockedRecovery>, RecoveryListError> {
+    pub async fn list_blocked_recoveries(
+        self: &Arc<Self>,
+    ) -> Result<Vec<BlockedRecovery>, RecoveryListError> {
         let (context, archive) = (&self.membership.context, &self.archive);
         let mut reports = list_blocked_recoveries(context, archive).await?;
         let node_ids = list_registered_nodes(archive).await?;
-        let reads = stream::iter(node_ids.clone()).map(|node_id| async move {
-            (archive.read_manifest::<Registration>(&format_registration_path(&node_id)).await, node_id)
-        });
-        let (mut logs, mut unknown_log_error) = (Vec::new(), None);
-        for (registration, node_id) in reads.buffered(MAX_CONCURRENT_REQUESTS).collect::<Vec<_>>().await {
-            let log_ids = match registration {
-                Err(error) if error.is_damage() => {
-                    let directory = self.membership.read_directory();
-                    let entry = directory.get_node(&node_id);
-                    if entry.is_none_or(|entry| !entry.get_state().is_running()) {
-                        unknown_log_error = Some(error);
-                    }
-                    Vec::from_iter(entry.and_then(|entry| entry.get_open_log()))
-                }
-                registration => registration?.into_iter().flat_map(|current| current.log_ids).collect(),
-            };
-            logs.extend(log_ids.into_iter().map(|log_id| (log_id, node_id.clone())));
+        if !reports.is_empty() {
+            // Attempts can be far apart, and relays may have started, stopped or been removed since the last one.
+            self.check_isolation(&node_ids).await?;
+            let attempts = join_all(reports.iter().map(|report| close_if_silent(self, report.log_id)));
+            _ = tokio::time::timeout(ATTEMPT_TIMEOUT, attempts).await;
+            reports = list_blocked_recoveries(context, archive).await?;
         }
+        let RegisteredLogs { mut logs, unknown_log_error } =
+            self.read_registered_logs(node_ids.clone()).await?;
         logs.retain(|(log_id, _)| reports.iter().all(|report| report.log_id != *log_id));
         reports.extend(list_unrecovered_logs(context, archive, logs).await?);
         if reports.is_empty() {
             // An empty list says that no disk is needed, which is unknown for a stopped node whose logs are.
             return unknown_log_error.map_or(Ok(reports), |error| Err(error.into()));
         }
-        if self.is_isolated(node_ids).await {
-            return Err(RecoveryListError::Isolated(context.instance.node_id.clone()));
-        }
+        self.check_isolation(&node_ids).await?;
         Ok(reports)
     }
 
-    async fn is_isolated(&self, mut node_ids: Vec<NodeId>) -> bool {
-        let context = &self.membership.context;
-        node_ids.retain(|node_id| *node_id != context.instance.node_id);
+    async fn check_isolation(&self, node_ids: &[NodeId]) -> Result<(), RecoveryListError> {
+        let (context, own_id) = (&self.membership.context, self.membership.node_id());
+        let node_ids = Vec::from_iter(node_ids.iter().filter(|&node_id| node_id != own_id).cloned());
         let has_peers = !node_ids.is_empty();
         let pings = stream::iter(node_ids)
             .map(|node_id| async move { send_request(context, &node_id, Ping, PING_TIMEOUT).await.is_ok() });
-        has_peers && !pings.buffer_unordered(MAX_CONCURRENT_REQUESTS).any(std::future::ready).await
+        if has_peers && !pings.buffer_unordered(MAX_CONCURRENT_REQUESTS).any(std::future::ready).await {
+            return Err(RecoveryListError::Isolated(own_id.clone()));
+        }
+        Ok(())
     }
 }

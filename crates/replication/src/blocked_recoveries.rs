@@ -6,6 +6,7 @@ use pindb_protocol::{LogId, NodeId, RecoveryBlocked, decode_versioned, encode_ve
 use pindb_transport::NodeContext;
 use serde::{Deserialize, Serialize};
 
+use crate::operator_decisions::reread_operator_decisions;
 use crate::writer_liveness::{WriterLiveness, probe_writer_liveness};
 
 pub(crate) const REPORT_DIRECTORY: &str = "recovery/blocked";
@@ -96,24 +97,27 @@ async fn probe_log(
         )
     };
     let Some(manifest) = read_open_manifest().await? else { return Ok(None) };
-    let message = match probe_writer_liveness(context, &manifest).await {
+    let mut unreachable_nodes = match probe_writer_liveness(context, &manifest).await {
         WriterLiveness::Heard => return Ok(None),
-        WriterLiveness::Unknown { unreachable_nodes } => {
-            let (node_id, blocked) =
-                (&context.instance.node_id, RecoveryBlocked::Unreachable { log_id, unreachable_nodes });
-            format!(
-                "unless {node_id} is itself cut off from the relays (ask another node to rule that out), {blocked}"
-            )
-        }
-        WriterLiveness::Silent => {
-            let relays: Vec<_> =
-                manifest.ensemble.members.iter().map(|member| member.node_id.as_str()).collect();
-            format!(
-                "log {log_id} is not recovered yet, and the relays {} may hold acknowledged writes; start those \
+        WriterLiveness::Unknown { unreachable_nodes } => unreachable_nodes,
+        WriterLiveness::Silent => Vec::new(),
+    };
+    // The log is listed even if the decisions cannot be read.
+    let removed_nodes = reread_operator_decisions(archive).await.unwrap_or_default().removed_nodes;
+    unreachable_nodes.retain(|node_id| !removed_nodes.contains(node_id));
+    let message = if !unreachable_nodes.is_empty() {
+        let (node_id, blocked) =
+            (&context.instance.node_id, RecoveryBlocked::Unreachable { log_id, unreachable_nodes });
+        format!(
+            "unless {node_id} is itself cut off from the relays (ask another node to rule that out), {blocked}"
+        )
+    } else {
+        let relays: Vec<_> = manifest.ensemble.members.iter().map(|member| member.node_id.as_str()).collect();
+        format!(
+            "log {log_id} is not recovered yet, and the relays {} may hold acknowledged writes; start those \
                  that are down, with their disks",
-                relays.join(", ")
-            )
-        }
+            relays.join(", ")
+        )
     };
     // A recovery may have ended during the probe.
     Ok(read_open_manifest().await?.map(|_| message))

@@ -22,7 +22,7 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/v1/status", get(get_status))
         .route("/v1/nodes/{id}", delete(remove_node))
-        .route("/v1/nodes/{id}/drain", put(set_drained).delete(set_drained))
+        .route("/v1/nodes/{id}/drain", get(get_drain_progress).put(set_drained).delete(set_drained))
         .route("/v1/entities/{class}/{name}/pin", put(pin_entity).delete(unpin_entity))
 }
 
@@ -71,6 +71,14 @@ async fn get_status(State(node): State<Arc<Node>>, _: Administrator) -> Json<Val
     }))
 }
 
+async fn get_drain_progress(
+    State(node): State<Arc<Node>>,
+    _: Administrator,
+    PathParameters(node_id): PathParameters<NodeId>,
+) -> ApiResult<Json<Value>> {
+    Ok(Json(json!({ "relayed_log_count": node.cluster.read_relayed_log_count(&node_id).await? })))
+}
+
 async fn set_drained(
     State(node): State<Arc<Node>>,
     _: Administrator,
@@ -87,8 +95,8 @@ async fn remove_node(
     PathParameters(node_id): PathParameters<NodeId>,
 ) -> ApiResult<Json<Value>> {
     // A node that is cut off from its peers counts as down, but may still answer on its client port.
-    if let Some(status) = node.cluster.list_nodes().into_iter().find(|status| status.id == node_id)
-        && node.owner_proxy.is_node_answering(&node_id, &status.url).await
+    if let Some(url) = node.cluster.find_node_url(&node_id).await?
+        && node.owner_proxy.is_node_answering(&node_id, &url).await
     {
         return Err(AdministrationError::NodeRunning(node_id).into());
     }

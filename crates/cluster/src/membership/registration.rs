@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use crate::fact::Fact;
 use crate::messages::{Notify, send_message};
+use crate::node_record::NodeDescription;
 
 pub(super) const NODE_DIRECTORY: &str = "cluster/nodes";
 
@@ -46,6 +47,9 @@ pub(crate) struct Registration {
     /// The `host:port` of the process's peer listener. Protocol versions below 3 drop it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     peer_address: Option<String>,
+    /// The URL of the process's client listener. Protocol versions below 3 drop it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub url: Option<String>,
     /// The node's logs that may still be open.
     pub log_ids: Vec<LogId>,
     /// A hint for a restart of all nodes: the partitions that the node served recently.
@@ -102,7 +106,7 @@ pub async fn read_latest_log_id(
 pub(crate) async fn register_node(
     membership: &Membership,
     archive: &Archive,
-    peer_address: &str,
+    NodeDescription { peer_address, url, .. }: &NodeDescription,
 ) -> Result<Registration, ArchiveError> {
     let path = format_registration_path(membership.node_id());
     let boot_id = membership.context.instance.boot_id;
@@ -112,6 +116,7 @@ pub(crate) async fn register_node(
         boot_id,
         site: site.clone(),
         peer_address: Some(peer_address.into()),
+        url: Some(url.into()),
         log_ids: Vec::new(),
         partitions: Vec::new(),
         hot_keys: Vec::new(),
@@ -133,6 +138,7 @@ pub(crate) async fn register_node(
             boot_id,
             site: site.clone(),
             peer_address: Some(peer_address.into()),
+            url: Some(url.into()),
             ..current.clone()
         })
     });
@@ -226,10 +232,12 @@ mod tests {
 
     #[test]
     fn a_registration_of_version_0_4_0_keeps_every_field() {
-        let stored = json!({
+        let mut stored = json!({
             "format_version": 2, "incarnation": 1, "boot_id": 7, "site": "b", "peer_address": "127.0.0.1:24793",
             "log_ids": [], "partitions": [], "hot_keys": [], "is_drained": false, "is_removed": false,
         });
+        assert_eq!(to_value(from_value::<Registration>(stored.clone()).unwrap()).unwrap(), stored);
+        stored["url"] = json!("http://127.0.0.1:24792");
         assert_eq!(to_value(from_value::<Registration>(stored.clone()).unwrap()).unwrap(), stored);
     }
 }
