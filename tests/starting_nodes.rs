@@ -1,10 +1,12 @@
 //! Requests to a node that lacks its settings, the directory or cluster time, and listings while a node is absent.
 
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use pindb_client::Method;
 use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 const APPLICATION: &str = r#"import { Entity } from "pindb:runtime"; export class Empty extends Entity {}"#;
 const SQL_PATH: &str = "/v1/entities/Empty/a/sql";
@@ -122,4 +124,71 @@ async fn a_listing_does_not_wait_for_a_silent_node_that_is_down() {
         (send_request(request.header("pindb-timeout-ms", 2000)).await.0 == 200).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn log_queries_and_changes_of_settings_do_not_wait_for_a_silent_node_that_is_down() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "6", "--sites", "6"]).await;
+    cluster.send_signal("node-2", Signal::STOP);
+
+    let mut token_paths = (0..).map(|index| format!("/v1/tokens/token-{index}"));
+    wait_until("both requests end before a query to node-2 would time out", async || {
+        let start_time = Instant::now();
+        let token_path = token_paths.next()?;
+        for (path, body, field) in [
+            ("/v1/logs/query", json!({}), "failures"),
+            (&token_path, json!({ "scopes": ["call"] }), "pending_nodes"),
+        ] {
+            let (_, response) =
+                send_request(cluster.build_request("node-1", Method::POST, path).json(&body)).await;
+            assert!(response[field]["node-2"].is_string(), "{response}");
+        }
+        (start_time.elapsed() < Duration::from_secs(3)).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn the_time_before_a_starting_node_reads_a_request_counts_toward_its_timeout() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5", "--sites", "5"]).await;
+    cluster.stop_process("node-1", Signal::KILL).await;
+    cluster.send_signal(TestCluster::OBJECT_STORE, Signal::STOP);
+    cluster.start_process("node-1");
+    let address = cluster.get_node("node-1").url.trim_start_matches("http://");
+    let mut stream = wait_until("the node listens", async || TcpStream::connect(address).await.ok()).await;
+    let request = format!(
+        "GET /v1/nodes HTTP/1.1\r\nhost: a\r\nconnection: close\r\nauthorization: Bearer {}\r\npindb-timeout-ms: 2800\r\n\r\n",
+        cluster.file.token
+    );
+    stream.write_all(request.as_bytes()).await.unwrap();
+    // The response to this probe shows that the node has begun to read requests, 3 s after its start.
+    tokio::join!(wait_until_listening(&cluster, "node-1"), tokio::time::sleep(Duration::from_secs(3)));
+
+    let mut response = String::new();
+    let later_request =
+        cluster.build_request("node-1", Method::GET, "/v1/nodes").header("pindb-timeout-ms", 2000);
+    tokio::select! {
+        biased;
+        result = stream.read_to_string(&mut response) => drop(result.unwrap()),
+        _ = later_request.send() => panic!("the request is unanswered 2 s after its timeout"),
+    }
+    assert!(response.starts_with("HTTP/1.1 503") && response.contains("not_applied"), "{response}");
+}
+
+#[tokio::test]
+async fn unkeyed_calls_wait_for_the_successor_of_a_restarting_owner() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "6", "--sites", "6"]).await;
+    cluster.set_object_store_faults(json!({ "error_fraction": 1 })).await;
+    cluster.stop_process("node-2", Signal::KILL).await;
+    cluster.start_process("node-2");
+    wait_until_listening(&cluster, "node-2").await;
+
+    let request = (cluster.build_request("node-1", Method::POST, "/v1/entities/Empty/site:site-2:a/sql"))
+        .header("pindb-timeout-ms", 120_000)
+        .json(&json!({ "statements": [{ "sql": "CREATE TABLE seats (name)" }] }));
+    let response = tokio::spawn(send_request(request));
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    cluster.set_object_store_faults(json!({})).await;
+    let (status, body) = response.await.unwrap();
+    assert_eq!(status, 200, "{body}");
 }

@@ -472,6 +472,21 @@ impl CallRouter {
     }
 }
 
+/// Answers forwarded requests until the node's router starts. Without a reply, their outcome would be unknown.
+pub fn refuse_forwarded_requests(context: &NodeContext) {
+    let message = format!("node {} is starting", context.instance.node_id);
+    let reply = encode_versioned(
+        MESSAGE_VERSION,
+        &CallResult::Err(CallError::not_applied(ErrorCode::NoOwner, message)),
+    );
+    let handler = move |_: &NodeInstance, _: Bytes, responder: Option<Responder>| {
+        if let Some(responder) = responder {
+            responder(reply.clone());
+        }
+    };
+    context.network.register_handler(Service::Forwarding, Arc::new(handler));
+}
+
 /// Whether `request` may be sent to the next owner while an earlier attempt is in flight.
 fn can_abandon_attempt(request: &Request) -> bool {
     request.idempotency_key.is_some() || request.operation.is_read_only()

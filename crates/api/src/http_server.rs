@@ -27,6 +27,7 @@ use tower_service::Service;
 
 use self::admission::{ANONYMOUS_BUDGET_BYTES, is_repeatable};
 pub(crate) use self::connection::{Connection, MeteredStream};
+use self::handoff_delay::HandoffDelay;
 pub(crate) use self::limits::ConnectionLimits;
 use self::limits::ConnectionPermit;
 pub use self::startup_server::StartupServer;
@@ -40,6 +41,7 @@ use crate::routes::{
 
 mod admission;
 mod connection;
+mod handoff_delay;
 mod http2;
 mod limits;
 mod startup_server;
@@ -133,8 +135,9 @@ impl HttpServer {
     async fn accept_connections(self: Arc<Self>, listener: Arc<TcpListener>) {
         let shutdown = &self.node.connection_limits.shutdown;
         while let Some(result) = shutdown.run_until_cancelled(listener.accept()).await {
-            if let Err(error) =
-                result.and_then(|(socket, _)| socket.into_std()).map(|socket| self.start_connection(socket))
+            if let Err(error) = result
+                .and_then(|(socket, _)| socket.into_std())
+                .map(|socket| self.start_connection(socket, HandoffDelay::default()))
             {
                 tracing::warn!(%error, "cannot accept a client connection");
                 tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
@@ -144,14 +147,14 @@ impl HttpServer {
         let backlog = std::iter::from_fn(|| rustix::net::accept(&*listener).ok());
         for socket in backlog.take(MAX_BACKLOG_CONNECTIONS).map(std::net::TcpStream::from) {
             if socket.set_nonblocking(true).is_ok() {
-                self.start_connection(socket);
+                self.start_connection(socket, HandoffDelay::default());
             }
         }
     }
 
-    fn start_connection(self: &Arc<Self>, socket: std::net::TcpStream) {
+    fn start_connection(self: &Arc<Self>, socket: std::net::TcpStream, handoff_delay: HandoffDelay) {
         let Some(permit) = self.node.connection_limits.admit_client() else { return };
-        let connection = self.clone().serve_socket(socket, permit);
+        let connection = self.clone().serve_socket(socket, permit, handoff_delay);
         self.node.context.tasks.select_call_scope().get_runtime().spawn(connection);
     }
 
@@ -159,21 +162,22 @@ impl HttpServer {
         self: Arc<Self>,
         socket: std::net::TcpStream,
         permit: ConnectionPermit,
+        handoff_delay: HandoffDelay,
     ) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
         match &self.tls_acceptor {
-            None => self.serve_connection(socket, permit).await,
+            None => self.serve_connection(socket, permit, handoff_delay).await,
             Some(acceptor) => {
                 let stream = tokio::time::timeout(self.read_timeout, acceptor.accept(socket)).await??;
-                self.serve_connection(Box::new(stream), permit).await
+                self.serve_connection(Box::new(stream), permit, handoff_delay).await
             }
         }
     }
 
-    fn create_connection(&self) -> Arc<Connection> {
+    fn create_connection(&self, handoff_delay: HandoffDelay) -> Arc<Connection> {
         let client_id = self.node.context.environment.generate_random();
-        Connection::new(client_id, self.node.memory.clone(), self.anonymous_memory.clone())
+        Connection::new(client_id, self.node.memory.clone(), self.anonymous_memory.clone(), handoff_delay)
     }
 
     fn is_anonymous<B>(&self, request: &Request<B>) -> bool {
@@ -184,9 +188,10 @@ impl HttpServer {
         &self,
         mut stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
         permit: ConnectionPermit,
+        handoff_delay: HandoffDelay,
     ) -> std::io::Result<()> {
         let mut prefix = [0; HTTP2_PREFIX.len()];
-        let connection = self.create_connection();
+        let connection = self.create_connection(handoff_delay);
         tokio::select! {
             biased;
             result = stream.read_exact(&mut prefix) => result.map(drop)?,
@@ -267,7 +272,8 @@ impl HttpServer {
         let (request_id, uri) = (get_request_id(&request), request.uri().clone());
         let traceparent = Traceparent::from_headers(request.headers());
         let (origins, client_id) = (&self.node.http_config.cors_origins, ClientId(connection.client_id));
-        let is_starting = lacks_cluster_state(&self.node);
+        let handoff_delay = connection.handoff_delay.take_waiting_time(request.version());
+        let is_starting = !handoff_delay.is_zero() || lacks_cluster_state(&self.node);
         // Calls bypass the router, which would copy their path segments.
         let is_direct_call = request.method() == Method::POST
             && !is_starting
@@ -287,7 +293,7 @@ impl HttpServer {
                 }
                 let node = self.node.clone();
                 let response = async move {
-                    wait_for_cluster_state(&node, &mut request).await?;
+                    wait_for_cluster_state(&node, &mut request, handoff_delay).await?;
                     Ok::<_, ApiError>(router.call(request).await)
                 };
                 response.map(IntoResponse::into_response).boxed()

@@ -3,7 +3,7 @@
 //! A query to all nodes goes to one delegate per site, which asks the rest of that site. No node therefore
 //! opens a connection to every other.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,7 +13,7 @@ use futures::future::{BoxFuture, join_all};
 use parking_lot::RwLock;
 use pindb_protocol::{NodeId, NodeInstance, SiteId, decode_versioned, encode_versioned};
 use pindb_runtime::{CallError, ErrorCode};
-use pindb_transport::{Lane, Network, Responder, Service};
+use pindb_transport::{Lane, Network, RequestError, Responder, Service};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -95,6 +95,32 @@ impl Node {
 
     pub(crate) async fn query_all_nodes<Q: NodeQuery>(&self, query: &Q) -> QueryReplies<Q::Reply> {
         self.query_groups(query, self.group_nodes_by_site(|_| true)).await
+    }
+
+    /// Like [`Self::query_all_nodes`], but a node that is down is awaited only if it answers a ping.
+    pub(crate) async fn query_responsive_nodes<Q: NodeQuery>(&self, query: &Q) -> QueryReplies<Q::Reply> {
+        let down_nodes = self.cluster.list_nodes().into_iter().filter(|status| !status.state.is_running());
+        let down_ids = BTreeSet::from_iter(down_nodes.map(|status| status.id));
+        let groups = self.group_nodes_by_site(|node_id| !down_ids.contains(node_id));
+        let message = &QueryMessage::new(query);
+        let (mut group_replies, down_replies) = tokio::join!(
+            join_all(groups.iter().map(|group| self.send_through_delegate(group, message))),
+            join_all(down_ids.iter().map(|node_id| self.send_to_down_node(node_id, message))),
+        );
+        group_replies.extend(down_replies);
+        self.context.tasks.run_blocking(move || decode_replies(group_replies)).await
+    }
+
+    /// The message is sent in any case, since the node may be cut off only from its coordinator.
+    async fn send_to_down_node(&self, node_id: &NodeId, message: &QueryMessage) -> EncodedReplies {
+        tokio::select! {
+            biased;
+            replies = self.send_to_each(std::slice::from_ref(node_id), message) => replies,
+            false = self.cluster.ping_node(node_id) => {
+                let error = convert_request_error(ErrorCode::Unavailable, node_id, RequestError::NoReply);
+                vec![(node_id.clone(), Err(error))]
+            }
+        }
     }
 
     /// Returns groups for [`Self::query_groups`]. This node is the delegate of its site.

@@ -10,7 +10,7 @@ use pindb_protocol::{CommitLog, LogId, NodeId, ProtocolVersion, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::fact::FailoverEvent;
-use crate::messages::{GetLoad, GetStandbyStatus, RequestBody, send_request};
+use crate::messages::{GetLoad, GetStandbyStatus, Ping, RequestBody, send_request};
 use crate::node_record::{NodeState, Role};
 use crate::{Cluster, StandbyStatus};
 
@@ -108,6 +108,12 @@ impl Cluster {
     /// Asks every running host about the standbys of its partitions. Hosts that do not answer are left out.
     pub async fn collect_standby_statuses(&self) -> BTreeMap<NodeId, StandbyStatus> {
         self.ask_hosts(GetStandbyStatus, ProtocolVersion::V2).await
+    }
+
+    /// Whether the node answers within twice the time that a running node needs.
+    pub async fn ping_node(&self, node_id: &NodeId) -> bool {
+        let timeout = 2 * self.membership.get_reply_timeout(node_id);
+        send_request(&self.membership.context, node_id, Ping, timeout).await.is_ok()
     }
 
     async fn ask_hosts<R: RequestBody + Copy>(

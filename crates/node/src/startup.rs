@@ -9,7 +9,7 @@ use object_store::ObjectStore;
 use object_store::client::{HttpConnector, ReqwestConnector};
 use pindb_api::{
     Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, SharedManifest, StartupServer,
-    TokenCache, create_tls_acceptor, install_recorder,
+    TokenCache, create_tls_acceptor, install_recorder, refuse_forwarded_requests,
 };
 use pindb_archive::{Archive, ArchiveError, LocalCacheDisk};
 use pindb_cluster::{
@@ -105,17 +105,17 @@ pub(crate) async fn start_node(
     let mut store_checks = Some(start_store_checks(&tasks, &archive, &clock));
     let is_bucket_new = !identity::has_used_bucket(&config)?;
     if let Some(checks) = store_checks.take_if(|_| is_bucket_new) {
-        checks.await?;
+        close_connections_during(&peer_listener, checks).await?;
     }
 
     let instance = NodeInstance {
         node_id: config.node.id.as_str().into(),
         boot_id: BootId(environment.generate_random()),
     };
-    let bucket_identity = wait_for_object_store(|| {
+    let registration = wait_for_object_store(|| {
         identity::register_process(&archive, &config, &instance, &description.peer_address)
-    })
-    .await?;
+    });
+    let bucket_identity = close_connections_during(&peer_listener, registration).await?;
     apply_recorded_rotation(&mut config.security, &bucket_identity)?;
     let retires_secondary =
         record_used_secret(&config.node.data_directory, &config.security, &bucket_identity)?;
@@ -140,6 +140,7 @@ pub(crate) async fn start_node(
         tasks: tasks.clone(),
     })?;
     let context = NodeContext { instance, site: address.site, network, environment, tasks };
+    refuse_forwarded_requests(&context);
 
     if has_role(Role::Host) {
         LocalCacheDisk::open(&data_directory.join("archive-cache"))
@@ -286,6 +287,23 @@ fn bind_listener(address: SocketAddr, config_key: &str) -> anyhow::Result<TcpLis
     socket.set_reuseaddr(true)?;
     let listener = socket.bind(address).and_then(|()| socket.listen(LISTEN_BACKLOG));
     listener.with_context(|| format!("cannot listen on {address} ({config_key})"))
+}
+
+/// A failed handshake tells a peer that its requests were not sent. In the backlog they would wait for `step`, and have
+/// an unknown outcome after a failover.
+async fn close_connections_during<T>(listener: &TcpListener, step: impl Future<Output = T>) -> T {
+    let close_connections = async {
+        loop {
+            if listener.accept().await.is_err() {
+                tokio::time::sleep(STARTUP_RETRY_INTERVAL).await;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        output = step => output,
+        never = close_connections => never,
+    }
 }
 
 fn describe_node(

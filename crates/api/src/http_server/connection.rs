@@ -15,6 +15,7 @@ use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
 use super::admission::Account;
+use super::handoff_delay::HandoffDelay;
 use super::limits::ConnectionPermit;
 
 /// While memory is low, a client that reads nothing for this long is disconnected.
@@ -26,6 +27,7 @@ pub(crate) struct Connection {
     pub client_id: u64,
     pub request_count: AtomicUsize,
     pub(super) first_request: SetOnce<()>,
+    pub(super) handoff_delay: HandoffDelay,
     /// The bytes that may still be read. Whoever lowers it must raise it and poll again, since no waker is registered.
     pub read_quota: AtomicUsize,
     read_bytes: AtomicUsize,
@@ -40,11 +42,17 @@ pub(crate) struct Connection {
 }
 
 impl Connection {
-    pub fn new(client_id: u64, memory: Arc<MemoryBudget>, anonymous_memory: Arc<MemoryBudget>) -> Arc<Self> {
+    pub fn new(
+        client_id: u64,
+        memory: Arc<MemoryBudget>,
+        anonymous_memory: Arc<MemoryBudget>,
+        handoff_delay: HandoffDelay,
+    ) -> Arc<Self> {
         Arc::new(Self {
             client_id,
             request_count: AtomicUsize::new(0),
             first_request: SetOnce::new(),
+            handoff_delay,
             read_quota: AtomicUsize::new(usize::MAX),
             read_bytes: AtomicUsize::new(0),
             written_bytes: AtomicUsize::new(0),
@@ -122,7 +130,7 @@ impl<S> MeteredStream<S> {
         Self {
             inner,
             prefix: Bytes::new(),
-            connection: Connection::new(0, memory.clone(), memory),
+            connection: Connection::new(0, memory.clone(), memory, HandoffDelay::default()),
             _permit: None,
         }
     }

@@ -17,20 +17,21 @@ use pindb_protocol::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, SetOnce};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::handoff_delay::HandoffDelay;
 use super::{ACCEPT_RETRY_INTERVAL, HttpServer, MAX_HEADER_BYTES};
 use crate::HttpConfig;
 use crate::draining_body::DrainingBody;
 use crate::node::Node;
 use crate::owner_proxy::NODE_ID_HEADER;
 use crate::process_metrics::render_metrics;
-use crate::routes::wait_for_startup_step;
+use crate::routes::{subtract_waiting_time, wait_for_startup_step};
 
-/// A usual start or its refusal is shorter, and its connections wait in the listener's backlog.
-const ACCEPT_DELAY: Duration = Duration::from_secs(3);
+/// A usual start or its refusal is shorter, and its connections wait unread for the node's server.
+const HANDOFF_TIMEOUT: Duration = Duration::from_secs(3);
 /// Limits the time for which a connection takes requests.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const MAX_CONNECTIONS: usize = 4096;
@@ -80,7 +81,7 @@ impl StartupServer {
 
 impl StartupState {
     async fn accept_connections(self: Arc<Self>, listener: Arc<TcpListener>) {
-        sleep(ACCEPT_DELAY).await;
+        let handoff_deadline = Instant::now() + HANDOFF_TIMEOUT;
         let permits = Arc::new(Semaphore::new(MAX_CONNECTIONS));
         loop {
             let permit = permits.clone().acquire_owned().await;
@@ -90,18 +91,41 @@ impl StartupState {
             };
             let state = self.clone();
             tokio::spawn(async move {
-                _ = state.serve_socket(socket).await;
+                _ = state.serve_socket(socket, handoff_deadline).await;
                 drop(permit);
             });
         }
     }
 
-    async fn serve_socket(self: &Arc<Self>, socket: TcpStream) -> std::io::Result<()> {
+    /// Waits for the node's server or for `deadline`, and measures for how long `socket` has had data by then.
+    async fn wait_for_handoff(&self, socket: &TcpStream, deadline: Instant) -> HandoffDelay {
+        let mut handoff = pin!(timeout_at(deadline, self.server.wait()));
+        tokio::select! {
+            biased;
+            _ = &mut handoff => return HandoffDelay::default(),
+            _ = socket.readable() => {}
+        }
+        let arrival_time = Instant::now();
+        _ = handoff.await;
+        HandoffDelay::new(arrival_time.elapsed())
+    }
+
+    async fn serve_socket(
+        self: &Arc<Self>,
+        socket: TcpStream,
+        handoff_deadline: Instant,
+    ) -> std::io::Result<()> {
+        let handoff_delay = self.wait_for_handoff(&socket, handoff_deadline).await;
+        if let Some(server) = self.server.get() {
+            server.start_connection(socket.into_std()?, handoff_delay);
+            return Ok(());
+        }
         socket.set_nodelay(true)?;
         match &self.tls_acceptor {
-            None => self.serve_connection(socket).await,
+            None => self.serve_connection(socket, handoff_delay).await,
             Some(acceptor) => {
-                self.serve_connection(timeout(CONNECTION_TIMEOUT, acceptor.accept(socket)).await??).await
+                let stream = timeout(CONNECTION_TIMEOUT, acceptor.accept(socket)).await??;
+                self.serve_connection(stream, handoff_delay).await
             }
         }
         Ok(())
@@ -110,11 +134,12 @@ impl StartupState {
     async fn serve_connection(
         self: &Arc<Self>,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        handoff_delay: HandoffDelay,
     ) {
         let state = self.clone();
-        let service = hyper::service::service_fn(move |request| {
-            let state = state.clone();
-            async move { Ok::<_, Infallible>(state.serve_request(request).await) }
+        let service = hyper::service::service_fn(move |request: Request<Incoming>| {
+            let (state, waiting_time) = (state.clone(), handoff_delay.take_waiting_time(request.version()));
+            async move { Ok::<_, Infallible>(state.serve_request(request, waiting_time).await) }
         });
         let mut builder = hyper_util::server::conn::auto::Builder::new(TokioExecutor::new());
         builder.http1().timer(TokioTimer::new()).max_buf_size(MAX_HEADER_BYTES);
@@ -125,7 +150,7 @@ impl StartupState {
         }
     }
 
-    async fn serve_request(&self, mut request: Request<Incoming>) -> Response {
+    async fn serve_request(&self, mut request: Request<Incoming>, waiting_time: Duration) -> Response {
         if !self.server.initialized() {
             match request.uri().path() {
                 "/healthz" => return ([(NODE_ID_HEADER, self.node_id.to_string())], "ok\n").into_response(),
@@ -136,10 +161,15 @@ impl StartupState {
                 _ => {}
             }
         }
-        match wait_for_startup_step(request.headers_mut(), self.config.default_timeout_ms, self.server.wait())
-            .await
-        {
-            Ok(server) => server.serve_request(request, &server.create_connection(), false).await,
+        let (headers, default_timeout_ms) = (request.headers_mut(), self.config.default_timeout_ms);
+        let server = async {
+            subtract_waiting_time(headers, default_timeout_ms, waiting_time)?;
+            wait_for_startup_step(headers, default_timeout_ms, self.server.wait()).await
+        };
+        match server.await {
+            Ok(server) => {
+                server.serve_request(request, &server.create_connection(HandoffDelay::default()), false).await
+            }
             Err(error) => {
                 let request = DrainingBody::wrap_request(request).map(Body::new);
                 let refuse_request = |_| std::future::ready(error.into_response()).boxed();

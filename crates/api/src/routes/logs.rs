@@ -66,7 +66,14 @@ async fn query_logs(
         #[serde(flatten)]
         entry: LogEntry,
     }
-    let result = node.query_all_nodes(&query).await;
+    let (mut result, statuses) =
+        tokio::join!(node.query_responsive_nodes(&query), node.cluster.list_all_nodes());
+    for status in statuses.into_iter().filter(|status| !result.replies.contains_key(&status.id)) {
+        result
+            .failures
+            .entry(status.id)
+            .or_insert_with_key(|node_id| format!("node {node_id} is unreachable"));
+    }
     let mut entries = Vec::new();
     for (node_id, node_entries) in result.replies {
         query.cursors.extend(node_entries.first().map(|newest| (node_id.clone(), newest.time_us)));

@@ -14,7 +14,9 @@ pub(crate) use self::entity_listing::find_first_entity;
 pub(crate) use self::error::ApiError;
 use self::error::ApiResult;
 pub(crate) use self::extractors::{Caller, ClientId};
-pub(crate) use self::startup_wait::{lacks_cluster_state, wait_for_cluster_state, wait_for_startup_step};
+pub(crate) use self::startup_wait::{
+    lacks_cluster_state, subtract_waiting_time, wait_for_cluster_state, wait_for_startup_step,
+};
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest;
 

@@ -25,12 +25,31 @@ pub(crate) async fn wait_for_startup_step<T>(
         return Ok(output);
     }
     let (start_time, timeout_ms) = (Instant::now(), parse_timeout_ms(headers)?.unwrap_or(default_timeout_ms));
-    if let Ok(output) = timeout(Duration::from_millis(timeout_ms).min(MAX_WAIT), step).await
-        && let remaining_ms @ 1.. = timeout_ms.saturating_sub(start_time.elapsed().as_millis() as u64)
-    {
-        headers.insert("pindb-timeout-ms", remaining_ms.into());
-        return Ok(output);
+    let Ok(output) = timeout(Duration::from_millis(timeout_ms).min(MAX_WAIT), step).await else {
+        return refuse_request(headers);
+    };
+    subtract_waiting_time(headers, default_timeout_ms, start_time.elapsed())?;
+    Ok(output)
+}
+
+/// Fails with `unavailable` if `waiting_time` has used up the timeout in `headers`.
+pub(crate) fn subtract_waiting_time(
+    headers: &mut HeaderMap,
+    default_timeout_ms: u64,
+    waiting_time: Duration,
+) -> ApiResult<()> {
+    if waiting_time.is_zero() {
+        return Ok(());
     }
+    let timeout_ms = parse_timeout_ms(headers)?.unwrap_or(default_timeout_ms);
+    let remaining_ms @ 1.. = timeout_ms.saturating_sub(waiting_time.as_millis() as u64) else {
+        return refuse_request(headers);
+    };
+    headers.insert("pindb-timeout-ms", remaining_ms.into());
+    Ok(())
+}
+
+fn refuse_request<T>(headers: &HeaderMap) -> ApiResult<T> {
     // An earlier request with the key may have committed.
     let is_outcome_unknown = headers.contains_key("idempotency-key")
         && !parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?
@@ -44,8 +63,13 @@ pub(crate) fn lacks_cluster_state(node: &Node) -> bool {
     !node.cluster.has_joined() || !node.cluster.clock().is_confirmed()
 }
 
-/// Waits until the node has the cluster time and the directory, as far as `request` needs them.
-pub(crate) async fn wait_for_cluster_state<B>(node: &Node, request: &mut Request<B>) -> ApiResult<()> {
+/// Waits until the node has the cluster time and the directory, as far as `request` needs them. The request has
+/// already waited for `handoff_delay`.
+pub(crate) async fn wait_for_cluster_state<B>(
+    node: &Node,
+    request: &mut Request<B>,
+    handoff_delay: Duration,
+) -> ApiResult<()> {
     let path = request.uri().path();
     if !path.starts_with("/v1/") {
         return Ok(());
@@ -54,6 +78,7 @@ pub(crate) async fn wait_for_cluster_state<B>(node: &Node, request: &mut Request
     // A request to an entity waits for the entity's route instead.
     let needs_directory = !path.starts_with("/v1/entities/") || path.ends_with("/pin");
     let (headers, default_timeout_ms) = (request.headers_mut(), node.http_config.default_timeout_ms);
+    subtract_waiting_time(headers, default_timeout_ms, handoff_delay)?;
     let has_permanent_token =
         Caller::authenticate(headers, node).is_ok_and(|Caller(grant)| grant.expiry_time_ms.is_none());
     let clock = node.cluster.clock();

@@ -244,9 +244,9 @@ impl SharedManifest {
         let mut replies = match own_result {
             Ok(Ok(min_version)) if is_upgraded => {
                 let source = node.context.instance.node_id.clone();
-                node.query_all_nodes(&LoadVersion { manifest: self, min_version, source }).await
+                node.query_responsive_nodes(&LoadVersion { manifest: self, min_version, source }).await
             }
-            _ => node.query_all_nodes(&self).await,
+            _ => node.query_responsive_nodes(&self).await,
         };
         if let Some(&version) = replies.replies.values().max() {
             node.cluster.publish_version(self.get_path(), version);
