@@ -24,6 +24,10 @@ export class Ledger extends Entity {
     return count;
   }
 
+  getConstant() {
+    return 1;
+  }
+
   emitAndFail() {
     this.ctx.emit("rolled back");
     throw new Error("declined");
@@ -254,4 +258,20 @@ async fn a_cursor_past_retention_is_an_error() {
     })
     .await;
     assert_eq!(body["error"]["code"], "cursor_expired");
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_keyed_read_of_a_new_name_is_no_change() {
+    let cluster = start_cluster("4", &[]).await;
+    let ledger = cluster.client.get_entity("Ledger", "a").unwrap();
+    let _: u64 = ledger.call("getConstant", [0]).await.unwrap();
+    let _: u64 = ledger.call("append", (0, 1)).await.unwrap();
+    let (mut follower, mut changes) = (cluster.client.follow_changes(ChangeQuery::default()), Vec::new());
+    while changes.is_empty() {
+        changes = follower.read_page().await.unwrap().changes;
+    }
+    assert_eq!(
+        Vec::from_iter(changes.iter().map(|change| (&*change.class, change.sequence))),
+        [("Ledger", 1)]
+    );
 }

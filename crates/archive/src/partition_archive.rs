@@ -221,6 +221,10 @@ impl PartitionSource for PartitionArchive {
         }
     }
 
+    fn get_retention(&self) -> Duration {
+        Duration::from_secs(self.reader.archive.config().retention_seconds)
+    }
+
     fn get_prefetch_delay(&self) -> Duration {
         // A former standby serves first calls from its disk cache, and leaves them the CPU.
         let end_time = if self.was_seeded { self.bulk_restore_end_time } else { Duration::ZERO };

@@ -189,8 +189,11 @@ impl Archive {
         let mut entities =
             stream::iter(readers).flat_map(|reader| self.restore_snapshot(reader, &|_, _| true));
         while let Some(restored) = entities.next().await {
+            let is_key_store = restored.as_ref().is_ok_and(|restored| restored.key.is_key_store());
             let result = self.verify_entity(partition, restored).await;
-            if let Some(metadata) = report.record_damage(partition, result)?.filter(EntityMetadata::exists) {
+            if let Some(metadata) = report.record_damage(partition, result)?.filter(EntityMetadata::exists)
+                && !is_key_store
+            {
                 report.entity_count += 1;
                 report.database_bytes += u64::from(metadata.page_count) * PAGE_BYTES as u64;
             }

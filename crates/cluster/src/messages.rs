@@ -74,7 +74,6 @@ define_requests! {
     UpdateStandby on Control -> Vec<StandbyReport>;
     PrepareStandby on Calls -> Result<bool, NotAccepting>;
     GetStandbyStatus on Control -> StandbyStatus;
-    ImportReadResults on Calls -> Result<(), NotAccepting>;
     ConfirmUnserved on Calls -> bool;
     EndSplitReads on Control -> BootId;
 }
@@ -212,13 +211,6 @@ impl Claim {
 pub(crate) struct Release {
     pub epoch: Epoch,
     pub last_batch: BatchIndex,
-}
-
-/// Precedes the `Claim` of a planned move. It needs protocol version 3.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ImportReadResults {
-    /// See [`pindb_protocol::PartitionHost::export_read_results`].
-    pub chunk: bytes::Bytes,
 }
 
 /// Asks whether the recipient's log is `log_id`, has a quorum, and has neither served nor handed over an epoch of

@@ -154,11 +154,6 @@ fn handle_request(
             });
             send_reply::<messages::Claim>(responder, reply.ok_or(NotAccepting));
         }
-        Request::ImportReadResults(request) => {
-            let reply =
-                cluster.get_accepting_log().map(|owned| owned.host.import_read_results(&request.chunk));
-            send_reply::<messages::ImportReadResults>(responder, reply.ok_or(NotAccepting));
-        }
         Request::ConfirmUnserved(request) => drop(tasks.spawn(async move {
             send_reply::<messages::ConfirmUnserved>(responder, confirm_unserved(&cluster, request).await);
         })),

@@ -109,7 +109,7 @@ impl Batch {
                 .map_err(|error| self.report_malformed(error))?;
         let key = match previous_key {
             Some(key) if key.name() == name && key.class() == class => key,
-            _ => EntityKey::new(class, name).map_err(|error| self.report_malformed(error))?,
+            _ => EntityKey::decode(class, name).map_err(|error| self.report_malformed(error))?,
         };
         let data = content.slice_ref(data);
         Ok((Entry { key, partition, epoch, metadata, offset, is_last, data }, content.len() - rest.len()))

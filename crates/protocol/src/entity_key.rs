@@ -11,6 +11,8 @@ use crate::PlacementGroup;
 
 pub const MAX_CLASS_BYTES: usize = 128;
 pub const MAX_NAME_BYTES: usize = 512;
+/// Precedes the class in the key of a key store. Stored data depends on it.
+const KEY_STORE_PREFIX: &str = "\u{1}";
 
 /// A class and a name. Keys are cheap to clone and are ordered by class, then by name.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -23,7 +25,9 @@ pub struct EntityKey {
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum InvalidEntityKey {
-    #[error("a class name must have 1 to {MAX_CLASS_BYTES} bytes and no NUL character")]
+    #[error(
+        "a class name must have 1 to {MAX_CLASS_BYTES} bytes and no NUL character, and not start with U+0001"
+    )]
     Class,
     #[error("an entity name must have 1 to {MAX_NAME_BYTES} bytes, but this one has {byte_count}")]
     NameLength { byte_count: usize },
@@ -31,7 +35,11 @@ pub enum InvalidEntityKey {
 
 impl EntityKey {
     pub fn new(class: &str, name: &str) -> Result<Self, InvalidEntityKey> {
-        if class.is_empty() || class.len() > MAX_CLASS_BYTES || class.contains('\0') {
+        if class.is_empty()
+            || class.len() > MAX_CLASS_BYTES
+            || class.contains('\0')
+            || class.starts_with(KEY_STORE_PREFIX)
+        {
             return Err(InvalidEntityKey::Class);
         }
         if name.is_empty() || name.len() > MAX_NAME_BYTES {
@@ -39,6 +47,35 @@ impl EntityKey {
         }
         let text: Arc<str> = [class, "\0", name].concat().into();
         Ok(Self { hash: xxh3_64(text.as_bytes()), class_length: class.len() as u16, text })
+    }
+
+    /// Like [`Self::new`], for the key of a log record, which may be that of a key store.
+    pub fn decode(class: &str, name: &str) -> Result<Self, InvalidEntityKey> {
+        match class.strip_prefix(KEY_STORE_PREFIX) {
+            Some(class) => Self::new(class, name).map(|key| key.to_key_store()),
+            None => Self::new(class, name),
+        }
+    }
+
+    /// The key under which the log and the archive hold this entity's idempotency keys while it has no database. It has
+    /// the entity's placement group and partition hash, and no request can name it.
+    pub fn to_key_store(&self) -> Self {
+        let class_length = self.class_length + KEY_STORE_PREFIX.len() as u16;
+        Self { text: [KEY_STORE_PREFIX, &self.text].concat().into(), class_length, hash: self.hash }
+    }
+
+    /// The inverse of [`Self::to_key_store`].
+    pub fn to_entity(&self) -> Self {
+        let Some(text) = self.text.strip_prefix(KEY_STORE_PREFIX) else { return self.clone() };
+        Self {
+            text: text.into(),
+            class_length: self.class_length - KEY_STORE_PREFIX.len() as u16,
+            hash: self.hash,
+        }
+    }
+
+    pub fn is_key_store(&self) -> bool {
+        self.text.starts_with(KEY_STORE_PREFIX)
     }
 
     pub fn class(&self) -> &str {
@@ -91,6 +128,6 @@ impl Serialize for EntityKey {
 impl<'de> Deserialize<'de> for EntityKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (class, name) = <(String, String)>::deserialize(deserializer)?;
-        Self::new(&class, &name).map_err(serde::de::Error::custom)
+        Self::decode(&class, &name).map_err(serde::de::Error::custom)
     }
 }

@@ -83,6 +83,9 @@ pub trait PartitionSource: Send + Sync + 'static {
         sequence: crate::Sequence,
     ) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>>;
 
+    /// How long a state stays in an entity's history after its next commit.
+    fn get_retention(&self) -> Duration;
+
     /// Like `restore_entity`, on the calling thread. Returns `None` if that needs I/O or much CPU time.
     fn restore_cached_entity(&self, _key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {
         None
@@ -145,14 +148,6 @@ pub trait PartitionHost: Send + Sync + 'static {
     /// Gives up a partition for a planned move (R1). Once the future is ready, every record of the partition
     /// is confirmed, and no further record will be appended and no read answered.
     fn close_partition(&self, partition: PartitionId) -> BoxFuture<'static, Result<(), crate::LogEnded>>;
-
-    /// Returns the results that the host keeps only in memory for the retries of requests to a closed partition.
-    fn export_read_results(&self, _partition: PartitionId) -> Vec<Bytes> {
-        Vec::new()
-    }
-
-    /// `chunk` is an element of another host's [`Self::export_read_results`]. It precedes [`Self::open_partition`].
-    fn import_read_results(&self, _chunk: &[u8]) {}
 
     /// Drops every partition on `log_id` with all its cached and unconfirmed state (R3).
     fn discard_partitions(&self, log_id: LogId);

@@ -16,7 +16,7 @@ use crate::host::Host;
 use crate::job::Job;
 use crate::partition::Partition;
 use crate::slot::Slot;
-use crate::state::EntityState;
+use crate::state::{EntityState, ExclusiveWork};
 use crate::store::StoredEntity;
 use crate::{CallError, ErrorCode};
 
@@ -78,6 +78,8 @@ pub(crate) enum Restore {
     Prefetched(CachedCopy, OwnedSemaphorePermit),
     /// The state before the entity's deletion, for its idempotency keys.
     BeforeDeletion(Result<RestoredEntity, RestoreError>),
+    /// The key store, with the time of its latest commit.
+    KeyStore(Result<RestoredEntity, RestoreError>, u64),
 }
 
 /// Fills the cache with a new partition's databases while it has room, at a low CPU priority. Those on the local disk are
@@ -113,7 +115,8 @@ async fn install_entities(partition: Arc<Partition>) {
     let (host, filtered_partition) = (&partition.host, partition.clone());
     let is_needed = move |key: &EntityKey| {
         let is_uncached = |slot: Arc<Slot>| slot.state.try_lock().is_none_or(|state| state.stored.is_none());
-        !filtered_partition.owned.source.is_entity_on_disk(key, u64::MAX)
+        !key.is_key_store()
+            && !filtered_partition.owned.source.is_entity_on_disk(key, u64::MAX)
             && filtered_partition.get_slot(key).is_ok_and(is_uncached)
     };
     let mut entities = partition.owned.source.prefetch_entities(Arc::new(is_needed));
@@ -160,7 +163,7 @@ async fn run_queued_restore(slot: Arc<Slot>) {
 /// If the commit of `metadata` is recent and has no database, returns the latest earlier one that may have one.
 fn find_sequence_before_deletion(host: &Host, metadata: &EntityMetadata) -> Option<Sequence> {
     let sequence = metadata.sequence.0.saturating_sub(count_staging_commits(metadata).max(1));
-    (sequence > 0 && !metadata.exists() && host.is_within_min_key_lifetime(metadata.commit_time_ms))
+    (sequence > 0 && !metadata.exists() && host.is_within_key_lifetime(metadata.commit_time_ms))
         .then_some(Sequence(sequence))
 }
 
@@ -182,6 +185,12 @@ async fn restore_state_before_deletion(slot: Arc<Slot>, sequence: Sequence) {
         result = source.restore_entity_at(&slot.key, sequence).await;
     }
     slot.enqueue(Job::Restored(Box::new(Restore::BeforeDeletion(result))));
+}
+
+async fn restore_key_store(slot: Arc<Slot>, key: EntityKey, commit_time_ms: u64) {
+    let _permit = slot.partition.restore_permits.acquire().await;
+    let result = slot.partition.owned.source.restore_entity(&key).await;
+    slot.enqueue(Job::Restored(Box::new(Restore::KeyStore(result, commit_time_ms))));
 }
 
 /// The concurrent reads with which the database of `key` may be paged in. A busy entity has no limit, because its backlog
@@ -210,17 +219,8 @@ async fn page_in_database(partition: Arc<Partition>, key: EntityKey, database: D
     }
 }
 
-pub(crate) fn create_stored_entity(
-    slot: &Slot,
-    database: Database,
-    metadata: EntityMetadata,
-) -> StoredEntity {
-    let (host, mut stored) = (slot.get_host(), StoredEntity::new(database, metadata));
-    if !metadata.exists() {
-        stored.lacks_deleted_keys = true;
-        stored.keep_results(host, host.read_results.list_rows(&slot.key));
-    }
-    stored
+pub(crate) fn create_stored_entity(database: Database, metadata: EntityMetadata) -> StoredEntity {
+    StoredEntity { lacks_deleted_keys: !metadata.exists(), ..StoredEntity::new(database, metadata) }
 }
 
 impl Slot {
@@ -235,19 +235,23 @@ impl Slot {
 impl EntityState {
     /// Makes the database available, or starts to restore it.
     pub fn activate(&mut self, slot: &Arc<Slot>) {
-        if self.stored.as_ref().is_some_and(|stored| stored.database.is_damaged()) {
+        if self
+            .stored
+            .as_ref()
+            .is_some_and(|stored| stored.database.is_damaged() || slot.is_key_store_damaged())
+        {
             self.try_drop_database(slot);
         }
         if self.is_restoring && self.deferred_jobs.len() == BUSY_JOB_COUNT {
             slot.partition.tasks.spawn(run_queued_restore(slot.clone()));
         }
         if self.stored.is_some() || self.is_restoring {
-            return self.restore_deleted_keys(slot);
+            return self.restore_keys(slot);
         }
         let metadata = slot.load_archived_metadata();
         if metadata.page_count == 0 {
-            self.stored = Some(create_stored_entity(slot, slot.get_host().storage.create_empty(), metadata));
-            return self.restore_deleted_keys(slot);
+            self.stored = Some(create_stored_entity(slot.get_host().storage.create_empty(), metadata));
+            return self.restore_keys(slot);
         }
         // After a failure here, the restore below reports the error.
         let restored = slot.partition.owned.source.restore_cached_entity(&slot.key);
@@ -256,14 +260,27 @@ impl EntityState {
             slot.is_restore_queued.store(true, Ordering::Relaxed);
             slot.partition.tasks.spawn(queue_restore(slot.clone()));
         }
-        self.restore_deleted_keys(slot);
+        self.restore_keys(slot);
     }
 
-    /// Starts to read the idempotency keys of a recently deleted entity from its history, unless they are in memory.
-    fn restore_deleted_keys(&mut self, slot: &Arc<Slot>) {
+    /// Starts to read the idempotency keys that are neither in the database nor in memory: first the key store, and
+    /// then the keys of a recently deleted database from the entity's history.
+    fn restore_keys(&mut self, slot: &Arc<Slot>) {
         let (Some(stored), host) = (&mut self.stored, slot.get_host()) else { return };
-        if std::mem::take(&mut stored.lacks_deleted_keys)
+        if self.is_restoring
+            || matches!(self.exclusive_work, Some(ExclusiveWork::Deletion(_)))
+            || slot.partition.is_read_only.load(Ordering::Relaxed)
+        {
+            return;
+        }
+        if std::mem::take(&mut stored.may_lack_key_store)
+            && let Some((key, metadata)) = slot.find_uncached_key_store(stored.metadata.exists())
+        {
+            self.is_restoring = true;
+            slot.partition.tasks.spawn(restore_key_store(slot.clone(), key, metadata.commit_time_ms));
+        } else if std::mem::take(&mut stored.lacks_deleted_keys)
             && let Some(sequence) = find_sequence_before_deletion(host, &stored.metadata)
+            && !slot.has_stored_deleted_keys(stored.metadata.sequence)
         {
             self.is_restoring = true;
             slot.partition.tasks.spawn(restore_state_before_deletion(slot.clone(), sequence));
@@ -272,27 +289,41 @@ impl EntityState {
 
     fn install_deleted_keys(
         &mut self,
-        host: &Host,
+        slot: &Arc<Slot>,
         result: Result<RestoredEntity, RestoreError>,
     ) -> Result<(), CallError> {
         self.end_restore();
-        let stored = self.get_stored();
+        let (stored, host) = (self.get_stored(), slot.get_host());
         // This keeps the entity in the cache, so that its history is read once even if it has no keys.
-        stored.unstored_results.get_or_insert_default().update_time_ms = stored.metadata.commit_time_ms;
-        match result? {
-            restored if restored.metadata.exists() => {
-                stored.keep_deleted_keys(host, &host.storage.install(&restored)?)
+        stored.unstored_results.get_or_insert_default().update_time_ms = host.environment.get_wall_time_ms();
+        let restored = result?;
+        if restored.metadata.exists() {
+            let database = host.storage.install(&restored)?;
+            if stored.keep_deleted_keys(slot, &database)? {
+                stored.store_deleted_keys(slot, &database);
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 
-    /// A commit would make the loss of the deleted entity's keys permanent. The next job reads them again.
-    fn refuse_jobs_without_keys(&mut self, error: &CallError) {
-        self.get_stored().lacks_deleted_keys = true;
+    /// Follows a failed read of keys that are no newer than `time_ms`, and returns whether the next job must repeat it.
+    fn handle_unread_keys(
+        &mut self,
+        slot: &Slot,
+        error: &CallError,
+        has_expired: bool,
+        time_ms: u64,
+    ) -> bool {
+        tracing::warn!(entity = %slot.key, %error, "cannot restore the idempotency keys outside the database");
+        if has_expired || !matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded) {
+            self.get_stored().record_lost_keys(slot.get_host(), time_ms);
+            return false;
+        }
+        // A commit would make the loss of the keys permanent.
         for job in std::mem::take(&mut self.deferred_jobs) {
             if job.needs_database() { job.refuse(error) } else { self.deferred_jobs.push_back(job) }
         }
+        true
     }
 
     fn end_restore(&mut self) {
@@ -302,18 +333,23 @@ impl EntityState {
         }
     }
 
-    pub fn finish_restore(&mut self, slot: &Slot, restore: Restore) {
+    pub fn finish_restore(&mut self, slot: &Arc<Slot>, restore: Restore) {
         match restore {
             Restore::BeforeDeletion(result) if self.is_restoring => {
                 let has_expired = matches!(result, Err(RestoreError::Invalid(_)));
-                if let Err(error) = self.install_deleted_keys(slot.get_host(), result) {
-                    tracing::warn!(entity = %slot.key, %error, "cannot restore the idempotency keys of a deleted entity");
-                    match error.code {
-                        ErrorCode::Unavailable | ErrorCode::Overloaded if !has_expired => {
-                            self.refuse_jobs_without_keys(&error)
-                        }
-                        _ => self.get_stored().record_lost_keys(slot.get_host()),
-                    }
+                if let Err(error) = self.install_deleted_keys(slot, result) {
+                    let time_ms = self.get_stored().metadata.commit_time_ms;
+                    self.get_stored().lacks_deleted_keys =
+                        self.handle_unread_keys(slot, &error, has_expired, time_ms);
+                }
+            }
+            Restore::KeyStore(result, time_ms) if self.is_restoring => {
+                self.end_restore();
+                let result =
+                    result.map_err(CallError::from).and_then(|restored| slot.install_key_store(restored));
+                if let Err(error) = result {
+                    self.get_stored().may_lack_key_store =
+                        self.handle_unread_keys(slot, &error, false, time_ms);
                 }
             }
             Restore::Prefetched(copy, _permit) if self.stored.is_none() => _ = self.install_copy(slot, copy),
@@ -352,7 +388,7 @@ impl EntityState {
                 copy.database.clone(),
             ));
         }
-        self.stored = Some(create_stored_entity(slot, copy.database, copy.metadata));
+        self.stored = Some(create_stored_entity(copy.database, copy.metadata));
         self.end_restore();
         slot.is_restore_queued.store(false, Ordering::Relaxed);
         Ok(())

@@ -39,6 +39,7 @@ enum OwnershipProof {
 
 struct Entry {
     sequence: Sequence,
+    key_store_sequence: Sequence,
     proof: OwnershipProof,
     output: Output,
 }
@@ -47,6 +48,8 @@ struct Entry {
 pub(crate) struct OutputGate {
     entries: VecDeque<Entry>,
     confirmed_metadata: EntityMetadata,
+    appended_key_store_sequence: Sequence,
+    confirmed_key_store_sequence: Sequence,
     requested_round: u64,
     confirmed_round: u64,
     has_failed: bool,
@@ -57,6 +60,15 @@ impl OutputGate {
         if metadata.sequence > self.confirmed_metadata.sequence {
             self.confirmed_metadata = metadata;
         }
+    }
+
+    /// Makes later outputs wait for the key store's commit with `sequence`.
+    pub fn require_key_store_commit(&mut self, sequence: Sequence) {
+        self.appended_key_store_sequence = sequence;
+    }
+
+    pub fn confirm_key_store_commit(&mut self, metadata: EntityMetadata) {
+        self.confirmed_key_store_sequence = self.confirmed_key_store_sequence.max(metadata.sequence);
     }
 
     pub fn get_confirmed_metadata(&self) -> EntityMetadata {
@@ -72,6 +84,7 @@ impl OutputGate {
     fn is_ready(&self, entry: &Entry) -> bool {
         (entry.sequence <= self.confirmed_metadata.sequence
             || Mutation::R1ReleaseUnconfirmedOutputs.is_active())
+            && entry.key_store_sequence <= self.confirmed_key_store_sequence
             && !matches!(entry.proof, OwnershipProof::QuorumRound(round) if round > self.confirmed_round)
     }
 }
@@ -93,7 +106,7 @@ impl Slot {
             Output::Response(_, Err(error))
                 if matches!(error.code, ErrorCode::NoQuorum | ErrorCode::NotOwner) =>
             {
-                return self.release_entry(Entry { sequence, proof: OwnershipProof::Lease, output });
+                return self.release_output(output);
             }
             Output::Response(responder, _) => responder.read_policy,
             _ => ReadPolicy::default(),
@@ -115,9 +128,9 @@ impl Slot {
         if let Output::Response(responder, Ok(response)) = &mut output {
             responder.memory.add_bytes(response.body.len());
         }
-        let entry = Entry { sequence, proof, output };
+        let entry = Entry { sequence, key_store_sequence: gate.appended_key_store_sequence, proof, output };
         if gate.entries.is_empty() && gate.is_ready(&entry) {
-            return self.release_entry(entry);
+            return self.release_output(entry.output);
         }
         gate.entries.push_back(entry);
         drop(gate);
@@ -146,7 +159,7 @@ impl Slot {
         for entry in gate.entries.drain(..ready_count) {
             match entry.output {
                 Output::Response(..) => responses.push(entry),
-                _ => self.release_entry(entry),
+                output => self.release_output(output),
             }
         }
         if gate.entries.is_empty() {
@@ -154,11 +167,11 @@ impl Slot {
         }
         // Responses need no order. Each can wake a thread, which the entity's next turn must not wait for.
         drop(gate);
-        responses.into_iter().for_each(|entry| self.release_entry(entry));
+        responses.into_iter().for_each(|entry| self.release_output(entry.output));
     }
 
-    fn release_entry(&self, entry: Entry) {
-        match entry.output {
+    fn release_output(&self, output: Output) {
+        match output {
             Output::Response(responder, result) => responder.send(result),
             Output::Task(task) => drop(self.get_host().tasks.spawn(task)),
             Output::WebSocketFrame(frame) => frame.send(),

@@ -42,7 +42,6 @@ pub(crate) struct Host {
     /// A moving average.
     pub cpu_usage: Mutex<CpuUsage>,
     pub instances: InstanceCache,
-    pub read_results: crate::idempotency::ReadResults,
     pub read_only_partitions: Mutex<Vec<Arc<crate::partition::Partition>>>,
     /// The targets of the imports, restores and forks that have selected their class. Each may create its entity.
     pub pending_replacements: Mutex<Vec<Weak<EntityKey>>>,
@@ -70,8 +69,16 @@ impl Host {
 
     /// Whether an idempotency key of `time_ms` is younger than `idempotency_min_lifetime_seconds`.
     pub fn is_within_min_key_lifetime(&self, time_ms: u64) -> bool {
+        self.get_age_seconds(time_ms) < self.config.idempotency_min_lifetime_seconds
+    }
+
+    /// Whether an idempotency key of `time_ms` is younger than `idempotency_lifetime_seconds`.
+    pub fn is_within_key_lifetime(&self, time_ms: u64) -> bool {
+        self.get_age_seconds(time_ms) < self.config.idempotency_lifetime_seconds
+    }
+
+    fn get_age_seconds(&self, time_ms: u64) -> u64 {
         self.environment.get_wall_time_ms().saturating_sub(time_ms) / 1000
-            < self.config.idempotency_min_lifetime_seconds
     }
 
     pub fn find_class(&self, name: &str) -> Result<Arc<Class>, CallError> {

@@ -111,7 +111,11 @@ fn visit_slot(slot: &Arc<Slot>, reason: VisitReason) -> Option<u64> {
         None if reason == VisitReason::Admission => MAX_SMALL_DATABASE_BYTES,
         _ => state.drop_database_if_unused(slot, reason),
     };
-    if state.stored.is_none() && state.is_idle() && state.web_sockets.is_empty() {
+    if state.stored.is_none()
+        && state.is_idle()
+        && state.web_sockets.is_empty()
+        && slot.is_key_store_archived()
+    {
         // New references come only from the table, so with these two gone no job can reach the slot.
         let mut table = partition.table.lock();
         if Arc::strong_count(slot) == 2 {
@@ -136,8 +140,18 @@ impl EntityState {
         let results = (stored.unstored_results.as_ref())
             .filter(|results| slot.get_host().is_within_min_key_lifetime(results.update_time_ms));
         counted_bytes += results.map_or(0, |results| (PAGE_BYTES + results.get_byte_count()) as u64);
+        let key_store = slot.get_key_store_metadata().filter(|metadata| metadata.page_count > 0);
+        counted_bytes += key_store.map_or(0, |metadata| {
+            (u64::from(metadata.page_count) * PAGE_BYTES as u64).min(MAX_SMALL_DATABASE_BYTES)
+        });
+        let has_recent_keys = !stored.exists()
+            && key_store
+                .is_some_and(|metadata| slot.get_host().is_within_min_key_lifetime(metadata.commit_time_ms));
         let is_victim = match reason {
-            _ if results.is_some() => reason == VisitReason::MemoryPressure && !self.is_recently_used,
+            VisitReason::SpillPressure if has_recent_keys => !self.is_recently_used,
+            _ if results.is_some() || has_recent_keys => {
+                reason == VisitReason::MemoryPressure && !self.is_recently_used
+            }
             _ if self.instance.is_none() && !stored.exists() => true,
             VisitReason::SpillPressure => {
                 !self.is_recently_used
@@ -170,17 +184,20 @@ impl EntityState {
         let archived_sequence =
             slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
         let is_needed_by_snapshot = stored.database.has_snapshots() && !stored.database.is_damaged();
-        archived_sequence == stored.metadata.sequence && !is_needed_by_snapshot && self.is_idle()
+        archived_sequence == stored.metadata.sequence
+            && !is_needed_by_snapshot
+            && self.is_idle()
+            && slot.is_key_store_archived()
     }
 
-    /// Drops the database and the instance, if that is possible.
+    /// Drops the database, the key store and the instance, if that is possible.
     pub fn try_drop_database(&mut self, slot: &Slot) -> bool {
         let Some(stored) = self.stored.as_ref().filter(|_| self.can_drop_database(slot)) else {
             return false;
         };
         stored.database.fail_snapshots();
         slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));
-        (self.instance, self.stored) = (None, None);
+        (self.instance, self.stored, *slot.key_store.lock()) = (None, None, None);
         true
     }
 }

@@ -46,6 +46,7 @@ pub(crate) enum Job {
     Completion(OperationId, OperationOutput),
     Restored(Box<Restore>),
     ContinueReplacement,
+    FinishDeletion,
     CheckTimeouts,
 }
 
@@ -54,9 +55,11 @@ impl Job {
         match self {
             Self::Request(request) => !matches!(request.operation, Operation::Delete),
             Self::Action(..) | Self::ContinueStream(..) | Self::WebSocket(_) | Self::Alarm(_) => true,
-            Self::Completion(..) | Self::Restored(_) | Self::ContinueReplacement | Self::CheckTimeouts => {
-                false
-            }
+            Self::Completion(..)
+            | Self::Restored(_)
+            | Self::ContinueReplacement
+            | Self::FinishDeletion
+            | Self::CheckTimeouts => false,
         }
     }
 

@@ -61,7 +61,6 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
     }
     host.metrics.cached_entities.set(entity_count as f64);
     host.handlers.remove_unused_handlers();
-    host.read_results.remove_expired_results(host);
 }
 
 pub(crate) fn keep_highest_rates(rates: &mut Vec<(EntityKey, f64)>, limit: usize) {

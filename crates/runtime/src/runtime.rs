@@ -6,7 +6,6 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::RwLock;
@@ -98,7 +97,6 @@ impl Runtime {
             activation: Default::default(),
             cpu_usage: Default::default(),
             instances: Default::default(),
-            read_results: Default::default(),
             read_only_partitions: Default::default(),
             pending_replacements: Default::default(),
             sql_streams: Default::default(),
@@ -329,14 +327,6 @@ impl PartitionHost for Runtime {
         partition.drain.start();
         let closing = self.host.tasks.spawn(async move { partition.close_after_draining().await });
         closing.map(|result| result.ok().flatten().unwrap_or(Err(LogEnded))).boxed()
-    }
-
-    fn export_read_results(&self, partition: PartitionId) -> Vec<Bytes> {
-        self.host.read_results.export_chunks(partition)
-    }
-
-    fn import_read_results(&self, chunk: &[u8]) {
-        self.host.read_results.import_chunk(&self.host, chunk);
     }
 
     fn discard_partitions(&self, log_id: LogId) {

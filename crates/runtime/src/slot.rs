@@ -19,6 +19,7 @@ use crate::activation::BUSY_JOB_COUNT;
 use crate::administration::ListedAlarm;
 use crate::gate::OutputGate;
 use crate::host::Host;
+use crate::idempotency::KeyStore;
 use crate::interrupt::{Interruption, take_blocked_duration};
 use crate::job::Job;
 use crate::partition::Partition;
@@ -68,6 +69,8 @@ pub(crate) struct Slot {
     /// Locked by a worker for a whole slice, so other threads only use `try_lock`.
     pub state: Mutex<EntityState>,
     pub gate: Mutex<OutputGate>,
+    /// Locked only while `state` is. `None` implies that the archive has the key store's latest commit.
+    pub key_store: Mutex<Option<Box<KeyStore>>>,
     /// The memory of the entity's unanswered requests.
     pub request_bytes: AtomicUsize,
     /// The sum of the entity's `TransferMemory`.
@@ -91,6 +94,7 @@ impl Slot {
             inbox: Mutex::default(),
             state: Mutex::default(),
             gate: Mutex::default(),
+            key_store: Mutex::default(),
             request_bytes: AtomicUsize::new(0),
             transfer_bytes: AtomicUsize::new(0),
             latest_slice_id: AtomicU64::new(0),

@@ -6,7 +6,7 @@ use std::task::Poll;
 
 use tokio::time::Instant;
 
-use crate::administration::Replacement;
+use crate::administration::{Deletion, Replacement};
 use crate::events::CallOptions;
 use crate::idempotency::ResetResults;
 use crate::instance::Instance;
@@ -18,10 +18,11 @@ use crate::store::StoredEntity;
 use crate::web_socket::WebSockets;
 use crate::{CallOrder, Operation, sql};
 
-/// Work that holds the database's session across jobs. All other jobs wait for it.
+/// Work that holds the database across jobs. All other jobs wait for it.
 pub(crate) enum ExclusiveWork {
     SqlTransaction(Box<sql::OpenTransaction>),
     Replacement(Box<Replacement>),
+    Deletion(Box<Deletion>),
 }
 
 #[derive(Default)]
@@ -90,7 +91,7 @@ impl EntityState {
 
     fn can_run(&self, slot: &Slot, job: &Job) -> bool {
         match job {
-            Job::Restored(_) | Job::ContinueReplacement | Job::CheckTimeouts => true,
+            Job::Restored(_) | Job::ContinueReplacement | Job::FinishDeletion | Job::CheckTimeouts => true,
             _ if self.exclusive_work.is_some() => self.continues_transaction(job),
             _ if self.is_restoring || self.cancellation_deadline.is_some() => false,
             _ if job.get_interruption().is_some() => true,
@@ -252,6 +253,7 @@ impl EntityState {
                 action(self, slot, responder)
             }
             Job::ContinueReplacement => self.continue_replacement(slot),
+            Job::FinishDeletion => self.finish_deletion(slot),
             Job::CheckTimeouts => {
                 self.cancellation_deadline.take_if(|deadline| *deadline <= Instant::now());
                 self.exclusive_work.take_if(|work| matches!(work, ExclusiveWork::SqlTransaction(open) if open.expiry_time <= Instant::now()));
@@ -287,6 +289,7 @@ impl EntityState {
             | Job::Restored(_)
             | Job::ContinueStream(..)
             | Job::ContinueReplacement
+            | Job::FinishDeletion
             | Job::CheckTimeouts => false,
         }
     }

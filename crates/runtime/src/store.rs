@@ -5,14 +5,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pindb_protocol::commit_events::prepend_events;
-use pindb_protocol::{EntityMetadata, LogRecord, Sequence};
+use pindb_protocol::{EntityKey, EntityMetadata, LogRecord, Sequence};
 use pindb_storage::{Database, PreparedCommit, Session};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::application::Class;
 use crate::durable::RESUME_MARKER;
-use crate::gate::Output;
+use crate::gate::{Output, OutputGate};
 use crate::idempotency::{Bucket, ResultRow, UnstoredResults, insert_unstored_results};
 use crate::initial_database::InitialDatabase;
 use crate::large_buffer::defer_large_release;
@@ -28,14 +28,61 @@ fn select_commit_time_ms(now_ms: u64, previous_time_ms: u64) -> u64 {
     if previous_time_ms > now_ms + CLOCK_MARGIN_MS { now_ms } else { now_ms.max(previous_time_ms) }
 }
 
+impl Slot {
+    /// Appends the commit that follows `previous` to the log, and returns its metadata. `key` is that of the entity or
+    /// of its key store.
+    pub fn append_record(
+        self: &Arc<Self>,
+        key: &EntityKey,
+        previous: EntityMetadata,
+        commit: PreparedCommit,
+        alarm_time_ms: Option<u64>,
+        queue_time: Duration,
+    ) -> Result<EntityMetadata, CallError> {
+        let (host, owned) = (self.get_host(), &self.partition.owned);
+        let metadata = EntityMetadata {
+            sequence: previous.sequence.next(),
+            page_count: commit.page_count,
+            checksum: commit.checksum,
+            alarm_time_ms,
+            commit_time_ms: select_commit_time_ms(
+                host.environment.get_wall_time_ms(),
+                previous.commit_time_ms,
+            ),
+        };
+        let record = LogRecord {
+            key: key.clone(),
+            partition: owned.partition,
+            epoch: owned.epoch,
+            metadata,
+            deltas: defer_large_release(commit.deltas, &host.scheduler),
+        };
+        let confirm_commit = if key.is_key_store() {
+            OutputGate::confirm_key_store_commit
+        } else {
+            OutputGate::confirm_commit
+        };
+        let (token, confirmed_slot) = (self.partition.begin_commit()?, self.clone());
+        let on_confirmed = Box::new(move |result| {
+            confirmed_slot.advance_gate(result, |gate| confirm_commit(gate, metadata));
+            drop(token);
+        });
+        let throttle_delay = owned.log.try_append(record, queue_time, on_confirmed)?;
+        self.throttle_delay_ms.store(throttle_delay.as_millis() as u32, Ordering::Relaxed);
+        Ok(metadata)
+    }
+}
+
 pub(crate) struct StoredEntity {
     pub database: Database,
     /// The state after the latest commit, confirmed or not.
     pub metadata: EntityMetadata,
     /// The `Class::migration_digest` of the migrations that the database is known to have.
     pub migration_digest: Option<u64>,
-    /// Present only while the entity does not exist.
+    /// The commit that creates the entity stores them.
     pub unstored_results: Option<Box<UnstoredResults>>,
+    /// Whether the archive may have a key store that lookups need and that is not cached.
+    pub may_lack_key_store: bool,
     /// Whether the latest commit may be a deletion whose idempotency keys only the archive has.
     pub lacks_deleted_keys: bool,
     /// False once the entity is known to have no unexpired row from [`Self::record_lost_keys`].
@@ -53,6 +100,7 @@ impl StoredEntity {
             metadata,
             migration_digest: None,
             unstored_results: None,
+            may_lack_key_store: true,
             lacks_deleted_keys: false,
             may_have_lost_keys: true,
             may_have_pending_erasure: metadata.exists(),
@@ -90,33 +138,8 @@ impl StoredEntity {
         }
         // The eviction clock skips an entity that is always running.
         self.start_page_release(slot);
-        let (host, owned) = (slot.get_host(), &slot.partition.owned);
-        let metadata = EntityMetadata {
-            sequence: self.metadata.sequence.next(),
-            page_count: commit.page_count,
-            checksum: commit.checksum,
-            alarm_time_ms,
-            commit_time_ms: select_commit_time_ms(
-                host.environment.get_wall_time_ms(),
-                self.metadata.commit_time_ms,
-            ),
-        };
-        let byte_count = commit.deltas.len() as u64;
-
-        let record = LogRecord {
-            key: slot.key.clone(),
-            partition: owned.partition,
-            epoch: owned.epoch,
-            metadata,
-            deltas: defer_large_release(commit.deltas, &host.scheduler),
-        };
-        let (token, confirmed_slot) = (slot.partition.begin_commit()?, slot.clone());
-        let on_confirmed = Box::new(move |result| {
-            confirmed_slot.advance_gate(result, |gate| gate.confirm_commit(metadata));
-            drop(token);
-        });
-        let throttle_delay = owned.log.try_append(record, queue_time, on_confirmed)?;
-        slot.throttle_delay_ms.store(throttle_delay.as_millis() as u32, Ordering::Relaxed);
+        let (host, byte_count) = (slot.get_host(), commit.deltas.len() as u64);
+        let metadata = slot.append_record(&slot.key, self.metadata, commit, alarm_time_ms, queue_time)?;
         match alarm_time_ms {
             _ if alarm_time_ms == self.metadata.alarm_time_ms => {}
             // The start or end of a durable call sets no new alarm, so the backoff of a failing handler stays.
@@ -141,7 +164,7 @@ pub(crate) struct Transaction {
     pub events: String,
     /// The bucket of the latest idempotency key lookup, until the next insert.
     pub key_bucket: Option<Bucket>,
-    /// Results that are stored only if the transaction creates the entity for another reason.
+    /// Results that go to the key store, unless the transaction creates the entity for another reason.
     pub unstored_rows: Vec<ResultRow>,
     /// Whether the transaction creates the entity in order to store its unstored results.
     pub must_store_results: bool,
@@ -292,20 +315,21 @@ impl<'a> Store<'a> {
     }
 
     /// Ends the transaction. `claim` runs before a record is appended, and its error rolls back.
-    pub fn commit(&mut self, claim: impl FnOnce() -> Result<(), CallError>) -> Result<(), CallError> {
+    pub fn commit(&mut self, claim: impl Fn() -> Result<(), CallError>) -> Result<(), CallError> {
         self.has_committed = false;
         let unstored_rows = std::mem::take(&mut self.transaction.unstored_rows);
-        let has_results = self.stored.unstored_results.is_some() || !unstored_rows.is_empty();
-        if has_results && self.initial_database.is_some() && self.may_append_record() {
+        if self.initial_database.is_some() && self.may_append_record() {
             self.begin()?;
             insert_unstored_results(self, &unstored_rows).map_err(|error| self.abort(error))?;
         }
-        abort_on_panic(|| self.try_commit(claim)).map_err(|error| self.abort(error))?;
-        if self.initial_database.is_some() {
-            let host = self.slot.get_host();
-            host.read_results.insert_rows(host, &self.slot.key, &unstored_rows);
-            self.stored.keep_results(host, unstored_rows);
+        abort_on_panic(|| self.try_commit(&claim)).map_err(|error| self.abort(error))?;
+        if self.initial_database.is_none() || unstored_rows.is_empty() {
+            return Ok(());
         }
+        if self.slot.get_host().can_write_key_stores() {
+            return claim().and_then(|()| self.slot.write_key_store(&unstored_rows));
+        }
+        self.stored.keep_results(self.slot.get_host(), unstored_rows);
         Ok(())
     }
 

@@ -316,9 +316,10 @@ impl<'a> ActiveTurn<'a> {
             if had_effect {
                 fingerprint.delete_row(&mut self.store)?;
             }
-            // Unfinished work may be another call's. If it has an effect, that commit stores the unstored results, of
-            // which none may therefore be forgotten.
-            let may_have_work = has_effect_in_memory || has_unfinished_work;
+            // Unfinished work may be another call's. Without key stores, the commit of its effect stores the unstored
+            // results, of which none may therefore be forgotten.
+            let may_have_work = (has_effect_in_memory || has_unfinished_work)
+                && !self.store.slot.get_host().can_write_key_stores();
             let is_full =
                 self.store.stored.unstored_results.as_ref().is_some_and(|results| results.is_full());
             let may_forget_work = (is_full && self.activity.has_unstored_work)

@@ -86,7 +86,7 @@ pub(super) fn decode_changes(
                 let PieceKind::Fragment { offset, is_last } = kind else {
                     return Err(ArchiveError::from_damage(&read.segment.path, "a segment holds a chunk"));
                 };
-                if !hashes.contains(&key.partition_hash()) || !filter(&key) {
+                if !hashes.contains(&key.partition_hash()) || key.is_key_store() || !filter(&key) {
                     continue;
                 }
                 if decoded.capacity.is_exhausted() {

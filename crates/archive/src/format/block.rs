@@ -63,7 +63,7 @@ pub(crate) fn decode_block(frame: &[u8]) -> Result<Vec<Piece>, DecodeError> {
             postcard::take_from_bytes::<(&str, &str, _, _, &[u8])>(input).map_err(report_malformed)?;
         let key = match pieces.last() {
             Some(Piece { key, .. }) if key.name() == name && key.class() == class => key.clone(),
-            _ => EntityKey::new(class, name).map_err(report_malformed)?,
+            _ => EntityKey::decode(class, name).map_err(report_malformed)?,
         };
         pieces.push(Piece { key, metadata, kind, data: content.slice_ref(data) });
         input = rest;

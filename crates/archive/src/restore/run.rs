@@ -26,7 +26,8 @@ pub(crate) type EntityUpdates = Vec<(EntityKey, EntityMetadata)>;
 
 /// Stands for a key in memory. Pieces carry their keys, so a collision only costs reading another block.
 pub(crate) fn compute_fingerprint(key: &EntityKey) -> u32 {
-    key.partition_hash() as u32
+    // A key store has the hash of its entity.
+    key.partition_hash() as u32 ^ u32::from(key.is_key_store())
 }
 
 pub(crate) struct RunSummary {

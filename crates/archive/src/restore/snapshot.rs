@@ -27,7 +27,7 @@ impl Archive {
                 reader.state.read().entities.iter().map(|(key, entity)| (key.clone(), entity.metadata)),
             );
         }
-        entities.retain(|(_, metadata)| metadata.exists());
+        entities.retain(|(key, metadata)| metadata.exists() && !key.is_key_store());
         entities.sort_by(|left, right| left.0.cmp(&right.0));
         Ok(entities)
     }
@@ -40,7 +40,12 @@ impl Archive {
         is_selected: &'a EntitySelector<'a>,
     ) -> Result<BoxStream<'a, Result<RestoredEntity>>> {
         let readers = self.stream_snapshots(partition).await?;
-        Ok(readers.map_ok(|reader| self.restore_snapshot(reader, is_selected)).try_flatten().boxed())
+        let is_entity_selected =
+            |key: &EntityKey, metadata: &EntityMetadata| !key.is_key_store() && is_selected(key, metadata);
+        Ok(readers
+            .map_ok(move |reader| self.restore_snapshot(reader, &is_entity_selected))
+            .try_flatten()
+            .boxed())
     }
 
     /// Like [`Self::restore_partition`], for the entities of the snapshot `reader`.

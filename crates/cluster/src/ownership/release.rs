@@ -18,7 +18,7 @@ use super::read_fallback::ReadFallback;
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::Fact;
-use crate::messages::{Claim, ImportReadResults, Release, send_request};
+use crate::messages::{Claim, Release, send_request};
 use crate::placement::successors::Assignment;
 use crate::retry::retry_until_success;
 
@@ -128,27 +128,6 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
     join_all(tasks).await;
 }
 
-/// Returns false if `successor` may lack a result, so that it would run the retry of an answered request again.
-async fn send_read_results(
-    cluster: &Cluster,
-    owned: &OwnedLog,
-    partition: PartitionId,
-    successor: &NodeId,
-) -> bool {
-    if cluster.get_peer_version(successor) < ProtocolVersion::V3 {
-        return true;
-    }
-    let reply_timeout = cluster.membership.get_reply_timeout(successor) + SUCCESSOR_TIMEOUT;
-    for chunk in owned.host.export_read_results(partition) {
-        let reply =
-            send_request(&cluster.membership.context, successor, ImportReadResults { chunk }, reply_timeout);
-        if !matches!(reply.await, Ok(Ok(()))) {
-            return false;
-        }
-    }
-    true
-}
-
 /// Returns once a successor has had the time for its claim on a working object store. An earlier release would fail
 /// together with the claim, or make the claim's conditional put fail.
 async fn wait_for_claim_timeout(cluster: &Cluster, owned: &OwnedLog) {
@@ -186,8 +165,7 @@ pub(super) async fn hand_over(
         let has_failed = directory.get_node(successor).is_none_or(|entry| entry.get_open_log().is_none());
         (entry.epoch > epoch || has_failed).then_some(entry.epoch > epoch)
     };
-    let has_moved = send_read_results(cluster, owned, partition, successor).await
-        && matches!(reply.await, Ok(Ok(())))
+    let has_moved = matches!(reply.await, Ok(Ok(())))
         && tokio::select! {
             biased;
             is_claimed = membership.wait_for_directory(is_claimed) => is_claimed,

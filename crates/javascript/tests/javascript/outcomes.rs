@@ -107,7 +107,7 @@ async fn a_keyed_deletion_on_a_new_name_stores_its_key() {
 
 #[tokio::test]
 async fn a_first_commit_that_changes_no_row_stores_the_keys_of_the_deleted_entity() {
-    let host = start_class("run() { this.append(1); }");
+    let host = start_class("run() { this.append(1); return 1; }");
     call_with_key(&host, "run").await.unwrap();
     let key = EntityKey::new("Test", "a").unwrap();
     host.execute_json(Request::new(key, Operation::Delete)).await.unwrap();
@@ -116,8 +116,8 @@ async fn a_first_commit_that_changes_no_row_stores_the_keys_of_the_deleted_entit
 }
 
 #[tokio::test]
-async fn a_read_only_call_does_not_store_the_keys_of_other_reads() {
-    let host = start_class(
+async fn an_entity_call_after_a_keyed_read_creates_no_entity() {
+    let mut host = start_class(
         "async readLater() { while (!this.isReleased) await scheduler.wait(1); return this.readLog(); }
          async readOther() { await this.env.Test.getByName('b').readLog(); this.isReleased = true; }
          async callOther() { await this.env.Test.getByName('b').append(1); }",
@@ -137,7 +137,10 @@ async fn a_read_only_call_does_not_store_the_keys_of_other_reads() {
     assert_eq!(get_sequence().await, 0);
     // This entity call could deliver work that the keyed call has left in a field.
     call_method(&host, "a", "callOther").await.unwrap();
-    assert_eq!(get_sequence().await, 1);
+    assert_eq!(get_sequence().await, 0);
+    host.fail_over();
+    // A second run would wait until its deadline.
+    assert_eq!(call_with_key(&host, "readLater").await.unwrap().sequence.0, 0);
 }
 
 #[tokio::test]

@@ -123,3 +123,19 @@ fn stored_batch_of_each_format_version_is_decoded() {
         );
     }
 }
+
+/// Batches and archived blocks hold these values, so every later version must decode them.
+#[test]
+fn stored_key_store_keys_and_alarms_of_durable_calls_are_decoded() {
+    let entity = EntityKey::new("Flight", "site:east:1").unwrap();
+    let key: EntityKey = decode_versioned(1, b"\x01\x07\x01Flight\x0bsite:east:1").unwrap();
+    assert_eq!((key.is_key_store(), key.to_entity()), (true, entity.clone()));
+    assert_eq!(
+        (key.placement_group(), key.partition_hash()),
+        (entity.placement_group(), entity.partition_hash())
+    );
+    assert_eq!(EntityKey::new(key.class(), key.name()), Err(InvalidEntityKey::Class));
+
+    let metadata = EntityMetadata { alarm_time_ms: Some(0xb4a0_0000_0000_0007), ..Default::default() };
+    assert_eq!((metadata.decode_due_time_ms(), metadata.decode_own_alarm()), (Some(0), Some(Some(7))));
+}

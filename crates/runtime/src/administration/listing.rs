@@ -113,7 +113,7 @@ fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> En
     let (mut entities, mut partitions, start_key) = (BTreeMap::new(), Vec::new(), query.get_start_key());
     // Returns whether a later key can still be in the result.
     let mut add_entity = |key: &EntityKey, metadata: EntityMetadata| {
-        if query.matches(key) && metadata.exists() {
+        if query.matches(key) && metadata.exists() && !key.is_key_store() {
             entities.insert(key.clone(), metadata);
             if entities.len() > query.limit {
                 return entities.pop_last().is_some_and(|(last_key, _)| last_key != *key);

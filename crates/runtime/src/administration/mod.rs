@@ -12,23 +12,34 @@ mod staged_pages;
 use std::sync::Arc;
 
 pub use export::DatabaseExport;
+use futures::FutureExt;
 pub use import::ImportOptions;
 pub use inspect::{EntityDescription, SchemaObject};
 pub(crate) use listing::ListedAlarm;
 pub use listing::{EntityListing, ListQuery};
 pub(crate) use migration_inference::find_missing_element;
-use pindb_storage::PreparedCommit;
+use pindb_storage::{Database, PreparedCommit};
 pub(crate) use replacement::Replacement;
 use serde_json::json;
 pub(crate) use staged_pages::{spawn_archived_page_cleanups, spawn_page_cleanup};
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::activation::create_stored_entity;
 use crate::gate::Output;
+use crate::job::Job;
 use crate::responder::Responder;
 use crate::slot::Slot;
-use crate::state::EntityState;
+use crate::state::{EntityState, ExclusiveWork};
 use crate::store::StoredEntity;
 use crate::{CallError, ErrorCode, Response, migrations};
+
+/// A deletion whose commit is not confirmed yet. The log does not order that commit with those of the key store, which
+/// must not reflect a deletion that a failover can undo.
+pub(crate) struct Deletion {
+    /// The deleted database, if its idempotency keys must go to the key store.
+    database: Option<Database>,
+    _drain_token: TaskTrackerToken,
+}
 
 impl EntityState {
     fn create_json_response(&mut self, value: &impl serde::Serialize) -> Response {
@@ -69,7 +80,7 @@ impl EntityState {
             Some(stored) => stored.metadata,
             None => slot.load_archived_metadata(),
         };
-        let mut deleted = create_stored_entity(slot, slot.get_host().storage.create_empty(), metadata);
+        let mut deleted = create_stored_entity(slot.get_host().storage.create_empty(), metadata);
         let exists = metadata.exists() && self.stored.as_ref().is_none_or(StoredEntity::exists);
         let has_pages = metadata.page_count > 0;
         if has_pages {
@@ -91,14 +102,44 @@ impl EntityState {
             self.disconnect_from_old_database(slot);
         }
         let response = self.create_json_response(&json!({ "deleted": exists }));
-        slot.send_output(response.sequence, has_pages, Output::Response(responder, Ok(response)));
+        let sequence = response.sequence;
+        let mut deletion = Deletion { database: None, _drain_token: slot.partition.drain.track_work() };
+        slot.send_output(sequence, has_pages, Output::Response(responder, Ok(response)));
+        if !exists {
+            return;
+        }
         // The response precedes the scan, which may wait for the object store.
         let deleted = self.get_stored();
-        if let Some(previous) = previous.filter(|_| exists)
-            && let Err(error) = deleted.keep_deleted_keys(slot.get_host(), &previous.database)
-        {
-            tracing::warn!(entity = %slot.key, %error, "cannot read the idempotency keys of the deleted database");
-            deleted.lacks_deleted_keys = true;
+        if let Some(StoredEntity { database, .. }) = previous {
+            match deleted.keep_deleted_keys(slot, &database) {
+                Ok(must_store_keys) => deletion.database = must_store_keys.then_some(database),
+                Err(error) => {
+                    tracing::warn!(entity = %slot.key, %error, "cannot read the idempotency keys of the deleted database");
+                    deleted.lacks_deleted_keys = true;
+                }
+            }
+        }
+        self.exclusive_work = Some(ExclusiveWork::Deletion(Box::new(deletion)));
+        let waiting_slot = slot.clone();
+        let task = async move { waiting_slot.enqueue(Job::FinishDeletion) };
+        slot.send_output(sequence, true, Output::Task(task.boxed()));
+    }
+
+    pub fn finish_deletion(&mut self, slot: &Arc<Slot>) {
+        let is_deletion = |work: &mut ExclusiveWork| matches!(work, ExclusiveWork::Deletion(_));
+        let Some(ExclusiveWork::Deletion(deletion)) = self.exclusive_work.take_if(is_deletion) else {
+            return;
+        };
+        match &deletion.database {
+            Some(database) if slot.find_uncached_key_store(false).is_none() => {
+                self.get_stored().store_deleted_keys(slot, database);
+            }
+            Some(_) => {
+                self.get_stored().lacks_deleted_keys = true;
+                self.activate(slot);
+            }
+            None if slot.has_short_history() => self.activate(slot),
+            None => {}
         }
     }
 }

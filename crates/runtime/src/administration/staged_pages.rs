@@ -7,23 +7,28 @@ use pindb_storage::may_have_staged_pages;
 
 use crate::CallError;
 use crate::gate::ReadPolicy;
+use crate::idempotency::clear_unneeded_key_stores;
 use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
 
-/// Starts a cleanup for each name of `partition` whose last archived commit may have staged pages.
+/// Starts a cleanup for each name of `partition` whose last archived commit may have staged pages. The same scan finds
+/// the key stores to clear.
 pub(crate) fn spawn_archived_page_cleanups(partition: &Arc<Partition>) {
-    let mut keys = Vec::new();
+    let (mut keys, mut key_stores) = (Vec::new(), Vec::new());
     let unstaged_checksums = std::mem::take(&mut *partition.unstaged_checksums.lock());
     partition.owned.source.visit_entities(&mut |key, metadata| {
         let is_candidate = may_have_staged_pages(metadata);
-        if is_candidate && unstaged_checksums.contains(&metadata.checksum) {
+        if key.is_key_store() {
+            key_stores.extend((metadata.page_count > 0).then(|| (key.clone(), *metadata)));
+        } else if is_candidate && unstaged_checksums.contains(&metadata.checksum) {
             partition.unstaged_checksums.lock().insert(metadata.checksum);
         } else if is_candidate || metadata.has_only_staged_pages() {
             keys.push(key.clone());
         }
     });
     keys.iter().filter_map(|key| partition.get_slot(key).ok()).for_each(|slot| spawn_page_cleanup(&slot));
+    clear_unneeded_key_stores(partition, key_stores);
 }
 
 fn remove_pages_beside_file(slot: &Arc<Slot>, stored: &mut StoredEntity) -> Result<(), CallError> {

@@ -7,7 +7,9 @@
 use pindb_storage::Session;
 use rusqlite::{OptionalExtension, Result, params_from_iter};
 
+use super::key_index::read_row_id_range;
 use crate::HostConfig;
+use crate::host::Host;
 
 /// The number of oldest rows that one run examines.
 const WINDOW_ROWS: i64 = 128;
@@ -83,4 +85,12 @@ pub(super) fn delete_expired_rows(
     let Some(expired_id) = find_expired_row_id(session, limits, first_id)? else { return Ok(()) };
     let parameters = limits.into_iter().chain([expired_id, first_id + WINDOW_ROWS]);
     session.prepare_internal(DELETE)?.execute(params_from_iter(parameters)).map(drop)
+}
+
+/// The sequences of a key store's rows are the entity's, which do not rise. So each later row counts as a commit.
+pub(super) fn delete_expired_key_store_rows(session: &Session, host: &Host) -> Result<()> {
+    let row_ids = read_row_id_range(session)?;
+    let later_row_count = (row_ids.end() - row_ids.start() - WINDOW_ROWS).max(0) as u64;
+    let sequence = if later_row_count > host.config.idempotency_max_commits { i64::MAX } else { 0 };
+    delete_expired_rows(session, &host.config, host.environment.get_wall_time_ms(), sequence)
 }

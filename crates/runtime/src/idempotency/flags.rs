@@ -43,7 +43,7 @@ pub(crate) fn write_flag(
     store: &mut Store<'_>,
     key_hash: u128,
     is_set: bool,
-    claim: impl FnOnce() -> Result<(), CallError>,
+    claim: impl Fn() -> Result<(), CallError>,
 ) -> Result<(), CallError> {
     let (host, fingerprint) = (store.slot.get_host(), Fingerprint::from_hashes(key_hash, is_set.into()));
     if !store.stored.exists() {

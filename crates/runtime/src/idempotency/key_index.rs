@@ -56,7 +56,7 @@ fn find_row_id(entry: &Entry, row_ids: &RangeInclusive<i64>) -> Option<i64> {
     Some(row_ids.end() - i64::from(distance)).filter(|row_id| row_ids.contains(row_id))
 }
 
-fn read_row_id_range(session: &Session) -> Result<RangeInclusive<i64>> {
+pub(super) fn read_row_id_range(session: &Session) -> Result<RangeInclusive<i64>> {
     const SELECT: &str = "SELECT ifnull((SELECT min(rowid) FROM _pindb_results), 1), ifnull((SELECT max(rowid) FROM _pindb_results), 0)";
     session.prepare_internal(SELECT)?.query_row([], |row| Ok(row.get(0)?..=row.get(1)?))
 }

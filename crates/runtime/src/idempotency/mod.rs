@@ -7,8 +7,8 @@ mod expiry;
 mod first_format;
 mod flags;
 mod key_index;
+mod key_store;
 mod lost_keys;
-mod read_results;
 mod request_hash;
 mod reset_results;
 mod row;
@@ -23,9 +23,9 @@ pub(crate) use erasure::{begin_erasure, finish_erasure};
 pub(crate) use first_format::convert_first_format;
 pub(crate) use flags::{StoredFlag, read_flag, write_flag};
 pub(crate) use key_index::Bucket;
+pub(crate) use key_store::{KeyStore, clear_unneeded_key_stores};
 use pindb_protocol::ProtocolVersion;
 use pindb_storage::Session;
-pub(crate) use read_results::ReadResults;
 pub(crate) use request_hash::{combine_hashes, hash_json_value};
 pub(crate) use reset_results::ResetResults;
 pub(crate) use row::ResultRow;
@@ -130,6 +130,10 @@ impl Fingerprint {
         [self.key_hash as i64, (self.key_hash >> 64) as i64]
     }
 
+    fn triggers_expiry(&self) -> bool {
+        self.split_key_hash()[1] % INSERTS_PER_EXPIRY == 0
+    }
+
     /// Fails unless `first`, which has the same key, was the same request.
     pub(crate) fn check_same_request(&self, first: &Self) -> Result<(), CallError> {
         if [self.request_hash, self.alternative_hash].contains(&first.request_hash) {
@@ -140,10 +144,15 @@ impl Fingerprint {
     }
 
     fn find_row_id(&self, store: &mut Store<'_>) -> Result<Option<i64>, CallError> {
+        let bucket = Bucket::read(store.begin()?, self.key_hash as u32)?;
+        Ok(self.find_row_id_in(&store.session, store.transaction.key_bucket.insert(bucket))?)
+    }
+
+    /// `bucket` must have been read for this key.
+    fn find_row_id_in(&self, session: &Session, bucket: &Bucket) -> rusqlite::Result<Option<i64>> {
         const SELECT: &str = "SELECT 1 FROM _pindb_results WHERE id = ? AND key_hash = ? AND key_check = ?";
         let [key_hash, key_check] = self.split_key_hash();
-        let (bucket, session) = (Bucket::read(store.begin()?, key_hash as u32)?, &store.session);
-        for row_id in store.transaction.key_bucket.insert(bucket).list_row_ids(session)? {
+        for row_id in bucket.list_row_ids(session)? {
             if session.prepare_internal(SELECT)?.exists([row_id, key_hash, key_check])? {
                 return Ok(Some(row_id));
             }
@@ -160,13 +169,21 @@ impl Fingerprint {
         stored.unstored_results.as_ref()?.find_row(self.key_hash).cloned()
     }
 
-    fn find_row(&self, store: &mut Store<'_>) -> Result<Option<ResultRow>, CallError> {
-        const SELECT: &str = "SELECT sequence, key_hash, key_check, request_hash, time, status, body FROM _pindb_results WHERE id = ?";
-        if !store.stored.exists() {
-            return Ok(self.find_unstored_row(store.stored));
+    fn find_row_outside_database(
+        &self,
+        slot: &Slot,
+        stored: &StoredEntity,
+    ) -> Result<Option<ResultRow>, CallError> {
+        match self.find_unstored_row(stored) {
+            None => slot.find_key_store_row(self, stored.exists()),
+            row => Ok(row),
         }
-        let Some(row_id) = self.find_row_id(store)? else { return Ok(None) };
-        let mut row = store.session.prepare_internal(SELECT)?.query_row([row_id], ResultRow::decode)?;
+    }
+
+    fn find_row(&self, store: &mut Store<'_>) -> Result<Option<ResultRow>, CallError> {
+        let row_id = if store.stored.exists() { self.find_row_id(store)? } else { None };
+        let Some(row_id) = row_id else { return self.find_row_outside_database(store.slot, store.stored) };
+        let mut row = ResultRow::read(&store.session, row_id)?;
         if erasure::is_erasure_pending(store, row_id)? {
             row.erase_result();
         }
@@ -195,7 +212,7 @@ impl Fingerprint {
             let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
             self.find_row(&mut store).map_err(|error| store.abort(error))?
         } else {
-            self.find_unstored_row(stored)
+            self.find_row_outside_database(slot, stored)?
         };
         row.map(|row| self.answer_retry(slot.get_host(), row)).transpose()
     }
@@ -206,7 +223,7 @@ impl Fingerprint {
         let now_ms = host.environment.get_wall_time_ms();
         let row = ResultRow::new(*self, progress, store.get_sequence().next(), now_ms);
         let session = store.begin()?;
-        if self.split_key_hash()[1] % INSERTS_PER_EXPIRY == 0 {
+        if self.triggers_expiry() {
             expiry::delete_expired_rows(session, &host.config, now_ms, row.sequence)?;
         }
         Ok(row.insert_into(&store.session, store.transaction.key_bucket.take())?)
@@ -214,7 +231,7 @@ impl Fingerprint {
 
     /// Records the result of a request that has only read a name without a database, and does not create the entity.
     pub(crate) fn keep_unstored_result(&self, store: &mut Store<'_>, body: &[u8]) {
-        if body.len() <= UnstoredResults::MAX_BODY_BYTES {
+        if body.len() <= UnstoredResults::MAX_BODY_BYTES || store.slot.get_host().can_write_key_stores() {
             let now_ms = store.slot.get_host().environment.get_wall_time_ms();
             let progress = Progress::Succeeded(Bytes::copy_from_slice(body));
             store.transaction.unstored_rows.push(ResultRow::new(
@@ -228,16 +245,20 @@ impl Fingerprint {
 
     pub(crate) fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
         let row_id = self.find_row_id(store)?;
-        store.session.prepare_internal("DELETE FROM _pindb_results WHERE id = ?")?.execute([row_id])?;
-        Ok(())
+        Ok(row_id.map_or(Ok(()), |row_id| ResultRow::delete(&store.session, row_id))?)
     }
 }
 
-/// Adds the entity's unstored results and `new_rows` to its first transaction.
+/// Adds the entity's unstored results, the rows of its key store and `new_rows` to its first transaction.
 pub(crate) fn insert_unstored_results(store: &Store<'_>, new_rows: &[ResultRow]) -> Result<(), CallError> {
     // The responses to the calls of this transaction have the sequence of its commit.
     let mut new_rows = new_rows.to_vec();
     new_rows.iter_mut().for_each(|row| row.sequence = store.get_sequence().next().0 as i64);
-    let rows = store.stored.unstored_results.iter().flat_map(|results| results.list_rows());
-    Ok(rows.chain(&new_rows).try_for_each(|row| row.insert_into(&store.session, None))?)
+    let insert_row = |row: &ResultRow| row.insert_into(&store.session, None).map_err(CallError::from);
+    store.stored.unstored_results.iter().flat_map(|results| results.list_rows()).try_for_each(insert_row)?;
+    store.slot.visit_merged_rows(|row| match row.fingerprint.find_unstored_row(store.stored) {
+        Some(_) => Ok(()),
+        None => insert_row(&row),
+    })?;
+    new_rows.iter().try_for_each(insert_row)
 }

@@ -12,7 +12,10 @@ use super::{
 use crate::responder::CallResult;
 use crate::{CallError, ErrorCode, Response};
 
-#[derive(Clone)]
+/// The memory of a row without its body.
+pub(super) const ROW_OVERHEAD_BYTES: usize = 128;
+
+#[derive(Clone, PartialEq)]
 pub(crate) struct ResultRow {
     pub(super) fingerprint: Fingerprint,
     pub(super) sequence: i64,
@@ -61,6 +64,20 @@ impl ResultRow {
         let key_hash = u128::from(key_check as u64) << 64 | u128::from(key_hash as u64);
         let fingerprint = Fingerprint::from_hashes(key_hash, request_hash);
         Ok(Self { fingerprint, sequence, time, status, body: body.into() })
+    }
+
+    pub(super) fn read(session: &Session, row_id: i64) -> rusqlite::Result<Self> {
+        const SELECT: &str = "SELECT sequence, key_hash, key_check, request_hash, time, status, body FROM _pindb_results WHERE id = ?";
+        session.prepare_internal(SELECT)?.query_row([row_id], Self::decode)
+    }
+
+    pub(super) fn delete(session: &Session, row_id: i64) -> rusqlite::Result<()> {
+        session.prepare_internal("DELETE FROM _pindb_results WHERE id = ?")?.execute([row_id]).map(drop)
+    }
+
+    /// The row's memory, which is more than its size in a database.
+    pub(super) fn get_byte_count(&self) -> usize {
+        ROW_OVERHEAD_BYTES + self.body.len()
     }
 
     /// Returns `None` if the time is not cluster time.

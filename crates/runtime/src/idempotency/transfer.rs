@@ -1,104 +1,178 @@
-//! Keeps an entity's keys when its database is replaced or deleted, so that no retry is applied a second time. The
-//! results describe the old database, so they are erased.
+//! Keeps an entity's keys when its database is replaced or deleted, so that no retry is applied a second time. A result
+//! can quote rows of the old database, so only a restore keeps it.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use pindb_protocol::Sequence;
-use pindb_storage::Database;
+use pindb_storage::{Database, Session};
 
 use super::erasure::PENDING_ERASURE;
+use super::key_store::{create_deletion_marker, run_in_transaction};
 use super::lost_keys::LOST_KEYS;
-use super::{ERASED, Progress, ResultRow, UnstoredResults};
+use super::{Bucket, ERASED, Progress, ResultRow, UnstoredResults};
 use crate::CallError;
 use crate::durable::list_call_fingerprints;
 use crate::host::Host;
+use crate::slot::Slot;
 use crate::store::{Store, StoredEntity};
 
 /// Keeps each transaction of a copy below the size limit of a commit.
-const ROWS_PER_TRANSACTION: usize = 20_000;
+const BYTES_PER_TRANSACTION: usize = 512 << 10;
 
-enum KeyOrder {
+#[derive(Clone, Copy)]
+pub(super) enum KeyOrder {
     OldestFirst,
     NewestFirst,
 }
 
-/// Visits the keys in `database` until `visit_row` returns false. Those of unfinished durable calls are the newest,
-/// and get `sequence`.
+/// Visits the stored rows until `visit_row` returns false, and returns whether it has visited all. The results of the
+/// rows before `first_result_id` are erased, except `null`.
+pub(super) fn visit_rows(
+    session: &Session,
+    order: KeyOrder,
+    first_result_id: i64,
+    mut visit_row: impl FnMut(ResultRow) -> Result<bool, CallError>,
+) -> Result<bool, CallError> {
+    // `length` reads no overflow page.
+    const HAS_RESULT: &str = "id >= ?1 OR iif(length(body) = 4, body = CAST('null' AS BLOB), false)";
+    let direction = match order {
+        KeyOrder::OldestFirst => "ASC",
+        KeyOrder::NewestFirst => "DESC",
+    };
+    let sql = format!(
+        "SELECT sequence, key_hash, key_check, request_hash, time, iif({HAS_RESULT}, status, {ERASED}), \
+         iif({HAS_RESULT}, body, x'') FROM _pindb_results ORDER BY id {direction}"
+    );
+    for row in session.prepare_internal(&sql)?.query_map([first_result_id], ResultRow::decode)? {
+        let row = row?;
+        if row.fingerprint != PENDING_ERASURE && !visit_row(row)? {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+/// Visits the keys in `database` until `visit_row` returns false, and returns whether it has visited all. Those of
+/// unfinished durable calls are the newest, and get `sequence`.
 fn visit_keys(
     host: &Host,
     database: &Database,
     sequence: Sequence,
     order: KeyOrder,
+    keeps_results: bool,
     mut visit_row: impl FnMut(ResultRow) -> Result<bool, CallError>,
-) -> Result<(), CallError> {
-    let session = host.storage.open(database)?;
-    session.begin()?;
-    let convert_error =
-        |error: rusqlite::Error| session.get_failure().map_or_else(|| error.into(), CallError::from);
-    let now_ms = host.environment.get_wall_time_ms();
-    let durable_rows = (list_call_fingerprints(&session).map_err(convert_error)?.into_iter())
-        .map(|fingerprint| Ok(ResultRow::new(fingerprint, Progress::Started, sequence, now_ms)))
-        .collect();
-    let (direction, first_rows, last_rows) = match order {
-        KeyOrder::OldestFirst => ("ASC", Vec::new(), durable_rows),
-        KeyOrder::NewestFirst => ("DESC", durable_rows, Vec::new()),
-    };
-    let sql = format!(
-        "SELECT sequence, key_hash, key_check, request_hash, time, {ERASED}, x'' FROM _pindb_results ORDER BY id {direction}"
-    );
-    let mut statement = session.prepare_internal(&sql)?;
-    for row in first_rows.into_iter().chain(statement.query_map([], ResultRow::decode)?).chain(last_rows) {
-        let row = row.map_err(convert_error)?;
-        if row.fingerprint != PENDING_ERASURE && !visit_row(row)? {
-            break;
+) -> Result<bool, CallError> {
+    let visit_all = |session: &Session| {
+        let now_ms = host.environment.get_wall_time_ms();
+        let mut durable_rows = (list_call_fingerprints(session)?.into_iter())
+            .map(|fingerprint| ResultRow::new(fingerprint, Progress::Started, sequence, now_ms));
+        let first_result_id = if keeps_results {
+            let bucket = Bucket::read(session, PENDING_ERASURE.key_hash as u32)?;
+            PENDING_ERASURE.find_row_id_in(session, &bucket)?.unwrap_or(0)
+        } else {
+            i64::MAX
+        };
+        if let KeyOrder::NewestFirst = order {
+            durable_rows.try_for_each(|row| visit_row(row).map(drop))?;
         }
-    }
-    Ok(())
+        let is_complete = visit_rows(session, order, first_result_id, &mut visit_row)?;
+        durable_rows.try_for_each(|row| visit_row(row).map(drop))?;
+        Ok(is_complete)
+    };
+    Ok(run_in_transaction(host, database, visit_all)?.1)
 }
 
 /// Adds the keys of `old` that the replacement in `store` lacks. The key of a durable call that the replacement
-/// resumes is left out, because that call has yet to store its result.
-pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(), CallError> {
-    let (slot, mut row_count) = (store.slot, 0_usize);
+/// resumes is left out, because that call has yet to store its result. With `keeps_results`, a result is erased only if
+/// it would take the replacement past `host.max_database_mib`.
+pub(crate) fn copy_keys(
+    old: &StoredEntity,
+    store: &mut Store<'_>,
+    keeps_results: bool,
+) -> Result<(), CallError> {
+    let (slot, mut uncommitted_bytes) = (store.slot, 0_usize);
+    let host = slot.get_host();
     let resumed_key_hashes: BTreeSet<_> =
         list_call_fingerprints(store.begin()?)?.iter().map(|fingerprint| fingerprint.key_hash).collect();
     // An import or a restore is how an operator repairs a damaged entity, so it ends the refusal of unknown keys.
     LOST_KEYS.delete_row(store)?;
     store.commit_without_log()?;
-    let mut copy_row = |row: ResultRow| {
+    let mut copy_row = |mut row: ResultRow| {
+        if uncommitted_bytes + row.get_byte_count() > BYTES_PER_TRANSACTION {
+            store.commit_without_log()?;
+            uncommitted_bytes = 0;
+        }
         if row.fingerprint != LOST_KEYS
             && !resumed_key_hashes.contains(&row.fingerprint.key_hash)
             && row.fingerprint.find_row_id(store)?.is_none()
         {
+            uncommitted_bytes += row.get_byte_count();
+            let size_bytes = store.stored.database.get_size_bytes() + uncommitted_bytes as u64;
+            if size_bytes > host.config.max_database_mib << 20 {
+                row.erase_result();
+            }
             row.insert_into(&store.session, store.transaction.key_bucket.take())?;
         }
-        row_count += 1;
-        if row_count.is_multiple_of(ROWS_PER_TRANSACTION) {
-            store.commit_without_log()?;
-        }
-        Ok(true)
+        Ok(())
     };
     if old.read_existence(slot)? {
-        visit_keys(slot.get_host(), &old.database, old.metadata.sequence, KeyOrder::OldestFirst, copy_row)?;
-    } else if let Some(results) = &old.unstored_results {
-        results.list_rows().try_for_each(|row| copy_row(row.clone()).map(drop))?;
+        let visit_row = |row| copy_row(row).map(|()| true);
+        visit_keys(
+            host,
+            &old.database,
+            old.metadata.sequence,
+            KeyOrder::OldestFirst,
+            keeps_results,
+            visit_row,
+        )?;
+    } else {
+        old.unstored_results
+            .iter()
+            .flat_map(|results| results.list_rows())
+            .cloned()
+            .try_for_each(&mut copy_row)?;
+        slot.visit_merged_rows(copy_row)?;
     }
     store.commit_without_log()
 }
 
 impl StoredEntity {
-    /// Keeps the newest keys of `deleted_database` until this entity's first commit. An error leaves those that
-    /// were read before it.
-    pub fn keep_deleted_keys(&mut self, host: &Host, deleted_database: &Database) -> Result<(), CallError> {
-        let mut rows = Vec::new();
+    /// Keeps the newest keys of `deleted_database` in memory until this entity's first commit. An error leaves those
+    /// that were read before it. Returns whether [`Self::store_deleted_keys`] must follow, because there are further
+    /// keys, or because the entity's history can end before they expire.
+    pub fn keep_deleted_keys(&mut self, slot: &Slot, deleted_database: &Database) -> Result<bool, CallError> {
+        let (host, mut rows) = (slot.get_host(), Vec::new());
         let result =
-            visit_keys(host, deleted_database, self.metadata.sequence, KeyOrder::NewestFirst, |row| {
+            visit_keys(host, deleted_database, self.metadata.sequence, KeyOrder::NewestFirst, false, |row| {
                 rows.push(row);
                 Ok(rows.len() < UnstoredResults::MAX_ROW_COUNT)
             });
         rows.reverse();
         self.keep_rows(host, rows, UnstoredResults::insert_deleted_row);
-        result
+        Ok(!result? || slot.has_short_history())
+    }
+
+    /// Commits all keys of `deleted_database` to the key store. The deletion must be confirmed. After a failure, the
+    /// entity's next activation reads them from its history.
+    pub fn store_deleted_keys(&self, slot: &Arc<Slot>, deleted_database: &Database) {
+        let (host, sequence, mut rows) = (slot.get_host(), self.metadata.sequence, Vec::new());
+        if !host.can_write_key_stores() {
+            return;
+        }
+        let store_row = |row: ResultRow| {
+            if rows.len() * row.get_byte_count() >= BYTES_PER_TRANSACTION {
+                slot.write_key_store(&std::mem::take(&mut rows))?;
+            }
+            rows.push(row);
+            Ok(true)
+        };
+        let result = visit_keys(host, deleted_database, sequence, KeyOrder::OldestFirst, false, store_row);
+        let now_ms = host.environment.get_wall_time_ms();
+        rows.push(ResultRow::new(create_deletion_marker(sequence), Progress::Started, sequence, now_ms));
+        if let Err(error) = result.and_then(|_| slot.write_key_store(&rows)) {
+            tracing::warn!(entity = %slot.key, %error, "cannot store the idempotency keys of the deleted database");
+        }
     }
 
     pub fn keep_results(&mut self, host: &Host, rows: Vec<ResultRow>) {
@@ -116,5 +190,13 @@ impl StoredEntity {
             results.update_time_ms = host.environment.get_wall_time_ms();
             rows.into_iter().for_each(|row| insert_row(results, row));
         }
+    }
+}
+
+impl Slot {
+    /// Whether a deleted database can leave the archive before its idempotency keys expire.
+    pub fn has_short_history(&self) -> bool {
+        self.partition.owned.source.get_retention().as_secs()
+            < self.get_host().config.idempotency_lifetime_seconds
     }
 }

@@ -1,16 +1,11 @@
-//! The results and keys of a name that has no database.
-//!
-//! Storing the result of a read would create the entity, yet a late copy of that request could write once there are
-//! rows, and a retry could repeat what the call has left in the instance's memory. So results wait here, together with
-//! the keys of a deleted database, and the entity's first commit stores them.
+//! The keys in memory of a name that has no database: those of its deleted database, and the results of its reads while
+//! the cluster's version has no key stores. The entity's first commit stores them.
 
 use hashlink::LinkedHashMap;
 
-use super::ResultRow;
+use super::row::{ROW_OVERHEAD_BYTES, ResultRow};
 
 const MAX_TOTAL_BYTES: usize = 8 << 20;
-/// The memory of a row without its body.
-const ROW_OVERHEAD_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(crate) struct UnstoredResults {
@@ -32,17 +27,17 @@ impl UnstoredResults {
         while self.is_full()
             && let Some((_, oldest)) = self.rows.pop_front()
         {
-            self.byte_count -= ROW_OVERHEAD_BYTES + oldest.body.len();
+            self.byte_count -= oldest.get_byte_count();
         }
-        self.byte_count += ROW_OVERHEAD_BYTES + row.body.len();
+        self.byte_count += row.get_byte_count();
         if let Some(replaced) = self.rows.insert(row.fingerprint.key_hash, row) {
-            self.byte_count -= ROW_OVERHEAD_BYTES + replaced.body.len();
+            self.byte_count -= replaced.get_byte_count();
         }
     }
 
     pub fn insert_deleted_row(&mut self, row: ResultRow) {
         if let Some(replaced) = self.rows.remove(&row.fingerprint.key_hash) {
-            self.byte_count -= ROW_OVERHEAD_BYTES + replaced.body.len();
+            self.byte_count -= replaced.get_byte_count();
         }
         self.deleted_rows.insert(row.fingerprint.key_hash, row);
     }

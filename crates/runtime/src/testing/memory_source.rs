@@ -25,6 +25,7 @@ struct SourceState {
     restore_count: usize,
     has_disk_cache: bool,
     prefetch_delay: Duration,
+    retention: Option<Duration>,
     restore_delay: Option<Duration>,
     has_pages_on_demand: bool,
     page_read_hook: Arc<Mutex<Option<PageReadHook>>>,
@@ -117,6 +118,15 @@ impl MemorySource {
         self.0.lock().restore_delay = Some(delay);
     }
 
+    /// Sets the reported retention. Only [`Self::delete_history`] removes states.
+    pub fn set_retention(&self, retention: Duration) {
+        self.0.lock().retention = Some(retention);
+    }
+
+    pub fn delete_history(&self) {
+        self.0.lock().deleted_entities.clear();
+    }
+
     /// The number of single entities that were requested.
     pub fn get_restore_count(&self) -> usize {
         self.0.lock().restore_count
@@ -166,6 +176,10 @@ impl PartitionSource for MemorySource {
                 .ok_or_else(|| RestoreError::Invalid(format!("sequence {sequence} is not retained")))
         });
         state.delay_result(result)
+    }
+
+    fn get_retention(&self) -> Duration {
+        self.0.lock().retention.unwrap_or(Duration::MAX)
     }
 
     fn get_prefetch_delay(&self) -> Duration {

@@ -1,5 +1,3 @@
-use pindb_protocol::PartitionHost;
-
 use crate::fixtures::*;
 
 #[tokio::test]
@@ -182,9 +180,20 @@ async fn a_replacement_keeps_the_keys_of_the_old_database() {
         let options = ImportOptions { keeps_idempotency_keys, ..Default::default() };
         host.runtime.restore_database(&key, restored, options).await.unwrap();
         assert_eq!(add("earlier").await.is_ok(), keeps_idempotency_keys);
-        assert_error(add("later").await, ErrorCode::CallInterrupted, Outcome::Unknown);
+        match add("later").await {
+            result if keeps_idempotency_keys => assert_eq!(result.unwrap(), 2),
+            result => drop(assert_error(result, ErrorCode::CallInterrupted, Outcome::Unknown)),
+        }
         assert_eq!(get_value(&host, "Counter", "a").await, 1);
     }
+}
+
+#[tokio::test]
+async fn the_result_null_outlasts_a_deletion() {
+    let (host, request) = (start_host(), with_key(create_call("setAlarm", json!([3_600_000])), "key"));
+    let expected = host.runtime.execute(request.clone()).await.unwrap();
+    host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+    assert_eq!(host.runtime.execute(request).await.unwrap(), expected);
 }
 
 #[tokio::test]
@@ -204,29 +213,6 @@ async fn the_first_commit_stores_the_keys_of_earlier_reads() {
     host.fail_over();
     for (request, expected) in [call, batch].into_iter().zip(responses) {
         assert_eq!(host.runtime.execute(request).await.unwrap(), expected);
-    }
-}
-
-#[tokio::test]
-async fn the_results_of_reads_of_a_new_name_outlive_their_partition() {
-    let (mut owner, successor) = (start_host(), start_host());
-    let statements = json!([{ "sql": "SELECT value, hex(randomblob(300000)) FROM counter" }]);
-    let requests = ["1", "2", "3"].map(|key| with_key(create_sql_request("Counter", "a", &statements), key));
-    let mut responses = Vec::new();
-    for request in &requests {
-        responses.push(owner.runtime.execute(request.clone()).await.unwrap());
-    }
-    owner.runtime.close_partition(TEST_PARTITION).await.unwrap();
-    let chunks = owner.runtime.export_read_results(TEST_PARTITION);
-    assert_eq!(chunks.len(), 2);
-    chunks.iter().for_each(|chunk| successor.runtime.import_read_results(chunk));
-    owner.fail_over();
-    for mut host in [owner, successor] {
-        assert_eq!(host.runtime.execute(create_call("add", json!([5]))).await.unwrap().sequence.0, 1);
-        host.fail_over();
-        for (request, expected) in requests.iter().zip(&responses) {
-            assert!(host.runtime.execute(request.clone()).await.unwrap() == *expected);
-        }
     }
 }
 

@@ -3,7 +3,7 @@ use crate::fixtures::*;
 const SECOND_MIGRATION: &str = "ALTER TABLE counter ADD note TEXT; UPDATE counter SET value = value * 10";
 
 #[tokio::test]
-async fn reading_a_name_that_was_never_written_stores_nothing() {
+async fn reading_a_name_that_was_never_written_stores_only_its_keys() {
     let host = start_host();
     let requests = [
         with_key(create_call("get", json!([])), "call"),
@@ -18,7 +18,8 @@ async fn reading_a_name_that_was_never_written_stores_nothing() {
         assert_eq!(host.runtime.execute(request).await.unwrap().sequence.0, 0);
     }
     call_counter(&host, "addAndFail", json!([])).await.unwrap_err();
-    assert_eq!(host.log.take_confirmed_records(), []);
+    let records = host.log.take_confirmed_records();
+    assert_eq!(Vec::from_iter(records.iter().map(|record| record.key.is_key_store())), [true; 3]);
 
     // A retry of this write could match a later row, so its key is stored.
     let deletion =

@@ -1,0 +1,224 @@
+//! The durable idempotency keys of a name that has no database. See journal/key-stores.md.
+//!
+//! A *key store* is a second database with only the results table. Its commits are in the entity's log and partition
+//! under [`EntityKey::to_key_store`], with sequences of their own, so the entity still does not exist.
+//!
+//! It is written only while the entity's confirmed commit has no database. The commit that creates the entity copies a
+//! store of up to `MAX_MERGED_PAGES`, which is then redundant. A larger one answers lookups until it expires.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::{EntityKey, EntityMetadata, ProtocolVersion, RestoredEntity, Sequence};
+use pindb_storage::{Database, PreparedCommit, Session};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::transfer::{KeyOrder, visit_rows};
+use super::{Bucket, Fingerprint, ResultRow, create_table, expiry};
+use crate::CallError;
+use crate::host::Host;
+use crate::panic_guard::abort_on_panic;
+use crate::partition::Partition;
+use crate::slot::Slot;
+
+const MAX_MERGED_PAGES: u32 = 2048;
+
+/// A row with this key follows the keys of the last database that was deleted up to the entity's `sequence`.
+pub(super) fn create_deletion_marker(sequence: Sequence) -> Fingerprint {
+    // An idempotency key is UTF-8, so none starts with this byte.
+    Fingerprint::from_hashes(xxh3_128(&[&[0xff], &sequence.0.to_le_bytes()[..]].concat()), 0)
+}
+
+pub(crate) struct KeyStore {
+    key: EntityKey,
+    database: Database,
+    /// The state after the latest commit, confirmed or not.
+    metadata: EntityMetadata,
+}
+
+impl Host {
+    /// Earlier versions would take a key store for an entity of another partition.
+    pub fn can_write_key_stores(&self) -> bool {
+        (self.get_cluster_version)() >= ProtocolVersion::V3
+    }
+
+    /// Whether a lookup must search the key store with `metadata`.
+    fn is_key_store_needed(&self, metadata: &EntityMetadata, entity_exists: bool) -> bool {
+        metadata.page_count > if entity_exists { MAX_MERGED_PAGES } else { 0 }
+            && self.is_within_key_lifetime(metadata.commit_time_ms)
+    }
+}
+
+/// Runs `action` in a transaction on `database`, which stays open.
+pub(super) fn run_in_transaction<T>(
+    host: &Host,
+    database: &Database,
+    action: impl FnOnce(&Session) -> Result<T, CallError>,
+) -> Result<(Session, T), CallError> {
+    let session = host.storage.open(database)?;
+    session.begin()?;
+    let result = action(&session).map_err(|error| session.get_failure().map_or(error, CallError::from))?;
+    Ok((session, result))
+}
+
+impl KeyStore {
+    /// Continues the archived sequence. The caller must clear the store before it uses the database.
+    fn create_without_pages(slot: &Slot) -> Self {
+        let key = slot.key.to_key_store();
+        let metadata = slot.partition.owned.source.get_metadata(&key).unwrap_or_default();
+        Self { key, database: slot.get_host().storage.create_empty(), metadata }
+    }
+
+    fn append_commit(&mut self, slot: &Arc<Slot>, commit: PreparedCommit) -> Result<(), CallError> {
+        self.metadata = slot.append_record(&self.key, self.metadata, commit, None, Duration::ZERO)?;
+        slot.gate.lock().require_key_store_commit(self.metadata.sequence);
+        Ok(())
+    }
+
+    fn delete_pages(&mut self, slot: &Arc<Slot>) -> Result<(), CallError> {
+        if self.metadata.page_count > 0 {
+            self.append_commit(
+                slot,
+                PreparedCommit { deltas: Default::default(), page_count: 0, checksum: 0 },
+            )?;
+            self.database = slot.get_host().storage.create_empty();
+        }
+        Ok(())
+    }
+}
+
+impl Slot {
+    /// Returns the key of an archived key store that must be installed before the entity's jobs run.
+    pub fn find_uncached_key_store(&self, entity_exists: bool) -> Option<(EntityKey, EntityMetadata)> {
+        let key = self.key_store.lock().is_none().then(|| self.key.to_key_store())?;
+        let metadata = self.partition.owned.source.get_metadata(&key)?;
+        self.get_host().is_key_store_needed(&metadata, entity_exists).then_some((key, metadata))
+    }
+
+    pub fn install_key_store(&self, restored: RestoredEntity) -> Result<(), CallError> {
+        let database = self.get_host().storage.install(&restored)?;
+        *self.key_store.lock() =
+            Some(Box::new(KeyStore { key: restored.key, database, metadata: restored.metadata }));
+        Ok(())
+    }
+
+    pub fn get_key_store_metadata(&self) -> Option<EntityMetadata> {
+        self.key_store.lock().as_ref().map(|store| store.metadata)
+    }
+
+    pub fn is_key_store_damaged(&self) -> bool {
+        self.key_store.lock().as_ref().is_some_and(|store| store.database.is_damaged())
+    }
+
+    pub fn is_key_store_archived(&self) -> bool {
+        self.key_store.lock().as_ref().is_none_or(|store| {
+            self.partition.owned.source.get_metadata(&store.key).unwrap_or_default().sequence
+                == store.metadata.sequence
+        })
+    }
+
+    pub(super) fn find_key_store_row(
+        &self,
+        fingerprint: &Fingerprint,
+        entity_exists: bool,
+    ) -> Result<Option<ResultRow>, CallError> {
+        let (host, store) = (self.get_host(), self.key_store.lock());
+        let store = store.as_ref().filter(|store| host.is_key_store_needed(&store.metadata, entity_exists));
+        let Some(store) = store else { return Ok(None) };
+        let find_row = |session: &Session| {
+            let bucket = Bucket::read(session, fingerprint.key_hash as u32)?;
+            let row_id = fingerprint.find_row_id_in(session, &bucket)?;
+            Ok(row_id.map(|row_id| ResultRow::read(session, row_id)).transpose()?)
+        };
+        Ok(run_in_transaction(host, &store.database, find_row)?.1)
+    }
+
+    /// Whether the key store has the keys of the last database that was deleted up to the entity's `sequence`.
+    pub fn has_stored_deleted_keys(&self, sequence: Sequence) -> bool {
+        matches!(self.find_key_store_row(&create_deletion_marker(sequence), false), Ok(Some(_)))
+    }
+
+    /// Visits the rows that the commit which creates the entity must store, the oldest first.
+    pub(super) fn visit_merged_rows(
+        &self,
+        mut visit_row: impl FnMut(ResultRow) -> Result<(), CallError>,
+    ) -> Result<(), CallError> {
+        let store = self.key_store.lock();
+        let store =
+            store.as_ref().filter(|store| (1..=MAX_MERGED_PAGES).contains(&store.metadata.page_count));
+        let Some(store) = store else { return Ok(()) };
+        let visit_key = |row| visit_row(row).map(|()| true);
+        let visit_all = |session: &Session| visit_rows(session, KeyOrder::OldestFirst, 0, visit_key);
+        run_in_transaction(self.get_host(), &store.database, visit_all).map(drop)
+    }
+
+    fn clear_key_store(self: &Arc<Self>, store: &mut Option<Box<KeyStore>>) -> Result<(), CallError> {
+        if let Some(store) = store {
+            return store.delete_pages(self);
+        }
+        let mut empty_store = KeyStore::create_without_pages(self);
+        empty_store.delete_pages(self)?;
+        *store = Some(Box::new(empty_store));
+        Ok(())
+    }
+
+    /// Commits `rows`, which replace those with the same keys. The entity's later outputs wait for that commit.
+    pub fn write_key_store(self: &Arc<Self>, rows: &[ResultRow]) -> Result<(), CallError> {
+        let (host, mut store) = (self.get_host(), self.key_store.lock());
+        if store.is_none() {
+            // Archived pages that the activation has not installed are expired or damaged.
+            self.clear_key_store(&mut store)?;
+        }
+        let store = store.as_mut().expect("a cleared key store is cached");
+        store.database.remove_size_limit();
+        let (session, commit) = run_in_transaction(host, &store.database, |session| {
+            if store.metadata.page_count == 0 {
+                create_table(session)?;
+            }
+            for row in rows {
+                if row.fingerprint.triggers_expiry() {
+                    expiry::delete_expired_key_store_rows(session, host)?;
+                }
+                let bucket = Bucket::read(session, row.fingerprint.key_hash as u32)?;
+                if let Some(row_id) = row.fingerprint.find_row_id_in(session, &bucket)? {
+                    if ResultRow::read(session, row_id)? == *row {
+                        continue;
+                    }
+                    ResultRow::delete(session, row_id)?;
+                }
+                row.insert_into(session, Some(bucket))?;
+            }
+            Ok(session.prepare_commit()?)
+        })?;
+        let Some(commit) = commit else { return Ok(()) };
+        abort_on_panic(|| {
+            store
+                .append_commit(self, commit)
+                .inspect(|()| session.publish())
+                .inspect_err(|_| session.discard())
+        })
+    }
+}
+
+/// Deletes the pages of the archived key stores that have expired or that their entity has copied. The partition's next
+/// scan repeats what a busy entity or a refusal of the log has prevented.
+pub(crate) fn clear_unneeded_key_stores(
+    partition: &Arc<Partition>,
+    stores: Vec<(EntityKey, EntityMetadata)>,
+) {
+    let (host, source) = (&partition.host, &partition.owned.source);
+    for (key, metadata) in stores {
+        let key = key.to_entity();
+        if host.is_key_store_needed(&metadata, source.get_metadata(&key).unwrap_or_default().exists()) {
+            continue;
+        }
+        let Ok(slot) = partition.get_slot(&key) else { return };
+        let Some(_state) = slot.state.try_lock().filter(|state| !state.is_restoring) else { continue };
+        slot.load_archived_metadata();
+        let entity_exists = slot.gate.lock().get_confirmed_metadata().exists();
+        let metadata = slot.get_key_store_metadata().or_else(|| source.get_metadata(&key.to_key_store()));
+        if metadata.is_some_and(|metadata| !host.is_key_store_needed(&metadata, entity_exists)) {
+            _ = slot.clear_key_store(&mut slot.key_store.lock());
+        }
+    }
+}

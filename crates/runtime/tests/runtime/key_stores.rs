@@ -1,0 +1,192 @@
+//! The idempotency keys of a name that has no database.
+
+use std::time::Duration;
+
+use pindb_protocol::{AppendRefusal, PartitionSource};
+
+use crate::fixtures::*;
+
+const HOUR_MS: i64 = 3_600_000;
+/// Longer than the interval between two scans of a partition.
+const SCAN_DURATION: Duration = Duration::from_secs(10);
+
+/// Each run of the request has another result, of `2 * byte_count` characters.
+fn create_keyed_read(index: usize, byte_count: usize) -> Request {
+    let statements = json!([{ "sql": format!("SELECT hex(randomblob({byte_count}))") }]);
+    with_key(create_sql_request("Counter", "a", &statements), &format!("read-{index}"))
+}
+
+async fn execute_all(host: &TestHost, requests: &[Request]) -> Vec<Response> {
+    let mut responses = Vec::new();
+    for request in requests {
+        responses.push(host.runtime.execute(request.clone()).await.unwrap());
+    }
+    responses
+}
+
+async fn delete_entity(host: &TestHost) {
+    host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+    run_until_idle().await;
+}
+
+async fn count_pages_after_scan(host: &TestHost) -> u32 {
+    host.archive_log();
+    tokio::time::sleep(SCAN_DURATION).await;
+    host.archive_log();
+    host.source.get_metadata(&create_key("a").to_key_store()).unwrap().page_count
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_results_of_reads_of_a_new_name_survive_failovers_at_any_size() {
+    for (byte_count, is_merged) in [(8, true), (300_000, true), (2_000_000, false)] {
+        let mut host = start_simulated_host(HostConfig::default());
+        let requests = [0, 1, 2].map(|index| create_keyed_read(index, byte_count));
+        let expected = execute_all(&host, &requests).await;
+        host.fail_over();
+        assert!(execute_all(&host, &requests).await == expected);
+        assert!(
+            host.runtime
+                .list_entities(ListQuery { limit: 9, ..Default::default() })
+                .await
+                .entities
+                .is_empty()
+        );
+        host.fail_over();
+        assert_eq!(host.runtime.execute(create_call("add", json!([5]))).await.unwrap().sequence.0, 1);
+        assert_eq!(count_pages_after_scan(&host).await == 0, is_merged);
+        host.fail_over();
+        assert!(execute_all(&host, &requests).await == expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_that_creates_the_entity_keeps_the_results_of_reads() {
+    let (mut host, requests) = (start_simulated_host(HostConfig::default()), [create_keyed_read(0, 8)]);
+    host.call_method("Counter", "source", "add", json!([1])).await.unwrap();
+    let expected = execute_all(&host, &requests).await;
+    host.fail_over();
+    let restored = host.source.restore_entity(&create_key("source")).await.unwrap();
+    host.runtime.restore_database(&create_key("a"), restored, Default::default()).await.unwrap();
+    assert_eq!(count_pages_after_scan(&host).await, 0);
+    assert_eq!(execute_all(&host, &requests).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_and_its_retry_wait_for_the_commit_of_the_key_store() {
+    let (host, request) = (start_simulated_host(create_lease_config()), create_keyed_read(0, 8));
+    host.log.set_paused(true);
+    let attempts = [spawn_request(&host, request.clone()), spawn_request(&host, request)];
+    run_until_idle().await;
+    assert!(attempts.iter().all(|attempt| !attempt.is_finished()));
+    host.log.confirm_next();
+    let [first, retry] = attempts;
+    assert_eq!(first.await.unwrap().unwrap(), retry.await.unwrap().unwrap());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_whose_key_the_log_refuses_is_not_applied() {
+    for request in [with_key(create_call("get", json!([])), "key"), create_keyed_read(0, 8)] {
+        let host = start_simulated_host(HostConfig::default());
+        host.log.set_refusal(Some(AppendRefusal::NoQuorum));
+        assert_refused(host.runtime.execute(request.clone()).await, ErrorCode::NoQuorum);
+        host.log.set_refusal(None);
+        call_counter(&host, "add", json!([1])).await.unwrap();
+        assert_eq!(host.runtime.execute(request).await.unwrap().sequence.0, 2);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_store_is_cleared_after_the_lifetime_of_its_keys() {
+    let (mut host, requests) = (start_simulated_host(HostConfig::default()), [create_keyed_read(0, 8)]);
+    let first = execute_all(&host, &requests).await;
+    host.environment.set_wall_clock_offset_ms(23 * HOUR_MS);
+    assert_ne!(count_pages_after_scan(&host).await, 0);
+    assert_eq!(host.count_cached_entities(), 0);
+    assert_eq!(execute_all(&host, &requests).await, first);
+    host.fail_over();
+    host.environment.set_wall_clock_offset_ms(25 * HOUR_MS);
+    assert_eq!(count_pages_after_scan(&host).await, 0);
+    let second = execute_all(&host, &requests).await;
+    assert_ne!(second, first);
+    host.fail_over();
+    assert_eq!(execute_all(&host, &requests).await, second);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_key_store_expires_its_oldest_keys_after_the_minimum_lifetime() {
+    let host = start_simulated_host(HostConfig { idempotency_max_commits: 10, ..Default::default() });
+    let requests = Vec::from_iter((0..400).map(|index| create_keyed_read(index, 8)));
+    let old_responses = execute_all(&host, &requests[..1]).await;
+    host.environment.set_wall_clock_offset_ms(HOUR_MS);
+    let new_responses = execute_all(&host, &requests[1..]).await;
+    assert_eq!(execute_all(&host, &requests[1..]).await, new_responses);
+    assert_ne!(execute_all(&host, &requests[..1]).await, old_responses);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_unreadable_key_store_admits_no_retry() {
+    use pindb_protocol::RestoreError::{Corrupt, Unavailable};
+    for (error, outcome) in [
+        (Unavailable("injected".into()), Outcome::NotApplied),
+        (Corrupt("injected".into()), Outcome::Unknown),
+    ] {
+        let (mut host, request) = (start_simulated_host(HostConfig::default()), create_keyed_read(0, 8));
+        let expected = host.runtime.execute(request.clone()).await.unwrap();
+        host.fail_over();
+        host.source.set_error(Some(error));
+        assert_error(host.runtime.execute(request.clone()).await, ErrorCode::Unavailable, outcome);
+        host.source.set_error(None);
+        host.environment.set_wall_clock_offset_ms(HOUR_MS);
+        assert_eq!(host.runtime.execute(request).await.unwrap() == expected, outcome == Outcome::NotApplied);
+        host.archive_log();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_keys_of_a_deleted_entity_last_for_their_lifetime_with_any_retention() {
+    for (has_short_history, is_cached) in [(false, true), (false, false), (true, true), (true, false)] {
+        let mut host = start_simulated_host(HostConfig::default());
+        let create_write = |key| with_key(create_call("add", json!([1])), key);
+        host.source.set_retention(Duration::from_secs(if has_short_history { 60 } else { 86_400 }));
+        host.source.set_prefetch_delay(Duration::from_secs(3600));
+        host.runtime.execute(create_write("old")).await.unwrap();
+        if !is_cached {
+            host.fail_over();
+        }
+        delete_entity(&host).await;
+        for age_ms in [0, 23 * HOUR_MS] {
+            host.environment.set_wall_clock_offset_ms(age_ms);
+            host.fail_over();
+            if has_short_history {
+                host.source.delete_history();
+            }
+            assert_error(
+                host.execute_json(create_write("old")).await,
+                ErrorCode::CallInterrupted,
+                Outcome::Unknown,
+            );
+            host.runtime.execute(create_keyed_read(age_ms as usize, 8)).await.unwrap();
+        }
+        assert_eq!(host.execute_json(create_write("new")).await.unwrap(), 1);
+        host.fail_over();
+        assert_error(
+            host.execute_json(create_write("old")).await,
+            ErrorCode::CallInterrupted,
+            Outcome::Unknown,
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_key_store_is_not_written_before_a_deletion_is_confirmed() {
+    let host = start_simulated_host(create_lease_config());
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    host.log.set_paused(true);
+    let _deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
+    run_until_idle().await;
+    let read = spawn_request(&host, create_keyed_read(0, 8));
+    run_until_idle().await;
+    assert_eq!(host.log.get_unconfirmed_count(), 1);
+    host.log.set_paused(false);
+    assert_eq!(read.await.unwrap().unwrap().sequence.0, 2);
+}
