@@ -462,11 +462,13 @@ async fn two_calls_that_cancel_each_other_both_finish() {
          await Promise.race([new Promise((wake) => this.wake = wake), scheduler.wait(300)]);
          this.append('done');",
     );
-    // A run must be longer than the first delay, and shorter than the longest.
-    let config = HostConfig { alarm_retry_delay_ms: 20, ..HostConfig::default() };
-    let host = TestHost::start_with_config(load_class(&members, &JavaScriptConfig::default()), config);
-    _ = tokio::join!(call_method(&host, "a", "run"), call_method(&host, "a", "run"));
-    assert_eq!(wait_for_log(&host, 2).await, ["done", "done"]);
+    // A run is longer than the first delay. With 1 ms, it is also longer than the longest.
+    for (alarm_retry_delay_ms, call_count) in [(20, 2), (1, 2), (1, 4)] {
+        let config = HostConfig { alarm_retry_delay_ms, ..HostConfig::default() };
+        let host = TestHost::start_with_config(load_class(&members, &JavaScriptConfig::default()), config);
+        futures::future::join_all((0..call_count).map(|_| call_method(&host, "a", "run"))).await;
+        assert_eq!(wait_for_log(&host, call_count).await, vec!["done"; call_count]);
+    }
 }
 
 #[tokio::test]

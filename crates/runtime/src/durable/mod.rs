@@ -38,6 +38,8 @@ pub(crate) struct DurableRun {
     is_interrupted: bool,
     /// Whether the call itself or its instance's constructor caused an interruption, which may then recur in every run.
     has_caused_interruption: bool,
+    /// Whether a resumed run of the call has cancelled another durable call. Such calls are resumed one at a time.
+    has_cancelled_call: bool,
 }
 
 /// A stored call that is not running.
@@ -46,6 +48,8 @@ pub(crate) struct SuspendedCall {
     id: i64,
     fingerprint: Option<Fingerprint>,
     resume_time_ms: u64,
+    /// See [`DurableRun::has_cancelled_call`]. It is not stored.
+    has_cancelled_call: bool,
 }
 
 /// An instance's copy of the stored state. A failed commit drops the instance or restores a [`DurableSnapshot`], so the

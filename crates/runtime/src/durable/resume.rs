@@ -70,14 +70,26 @@ impl EntityState {
             .extend(exempt_calls.filter_map(|(_, call)| Some(call.durable_run.as_ref()?.id)));
     }
 
+    /// Returns when `call` is due. While it waits for another run, that is the time of the next check.
+    fn get_resume_time_ms(&self, slot: &Slot, call: &SuspendedCall, now_ms: u64) -> u64 {
+        let calls = self.instance.iter().flat_map(|instance| instance.activity.calls.values());
+        let mut runs = calls.filter_map(|call| call.durable_run.as_ref());
+        if call.has_cancelled_call && runs.any(|run| run.has_cancelled_call) {
+            return call.resume_time_ms.max(now_ms + slot.get_host().config.alarm_retry_delay_ms.max(1));
+        }
+        call.resume_time_ms
+    }
+
     /// Handles an alarm job of an entity with stored calls, and returns whether the entity's own alarm is to run.
     /// A job delivers one event, so it resumes one call and schedules the next job.
     pub fn resume_next_call(&mut self, slot: &Arc<Slot>) -> bool {
         let state = self.instance.as_ref().and_then(|instance| instance.activity.durable_state.as_ref());
         let Some(state) = state else { return true };
         let (alarms, now_ms) = (&slot.partition.alarms, slot.get_host().environment.get_wall_time_ms());
-        let next_call = state.suspended_calls.iter().copied().min_by_key(|call| call.resume_time_ms);
-        if let Some(call) = next_call.filter(|call| call.resume_time_ms <= now_ms) {
+        let next_call = (state.suspended_calls.iter())
+            .map(|call| (*call, self.get_resume_time_ms(slot, call, now_ms)))
+            .min_by_key(|(_, time_ms)| *time_ms);
+        if let Some((call, _)) = next_call.filter(|(_, time_ms)| *time_ms <= now_ms) {
             // After an error, the alarm queue repeats the job with its own backoff.
             match self.resume_call(slot, call, &mut None) {
                 Ok(()) => alarms.schedule_no_later_than(&slot.key, now_ms),
@@ -85,7 +97,7 @@ impl EntityState {
             }
             return false;
         }
-        let resume_time_ms = next_call.map(|call| call.resume_time_ms);
+        let resume_time_ms = next_call.map(|(_, time_ms)| time_ms);
         if state.alarm_time_ms.is_none_or(|time_ms| time_ms > now_ms) {
             alarms.schedule(&slot.key, resume_time_ms.into_iter().chain(state.alarm_time_ms).min());
             return false;
@@ -111,8 +123,8 @@ impl EntityState {
             return self.send_response(slot, responder, Err(error));
         }
         let mut responder = Some(responder);
-        let result = match call.resume_time_ms.saturating_sub(slot.get_host().environment.get_wall_time_ms())
-        {
+        let now_ms = slot.get_host().environment.get_wall_time_ms();
+        let result = match self.get_resume_time_ms(slot, &call, now_ms).saturating_sub(now_ms) {
             0 => {
                 self.resume_call(slot, call, &mut responder).map_err(|error| create_suspension_error(&error))
             }
@@ -173,6 +185,7 @@ impl EntityState {
             durable_run: Some(Box::new(DurableRun {
                 id: call.id,
                 is_resumed: true,
+                has_cancelled_call: call.has_cancelled_call,
                 ..DurableRun::default()
             })),
             ..PendingCall::default()

@@ -97,7 +97,7 @@ impl ActiveTurn<'_> {
         if self.activity.find_run(Some(cancelled_call_id)).is_some()
             && let Some(run) = self.activity.find_run(Some(cause_call_id)).filter(|run| run.is_resumed)
         {
-            run.has_caused_interruption = true;
+            (run.has_caused_interruption, run.has_cancelled_call) = (true, true);
         }
     }
 
@@ -141,6 +141,7 @@ impl ActiveTurn<'_> {
                 id: run.id,
                 fingerprint: call.fingerprint,
                 resume_time_ms,
+                has_cancelled_call: run.has_cancelled_call,
             });
             self.store.slot.partition.alarms.schedule_no_later_than(&self.store.slot.key, resume_time_ms);
             return Ok(true);
