@@ -19,6 +19,12 @@ static EMPTY_MARKER_PAGE: Page = {
     page
 };
 
+/// The low bits of an encoded alarm, which hold any time of a JavaScript `Date`.
+const ALARM_TIME_MASK: u64 = (1 << 53) - 1;
+/// The high bits of an alarm that stands for unfinished durable calls. The low bits are then the time of the entity's own
+/// alarm, or 0 without one. Only `ProtocolVersion::V3` and later can read it.
+const DURABLE_CALLS_TAG: u64 = 0x5a5 << 53;
+
 /// What is known about an entity after a commit without opening its database.
 /// The default value describes an entity that was never written.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -28,7 +34,7 @@ pub struct EntityMetadata {
     pub page_count: u32,
     /// The rolling checksum: the XOR of the checksums of all pages.
     pub checksum: u64,
-    /// Unix time of the entity's next alarm.
+    /// Unix time of the entity's next alarm, or a result of [`Self::encode_alarm`].
     pub alarm_time_ms: Option<u64>,
     /// The owner's Unix time at the commit. It never decreases within an entity.
     pub commit_time_ms: u64,
@@ -38,6 +44,30 @@ impl EntityMetadata {
     /// Whether the entity has a database.
     pub fn exists(&self) -> bool {
         self.page_count > 0 && !self.has_only_staged_pages()
+    }
+
+    /// Returns `alarm_time_ms` for an entity that its owner must run at `due_time_ms`. The time 0 stands for unfinished
+    /// durable calls, and `own_alarm` is then the entity's own alarm, if that is known.
+    pub fn encode_alarm(due_time_ms: u64, own_alarm: Option<Option<u64>>) -> u64 {
+        match (due_time_ms, own_alarm.map(Option::unwrap_or_default)) {
+            (0, Some(time_ms @ ..=ALARM_TIME_MASK)) => DURABLE_CALLS_TAG | time_ms,
+            // Such a time is 400 million years ahead.
+            _ if due_time_ms & !ALARM_TIME_MASK == DURABLE_CALLS_TAG => {
+                DURABLE_CALLS_TAG + ALARM_TIME_MASK + 1
+            }
+            _ => due_time_ms,
+        }
+    }
+
+    /// The argument `own_alarm` of [`Self::encode_alarm`], if it was encoded.
+    pub fn decode_own_alarm(&self) -> Option<Option<u64>> {
+        let encoded = self.alarm_time_ms.filter(|encoded| encoded & !ALARM_TIME_MASK == DURABLE_CALLS_TAG)?;
+        Some(Some(encoded & ALARM_TIME_MASK).filter(|time_ms| *time_ms > 0))
+    }
+
+    /// The argument `due_time_ms` of [`Self::encode_alarm`].
+    pub fn decode_due_time_ms(&self) -> Option<u64> {
+        self.decode_own_alarm().map_or(self.alarm_time_ms, |_| Some(0))
     }
 
     /// Whether all pages belong to an unfinished import, restore or fork to a name that has no database.

@@ -3,13 +3,11 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::BoxFuture;
 use pindb_protocol::{EntityMetadata, LogEnded, Mutation, Sequence};
 
 use crate::ErrorCode;
-use crate::administration::ListedAlarm;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::web_socket::OutgoingFrame;
@@ -25,8 +23,6 @@ pub(crate) enum Output {
     Response(Responder, CallResult),
     Task(BoxFuture<'static, ()>),
     WebSocketFrame(OutgoingFrame),
-    /// The new value of [`Slot::listed_alarm`].
-    ListedAlarm(ListedAlarm),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -175,7 +171,6 @@ impl Slot {
             Output::Response(responder, result) => responder.send(result),
             Output::Task(task) => drop(self.get_host().tasks.spawn(task)),
             Output::WebSocketFrame(frame) => frame.send(),
-            Output::ListedAlarm(alarm) => self.listed_alarm.store(alarm.0, Relaxed),
         }
     }
 }

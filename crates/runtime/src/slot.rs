@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 use crate::CallError;
 use crate::activation::BUSY_JOB_COUNT;
-use crate::administration::ListedAlarm;
 use crate::gate::OutputGate;
 use crate::host::Host;
 use crate::idempotency::KeyStore;
@@ -82,8 +81,6 @@ pub(crate) struct Slot {
     pub recent_request_count: AtomicU32,
     /// The log's throttle delay for the latest commit (R12).
     pub throttle_delay_ms: AtomicU32,
-    /// The [`ListedAlarm`] of the latest confirmed commit.
-    pub listed_alarm: AtomicU64,
 }
 
 impl Slot {
@@ -101,7 +98,6 @@ impl Slot {
             is_restore_queued: AtomicBool::new(false),
             recent_request_count: AtomicU32::new(0),
             throttle_delay_ms: AtomicU32::new(0),
-            listed_alarm: AtomicU64::new(ListedAlarm::UNKNOWN.0),
         })
     }
 

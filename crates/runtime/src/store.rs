@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pindb_protocol::commit_events::prepend_events;
-use pindb_protocol::{EntityKey, EntityMetadata, LogRecord, Sequence};
+use pindb_protocol::{EntityKey, EntityMetadata, LogRecord, ProtocolVersion, Sequence};
 use pindb_storage::{Database, PreparedCommit, Session};
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
@@ -75,8 +75,10 @@ impl Slot {
 
 pub(crate) struct StoredEntity {
     pub database: Database,
-    /// The state after the latest commit, confirmed or not.
+    /// The state after the latest commit, confirmed or not. Its alarm is decoded.
     pub metadata: EntityMetadata,
+    /// The entity's own alarm, if it is known and `metadata` has the [`RESUME_MARKER`].
+    pub own_alarm: Option<Option<u64>>,
     /// The `Class::migration_digest` of the migrations that the database is known to have.
     pub migration_digest: Option<u64>,
     /// The commit that creates the entity stores them.
@@ -97,7 +99,8 @@ impl StoredEntity {
     pub fn new(database: Database, metadata: EntityMetadata) -> Self {
         Self {
             database,
-            metadata,
+            metadata: EntityMetadata { alarm_time_ms: metadata.decode_due_time_ms(), ..metadata },
+            own_alarm: metadata.decode_own_alarm(),
             migration_digest: None,
             unstored_results: None,
             may_lack_key_store: true,
@@ -122,12 +125,14 @@ impl StoredEntity {
         Ok(self.exists())
     }
 
-    /// Appends the next record to the log. After a success the caller must publish the commit.
+    /// Appends the next record to the log. After a success the caller must publish the commit. `own_alarm` is the next
+    /// value of [`Self::own_alarm`].
     pub fn append_commit(
         &mut self,
         slot: &Arc<Slot>,
         commit: PreparedCommit,
         alarm_time_ms: Option<u64>,
+        own_alarm: Option<Option<u64>>,
         queue_time: Duration,
     ) -> Result<(), CallError> {
         if self.database.is_damaged() {
@@ -139,7 +144,9 @@ impl StoredEntity {
         // The eviction clock skips an entity that is always running.
         self.start_page_release(slot);
         let (host, byte_count) = (slot.get_host(), commit.deltas.len() as u64);
-        let metadata = slot.append_record(&slot.key, self.metadata, commit, alarm_time_ms, queue_time)?;
+        let own_alarm = own_alarm.filter(|_| (host.get_cluster_version)() >= ProtocolVersion::V3);
+        let encoded_alarm = alarm_time_ms.map(|time_ms| EntityMetadata::encode_alarm(time_ms, own_alarm));
+        let metadata = slot.append_record(&slot.key, self.metadata, commit, encoded_alarm, queue_time)?;
         match alarm_time_ms {
             _ if alarm_time_ms == self.metadata.alarm_time_ms => {}
             // The start or end of a durable call sets no new alarm, so the backoff of a failing handler stays.
@@ -148,7 +155,8 @@ impl StoredEntity {
             }
             _ => slot.partition.alarms.schedule(&slot.key, alarm_time_ms),
         }
-        self.metadata = metadata;
+        (self.metadata, self.own_alarm) =
+            (EntityMetadata { alarm_time_ms, ..metadata }, metadata.decode_own_alarm());
         host.metrics.commits.increment(1);
         host.metrics.commit_bytes.increment(byte_count);
         Ok(())
@@ -160,6 +168,8 @@ pub(crate) struct Transaction {
     is_open: bool,
 
     pub alarm_change: Option<Option<u64>>,
+    /// Replaces [`StoredEntity::own_alarm`].
+    pub own_alarm: Option<Option<u64>>,
     /// The JSON of the emitted events, separated by commas.
     pub events: String,
     /// The bucket of the latest idempotency key lookup, until the next insert.
@@ -351,7 +361,8 @@ impl<'a> Store<'a> {
         }
         self.begin()?;
         let (alarm_time_ms, has_alarm_change) = (self.get_alarm_time_ms(), self.has_alarm_change());
-        let Transaction { events, .. } = std::mem::take(&mut self.transaction);
+        let Transaction { events, own_alarm, .. } = std::mem::take(&mut self.transaction);
+        let own_alarm = own_alarm.or(self.stored.own_alarm);
         let prepared = self.session.prepare_commit()?;
         let has_pages = prepared.is_some();
         if !has_pages && !has_alarm_change && events.is_empty() {
@@ -366,8 +377,9 @@ impl<'a> Store<'a> {
             let page_deltas = defer_large_release(commit.deltas, &self.slot.get_host().scheduler);
             commit.deltas = prepend_events(events.as_bytes(), &page_deltas);
         }
-        let result = claim()
-            .and_then(|()| self.stored.append_commit(self.slot, commit, alarm_time_ms, self.queue_time));
+        let result = claim().and_then(|()| {
+            self.stored.append_commit(self.slot, commit, alarm_time_ms, own_alarm, self.queue_time)
+        });
         match result {
             Ok(()) if has_pages => self.session.publish(),
             Err(_) if has_pages => self.session.discard(),

@@ -12,7 +12,6 @@ use pindb_protocol::{EntityKey, Sequence};
 use pindb_storage::{Session, SqlPermissions};
 use tokio::time::Instant;
 
-use crate::administration::ListedAlarm;
 use crate::durable::{RESUME_MARKER, create_suspension_error};
 use crate::gate::Output;
 use crate::idempotency::{Progress, UnstoredResults, begin_erasure, finish_erasure};
@@ -162,7 +161,6 @@ impl<'a> ActiveTurn<'a> {
         let has_started_calls =
             !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls()?;
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
-        let has_durable_calls = self.activity.durable_state.is_some();
         let has_hidden_alarm_change = self.update_resume_marker()?;
         let new_call =
             self.new_call_id.and_then(|call_id| self.activity.calls.get(&call_id)).map(Box::as_ref);
@@ -182,11 +180,6 @@ impl<'a> ActiveTurn<'a> {
         }
         self.activity.effect_count += u64::from(self.store.has_committed || self.has_outputs());
         self.web_sockets.commit();
-        if has_durable_calls && self.store.has_committed {
-            let state = self.activity.durable_state.as_ref();
-            let alarm = state.map_or(ListedAlarm::UNKNOWN, |state| ListedAlarm::new(state.alarm_time_ms));
-            self.store.send_output(Output::ListedAlarm(alarm));
-        }
         let sequence = self.store.get_sequence();
         self.erase_older_results();
         for effect in self.effects.drain(..) {

@@ -187,7 +187,7 @@ async fn restore_database(
         Ok(()) => read_archived_entity(&node, &target.key, restore_target, target.timeout_ms).await,
         Err(error) => Err(error),
     };
-    let alarm_change = source.as_ref().ok().map(|restored| restored.metadata.alarm_time_ms);
+    let alarm_change = source.as_ref().ok().map(|restored| restored.metadata.decode_due_time_ms());
     let options =
         ImportOptions { alarm_change, keeps_idempotency_keys: true, fingerprint, ..ImportOptions::default() };
     replace_database(&node, &target, source, options).await

@@ -96,6 +96,17 @@ async fn a_call_is_resumed_after_a_failover_a_reset_and_a_deploy() {
 }
 
 #[tokio::test]
+async fn a_listing_has_the_alarm_of_an_entity_whose_database_is_unreadable() {
+    let mut host = start_host(BOOKING);
+    host.call_method("Test", "a", "setAlarm", json!([1_u64 << 50])).await.unwrap();
+    spawn_call(&host);
+    wait_for_log(&host, 2).await;
+    host.source.set_error(Some(pindb_protocol::RestoreError::Corrupt("injected".into())));
+    host.fail_over();
+    assert_eq!(get_listed_alarm(&host).await, Some(1 << 50));
+}
+
+#[tokio::test]
 async fn the_alarm_keeps_its_time_and_runs_during_a_call() {
     const ALARM_TIME_MS: u64 = 1 << 50;
     let mut host = start_host(BOOKING);

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -22,27 +21,10 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 const ALARM_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_ALARM_READS: usize = 64;
 
-/// An entity's own alarm time while its metadata has the [`RESUME_MARKER`].
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct ListedAlarm(pub u64);
-
-impl ListedAlarm {
-    pub const UNKNOWN: Self = Self(RESUME_MARKER);
-    const ABSENT: Self = Self(u64::MAX);
-
-    pub fn new(time_ms: Option<u64>) -> Self {
-        time_ms.map_or(Self::ABSENT, |time_ms| Self(time_ms.min(u64::MAX - 1)))
-    }
-}
-
-/// Returns `None` if the time is not in memory and the database cannot be read.
+/// Returns `None` if the database cannot be read.
 async fn read_alarm_time_ms(partitions: &[Arc<Partition>], key: &EntityKey) -> Option<Option<u64>> {
     let partition = partitions.iter().find(|partition| partition.owned.partition.contains(key))?;
     let slot = partition.get_slot(key).ok()?;
-    let alarm = ListedAlarm(slot.listed_alarm.load(Relaxed));
-    if alarm != ListedAlarm::UNKNOWN {
-        return Some((alarm != ListedAlarm::ABSENT).then_some(alarm.0));
-    }
     let response = slot.submit_action(None, Default::default(), |state, slot, responder| {
         let result =
             state.get_stored().read_alarm_time_ms(slot).map(|time_ms| state.create_json_response(&time_ms));
@@ -53,6 +35,10 @@ async fn read_alarm_time_ms(partitions: &[Arc<Partition>], key: &EntityKey) -> O
 
 /// Replaces each [`RESUME_MARKER`] by the entity's own alarm time.
 async fn resolve_alarm_times(partitions: &[Arc<Partition>], listing: &mut EntityListing) {
+    for (_, metadata) in &mut listing.entities {
+        metadata.alarm_time_ms = metadata.decode_own_alarm().unwrap_or(metadata.alarm_time_ms);
+    }
+    // A commit of an earlier protocol version has the time only in the database.
     let marked =
         listing.entities.iter_mut().filter(|(_, metadata)| metadata.alarm_time_ms == Some(RESUME_MARKER));
     let reads = Vec::from_iter(marked.map(async |(key, metadata)| {

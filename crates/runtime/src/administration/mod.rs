@@ -15,7 +15,6 @@ pub use export::DatabaseExport;
 use futures::FutureExt;
 pub use import::ImportOptions;
 pub use inspect::{EntityDescription, SchemaObject};
-pub(crate) use listing::ListedAlarm;
 pub use listing::{EntityListing, ListQuery};
 pub(crate) use migration_inference::find_missing_element;
 use pindb_storage::{Database, PreparedCommit};
@@ -54,11 +53,6 @@ impl EntityState {
         self.web_sockets = Default::default();
         self.get_stored().migration_digest = None;
         if self.get_stored().has_resume_marker() {
-            slot.send_output(
-                self.get_stored().metadata.sequence,
-                true,
-                Output::ListedAlarm(ListedAlarm::UNKNOWN),
-            );
             slot.partition.alarms.schedule(&slot.key, Some(crate::durable::RESUME_MARKER));
         }
     }
@@ -85,8 +79,9 @@ impl EntityState {
         let has_pages = metadata.page_count > 0;
         if has_pages {
             let commit = PreparedCommit { deltas: Default::default(), page_count: 0, checksum: 0 };
-            if let Err(error) =
-                responder.claim().and_then(|()| deleted.append_commit(slot, commit, None, Default::default()))
+            if let Err(error) = responder
+                .claim()
+                .and_then(|()| deleted.append_commit(slot, commit, None, None, Default::default()))
             {
                 return slot.send_output(metadata.sequence, false, Output::Response(responder, Err(error)));
             }

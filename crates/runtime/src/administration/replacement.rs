@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use pindb_protocol::Sequence;
+use pindb_protocol::{EntityMetadata, Sequence};
 use pindb_storage::{Database, Session, Snapshot, StorageError};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -35,6 +35,8 @@ pub(crate) struct Replacement {
     session: Session,
     responder: Responder,
     final_alarm_time_ms: Option<u64>,
+    /// See [`StoredEntity::own_alarm`].
+    final_own_alarm: Option<Option<u64>>,
     summary: Value,
     /// When the replacement began, or last appended a commit.
     progress_time: Instant,
@@ -59,9 +61,13 @@ impl Replacement {
         if is_last {
             self.responder.claim()?;
         }
-        let alarm_time_ms = if is_last { self.final_alarm_time_ms } else { stored.metadata.alarm_time_ms };
+        let (alarm_time_ms, own_alarm) = if is_last {
+            (self.final_alarm_time_ms, self.final_own_alarm)
+        } else {
+            (stored.metadata.alarm_time_ms, stored.own_alarm)
+        };
         stored
-            .append_commit(slot, commit, alarm_time_ms, Default::default())
+            .append_commit(slot, commit, alarm_time_ms, own_alarm, Default::default())
             .inspect_err(|_| self.session.discard())?;
         self.session.publish();
         self.progress_time = Instant::now();
@@ -172,13 +178,23 @@ impl EntityState {
                 Ok(time_ms) => time_ms,
                 Err(error) => return self.send_response(slot, responder, Err(error)),
             };
+        let final_own_alarm = source.as_ref().ok().and_then(|database| {
+            let metadata = EntityMetadata { alarm_time_ms: final_alarm_time_ms, ..Default::default() };
+            StoredEntity::new(database.clone(), metadata).read_alarm_time_ms(slot).ok()
+        });
         let (session, summary) =
             match source.and_then(|source| open_replacement(slot, self.get_stored(), source, options)) {
                 Ok(opened) => opened,
                 Err(error) => return self.send_response(slot, responder, Err(error)),
             };
-        let replacement =
-            Replacement { session, responder, final_alarm_time_ms, summary, progress_time: Instant::now() };
+        let replacement = Replacement {
+            session,
+            responder,
+            final_alarm_time_ms,
+            final_own_alarm,
+            summary,
+            progress_time: Instant::now(),
+        };
         self.exclusive_work = Some(ExclusiveWork::Replacement(Box::new(replacement)));
         (0..MAX_UNCONFIRMED_COMMITS).for_each(|_| slot.enqueue(Job::ContinueReplacement));
     }

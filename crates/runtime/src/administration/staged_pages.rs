@@ -34,7 +34,13 @@ pub(crate) fn spawn_archived_page_cleanups(partition: &Arc<Partition>) {
 fn remove_pages_beside_file(slot: &Arc<Slot>, stored: &mut StoredEntity) -> Result<(), CallError> {
     let session = slot.get_host().storage.open(&stored.database)?;
     if let Some(commit) = session.prepare_staged_page_removal()? {
-        stored.append_commit(slot, commit, stored.metadata.alarm_time_ms, Default::default())?;
+        stored.append_commit(
+            slot,
+            commit,
+            stored.metadata.alarm_time_ms,
+            stored.own_alarm,
+            Default::default(),
+        )?;
         session.publish();
     } else if may_have_staged_pages(&stored.metadata) {
         slot.partition.unstaged_checksums.lock().insert(stored.metadata.checksum);

@@ -2,7 +2,8 @@
 //!
 //! A call is stored by its first transaction, and deleted by the one that stores its result. In between, the alarm time
 //! in the entity's metadata is [`RESUME_MARKER`], so that every new owner opens the entity, and the entity's own alarm
-//! time is in its database. An entity without the marker never reads the tables of this module.
+//! time is in its database, with a copy for listings in the log record.
+//! An entity without the marker never reads the tables of this module.
 
 mod resume;
 mod tables;

@@ -192,6 +192,7 @@ impl ActiveTurn<'_> {
             tables::write_alarm_time(self.store.begin()?, alarm_time_ms)?;
         }
         self.store.transaction.alarm_change = Some(Some(RESUME_MARKER));
+        self.store.transaction.own_alarm = Some(alarm_time_ms);
         Ok(has_alarm_change)
     }
 }
