@@ -69,6 +69,9 @@ impl SharedManifest {
 
 /// Converts the error of an object store request that changed no manifest.
 pub(crate) fn convert_read_error(error: ArchiveError) -> CallError {
+    if error.is_damage() {
+        return CallError::from_damage(error);
+    }
     let code = if matches!(error, ArchiveError::Unavailable(_)) {
         ErrorCode::Unavailable
     } else {

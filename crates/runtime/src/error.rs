@@ -10,6 +10,9 @@ use serde::{Deserialize, Serialize};
 /// passes through peer messages and stored results without a format of its own.
 const EXCEPTION_PREFIX: &str = "\n    exception: ";
 
+/// Ends the message of an `internal` error whose cause is damaged data. Like an exception, it needs no format of its own.
+const DAMAGE_SUFFIX: &str = " (damaged data)";
+
 fn split_message(message: &str) -> (&str, Option<&str>) {
     message
         .rsplit_once(EXCEPTION_PREFIX)
@@ -183,6 +186,16 @@ impl CallError {
         }
     }
 
+    /// An `internal` error whose cause is a corrupt or missing object or page, and not a bug.
+    #[cold]
+    pub fn from_damage(cause: impl fmt::Display) -> Self {
+        Self::not_applied(ErrorCode::Internal, format!("{cause}{DAMAGE_SUFFIX}"))
+    }
+
+    pub fn is_damage(&self) -> bool {
+        self.code == ErrorCode::Internal && self.message.ends_with(DAMAGE_SUFFIX)
+    }
+
     #[cold]
     pub fn unknown_class(name: &str) -> Self {
         Self::not_applied(ErrorCode::UnknownClass, format!("the application has no class {name:?}"))
@@ -271,7 +284,8 @@ impl From<StorageError> for CallError {
             StorageError::Sql(_) | StorageError::TransactionAborted => ErrorCode::SqlError,
             StorageError::MemoryShortage => return Self::overloaded(&error.to_string()),
             StorageError::InvalidImport(_) => ErrorCode::BadRequest,
-            StorageError::Corrupt(_) | StorageError::InvalidState(_) => ErrorCode::Internal,
+            StorageError::Corrupt(_) => return Self::from_damage(error),
+            StorageError::InvalidState(_) => ErrorCode::Internal,
             _ => ErrorCode::Unavailable,
         };
         Self::not_applied(code, error.to_string())
@@ -281,11 +295,12 @@ impl From<StorageError> for CallError {
 impl From<RestoreError> for CallError {
     #[cold]
     fn from(error: RestoreError) -> Self {
-        let code = match error {
-            RestoreError::Unavailable(_) | RestoreError::Invalid(_) => ErrorCode::Unavailable,
-            RestoreError::Corrupt(_) => ErrorCode::Internal,
-        };
-        Self::not_applied(code, error.to_string())
+        match error {
+            RestoreError::Unavailable(_) | RestoreError::Invalid(_) => {
+                Self::not_applied(ErrorCode::Unavailable, error.to_string())
+            }
+            RestoreError::Corrupt(_) => Self::from_damage(error),
+        }
     }
 }
 

@@ -51,6 +51,8 @@ impl IntoResponse for ApiError {
             message: &'a str,
             outcome: Outcome,
             #[serde(skip_serializing_if = "Option::is_none")]
+            reason: Option<&'a str>,
+            #[serde(skip_serializing_if = "Option::is_none")]
             retry_after_ms: Option<u64>,
             #[serde(skip_serializing_if = "Option::is_none")]
             exception: Option<&'a RawValue>,
@@ -71,8 +73,10 @@ impl IntoResponse for ApiError {
         metrics::counter!("pindb_http_errors_total", "code" => code.as_str()).increment(1);
         let status =
             StatusCode::from_u16(code.get_http_status()).expect("each error code has a valid status");
-        let body =
-            Body { error: Fields { code, message, outcome, retry_after_ms, exception, owner: self.owner } };
+        let reason = self.error.is_damage().then_some("damaged_data");
+        let body = Body {
+            error: Fields { code, message, outcome, reason, retry_after_ms, exception, owner: self.owner },
+        };
         let mut response = (status, Json(body)).into_response();
         if retry_after_ms.is_some() || status == StatusCode::TOO_MANY_REQUESTS {
             let seconds = retry_after_ms.unwrap_or_default().div_ceil(1000).max(1);
@@ -83,5 +87,28 @@ impl IntoResponse for ApiError {
         }
         response.extensions_mut().insert(LoggedError(self.error));
         response
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use pindb_archive::ArchiveError;
+    use pindb_protocol::RestoreError;
+    use serde_json::{Value, json};
+
+    use super::*;
+    use crate::shared_manifest::convert_read_error;
+
+    #[tokio::test]
+    async fn an_internal_error_tells_damaged_data_from_a_bug() {
+        for (error, expected_reason) in [
+            (convert_read_error(ArchiveError::NotFound("segments/1".into())), json!("damaged_data")),
+            (RestoreError::Corrupt("checksum mismatch".into()).into(), json!("damaged_data")),
+            (CallError::unknown(ErrorCode::Internal, "the reply is empty"), Value::Null),
+        ] {
+            let body = axum::body::to_bytes(ApiError::from(error).into_response().into_body(), 1024).await;
+            let error = &serde_json::from_slice::<Value>(&body.unwrap()).unwrap()["error"];
+            assert_eq!((&error["code"], &error["reason"]), (&json!("internal"), &expected_reason));
+        }
     }
 }
