@@ -70,6 +70,19 @@ async fn a_constructor_can_write_before_a_read_only_call() {
 }
 
 #[tokio::test]
+async fn the_seed_rows_that_a_read_only_call_returns_are_durable() {
+    for value in ["'constant'", "crypto.randomUUID()"] {
+        let mut host = start_class(&format!(
+            "constructor(ctx, env) {{ super(ctx, env); if (this.readLog().length === 0) this.append({value}); }}"
+        ));
+        let expected = call_read_only(&host, "a", "readLog").await.unwrap();
+        assert_eq!(host.run_sql("Test", "a", "SELECT value FROM log").await.unwrap(), json!([expected]));
+        host.fail_over();
+        assert_eq!(call_read_only(&host, "a", "readLog").await.unwrap(), expected);
+    }
+}
+
+#[tokio::test]
 async fn other_calls_write_while_a_read_only_call_waits() {
     let host = start_class(
         "async readAfterWrite() { while (this.readLog().length === 0) await scheduler.wait(1); return this.readLog(); }
