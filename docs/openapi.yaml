@@ -1119,6 +1119,7 @@ components:
         code: { type: string, enum: [bad_request, cursor_expired, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, transaction_closed, stream_expired, quarantined, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
         message: { type: string }
         outcome: { type: string, enum: [not_applied, unknown] }
+        reason: { type: string, enum: [damaged_data], description: "With internal, if the cause is a corrupt or missing object or page." }
         retry_after_ms: { type: integer }
         exception: { type: object, additionalProperties: true, description: "The name, message, own fields and cause of a JavaScript exception, with application_error." }
         owner: { type: string, description: "The owner's node id, with not_owner." }

@@ -34,6 +34,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [sql-semantics](sql-semantics.md) | Connection state, table rebuilds, batons and dumps |
 | | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
+| | [key-stores](key-stores.md) | Durable idempotency keys for a name that has no database |
 | Archive | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
 | | [archive-interference](archive-interference.md) | Uploads, checkpoints and compactions beside calls on a 2-core host, and their bytes |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |

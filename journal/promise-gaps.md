@@ -26,10 +26,10 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
   owner's copy. That the store keeps what it acknowledged is an assumption in docs/guarantees.md. A second copy of each
   manifest would survive damage to one, at another put per change; it was not tried (`damaged_manifest_is_unrecoverable`).
 - **GP8, at most once for a key.** [Keys outlast an import, a restore and a deletion](bugs/known_keyed_write_reapplied_after_replacement.md),
-  the last for 10 minutes. The command's help and the API's pages now name the lifetime. Without conditions the promise is impossible:
+  for their whole lifetime. The command's help and the API's pages now name the lifetime. Without conditions the promise is impossible:
   an arbitrary key can be told from a new one only while it is stored, and keys that never expire would make a bounded database grow without
-  limit. A result can hold deleted rows, so returning it after a deletion contradicts erasure. Not tried: keeping a deleted entity's keys for
-  the whole lifetime, and keeping results across an import (`retry_does_not_get_first_result`).
+  limit. A result can hold deleted rows, so returning it after a deletion contradicts erasure. The same holds for an import.
+  A restore [keeps results](bugs/retry_does_not_get_first_result.md) (`retry_does_not_get_first_result`).
 - **GP10, calls finish in moves and deploys.** Moves, deploys and shutdowns now also wait for WebSocket handlers and `waitUntil`. The waits
   stay at 5 s and 20 s, which docs/placement.md and docs/deployment.md now name. A shutdown needs a bound, since its supervisor kills the process.
   A move or deploy could wait until each running call's deadline, which is at most an hour. That was not tried: calls that are held back during
@@ -60,9 +60,9 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
   has three of the five relays, and so a quorum (`write_is_acknowledged_within_one_site`). A write could also wait for the other site. That
   was not tried: every write would pay the round trip between the sites, and the loss of either would stop all writes.
 - **GP11, read-only requests.** Migrations and the constructor run once for whichever event comes first
-  (`read_only_call_runs_writing_constructor`). Refusing their writes would fail every read of an entity after a deploy. They could instead be
-  rolled back after the read, which was not tried: each read would repeat a migration of up to 10 minutes until the first write.
+  (`read_only_call_runs_writing_constructor`). Refusing their writes would fail every read of an entity after a deploy. A rollback
+  after the read [was built, and gave wrong answers](bugs/read_only_call_runs_writing_constructor.md).
   docs/http-api.md now has the exception that docs/runtime.md had.
 - **GP12, `internal`.** It is a bug or a damaged object. A retry repairs neither, and no client retries it. docs/http-api.md now agrees.
-  A separate code for damage was not tried; 0.3.0 documents `internal` for the change feed (`missing_segment_is_reported_as_bug`).
+  0.3.0 documents `internal` for the change feed, so damage has [a separate field](bugs/missing_segment_is_reported_as_bug.md) and no code of its own.
 - **GP14, old buckets.** [The internal tables of 0.1.0 are now converted](bugs/first_format_version_is_refused.md).

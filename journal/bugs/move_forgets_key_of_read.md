@@ -4,7 +4,7 @@
 - **Symptom:** A keyed "SELECT, then DELETE if found" ran on a new name. After a move and an insert, its retry deleted the row.
 - **Cause:** Until the first commit, the result was only in the cached state of the entity.
 - **Fix:** The host keeps a copy outside entities and partitions, which an activation loads, so evictions and splits keep it. A planned move sends the partition's copies before its claim, and sends no claim if that fails. Costs: up to 1/16 of `host.cache_mib` of further memory, one round trip per MiB in a move, and a new request in protocol version 3.
-- **Still open:** A failover forgets the result, as do an overflow of that memory and a claim by a third host after a failed move. To the successor of a dead owner, the retry is identical to a first request unless the read has stored something on other machines, which the manual rules out. These designs were considered and not built:
+- **Left open, and since [fixed](failover_forgets_key_of_read.md) by key stores, which replace this fix:** A failover forgets the result, as do an overflow of that memory and a claim by a third host after a failed move. To the successor of a dead owner, the retry is identical to a first request unless the read has stored something on other machines, which the manual rules out. These designs were considered and not built:
   - A commit creates the entity, so every `call` on an absent name would be listed, and would block an import.
   - A record without pages is a deletion to the change feed and to exports, and raises the sequence of a name that was never written.
   - A hidden entity for keys makes each such read a write, and makes the first keyed call of every entity depend on that entity.

@@ -4,7 +4,7 @@ Input: a keyed call is resent after its entity was replaced by its own export. A
 `host.idempotency_lifetime_seconds` and later keyed calls. The control resends a call at once.
 Expected: each retry gets the first result.
 Got: `call_interrupted` after the import, and a second write after the lifetime.
-Cause: a replacement, a deletion and `deleteAll()` erase stored results, and keys expire to bound their size.
+Cause: an import, a deletion and `deleteAll()` erase stored results, and keys expire to bound their size.
 """
 
 import time

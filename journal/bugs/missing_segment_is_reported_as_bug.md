@@ -1,0 +1,8 @@
+# A missing segment was reported like a bug
+
+- **Found by:** a model that compared the promises and had not written pindb.
+- **Symptom:** The change feed answered `internal` for a missing segment, and no program could tell that from a bug.
+- **Cause:** The API had one code for both.
+- **Fix:** Such an error also has `"reason": "damaged_data"`, as has that of a damaged entity. The code stays, because 0.3.0 documents it for the feed. Between nodes the reason is a
+  suffix of the message, so no message format changes.
+- **Test:** `an_internal_error_tells_damaged_data_from_a_bug`. It replaces the case, which required another code and so contradicted the manual of 0.3.0.
