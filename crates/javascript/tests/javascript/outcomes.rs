@@ -107,7 +107,7 @@ async fn a_keyed_deletion_on_a_new_name_stores_its_key() {
 
 #[tokio::test]
 async fn a_first_commit_that_changes_no_row_stores_the_keys_of_the_deleted_entity() {
-    let host = start_class("run() { this.append(1); return 1; }");
+    let host = start_class("run() { this.append(1); }");
     call_with_key(&host, "run").await.unwrap();
     let key = EntityKey::new("Test", "a").unwrap();
     host.execute_json(Request::new(key, Operation::Delete)).await.unwrap();

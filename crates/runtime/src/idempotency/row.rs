@@ -85,6 +85,10 @@ impl ResultRow {
         if let Value::Real(seconds) = self.time { Some((seconds * 1000.0) as u64) } else { None }
     }
 
+    pub(super) fn without_result(self) -> Self {
+        Self { status: ERASED, body: Bytes::new(), ..self }
+    }
+
     /// The result `null` holds no data, and stays.
     pub(super) fn erase_result(&mut self) {
         if !matches!(&*self.body, b"" | b"null") {

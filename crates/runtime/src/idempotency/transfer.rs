@@ -145,7 +145,7 @@ impl StoredEntity {
         let (host, mut rows) = (slot.get_host(), Vec::new());
         let result =
             visit_keys(host, deleted_database, self.metadata.sequence, KeyOrder::NewestFirst, false, |row| {
-                rows.push(row);
+                rows.push(row.without_result());
                 Ok(rows.len() < UnstoredResults::MAX_ROW_COUNT)
             });
         rows.reverse();
@@ -164,7 +164,7 @@ impl StoredEntity {
             if rows.len() * row.get_byte_count() >= BYTES_PER_TRANSACTION {
                 slot.write_key_store(&std::mem::take(&mut rows))?;
             }
-            rows.push(row);
+            rows.push(row.without_result());
             Ok(true)
         };
         let result = visit_keys(host, deleted_database, sequence, KeyOrder::OldestFirst, false, store_row);

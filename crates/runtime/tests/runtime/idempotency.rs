@@ -189,10 +189,13 @@ async fn a_replacement_keeps_the_keys_of_the_old_database() {
 }
 
 #[tokio::test]
-async fn the_result_null_outlasts_a_deletion() {
+async fn the_result_null_outlasts_any_replacement() {
     let (host, request) = (start_host(), with_key(create_call("setAlarm", json!([3_600_000])), "key"));
     let expected = host.runtime.execute(request.clone()).await.unwrap();
-    host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+    host.archive_log();
+    let restored =
+        pindb_protocol::PartitionSource::restore_entity(&*host.source, &request.key).await.unwrap();
+    host.runtime.restore_database(&request.key, restored, Default::default()).await.unwrap();
     assert_eq!(host.runtime.execute(request).await.unwrap(), expected);
 }
 

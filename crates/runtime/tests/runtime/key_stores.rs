@@ -190,3 +190,19 @@ async fn the_key_store_is_not_written_before_a_deletion_is_confirmed() {
     host.log.set_paused(false);
     assert_eq!(read.await.unwrap().unwrap().sequence.0, 2);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "older than archive.retention_seconds")]
+async fn a_failover_right_after_a_deletion_keeps_the_keys_with_a_short_retention() {
+    let mut host = start_simulated_host(HostConfig::default());
+    host.source.set_retention(Duration::from_secs(60));
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    host.log.set_paused(true);
+    let deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
+    run_until_idle().await;
+    host.log.confirm_next();
+    deletion.await.unwrap().unwrap();
+    host.fail_over();
+    host.source.delete_history();
+    host.runtime.execute(create_keyed_read(0, 8)).await.unwrap();
+}
