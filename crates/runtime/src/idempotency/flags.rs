@@ -53,6 +53,10 @@ pub(crate) fn write_flag(
             store.get_sequence(),
             host.environment.get_wall_time_ms(),
         );
+        if host.can_write_key_stores() {
+            claim().and_then(|()| store.slot.write_key_store(std::slice::from_ref(&row)))?;
+        }
+        // A lookup finds this copy first, so it must replace that of a deleted database.
         store.stored.keep_rows(host, vec![row], UnstoredResults::insert_deleted_row);
         return Ok(());
     }

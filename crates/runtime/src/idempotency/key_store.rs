@@ -185,8 +185,9 @@ impl Slot {
                         continue;
                     }
                     ResultRow::delete(session, row_id)?;
+                    bucket.remove_row_id(session, row_id)?;
                 }
-                row.insert_into(session, Some(bucket))?;
+                row.insert_into(session, None)?;
             }
             Ok(session.prepare_commit()?)
         })?;
