@@ -97,6 +97,7 @@ impl HostLog {
             node_context: context,
             sent_byte_counter: metrics::counter!("pindb_log_sent_bytes_total"),
         });
+        log.mark_remote_members(&mut log.writer.lock());
         register_service(&log.context, Service::LogWriter, &log, |log, sender, message, _| {
             log.update_writer(|writer, now| writer.handle_message(now, sender, message));
         });
@@ -216,7 +217,10 @@ impl HostLog {
                 let log = self.clone();
                 self.context.tasks.spawn(async move {
                     let proposal = log.selector.select_relays(&members, &excluded);
-                    log.update_writer(|writer, now| writer.propose_ensemble(now, proposal));
+                    log.update_writer(|writer, now| {
+                        writer.propose_ensemble(now, proposal);
+                        log.mark_remote_members(writer);
+                    });
                 });
             }
             Action::Ended { is_closed } => {
@@ -224,6 +228,13 @@ impl HostLog {
                 self.context.tasks.cancel();
             }
         }
+    }
+
+    fn mark_remote_members(&self, writer: &mut Writer) {
+        let NodeContext { network, site, .. } = &self.context;
+        writer.mark_remote_members(|node_id| {
+            network.get_address(node_id).is_some_and(|peer| peer.site != *site)
+        });
     }
 
     fn publish_ensemble(&self, ensemble: Ensemble) {

@@ -121,11 +121,12 @@ impl<T> LogWriter<T> {
         let ByteCounts { total: bytes, fragments } = self.tail.count_bytes(assigned_index, self.commit_index);
         let is_awaited =
             waiters.iter().any(|(index, _)| assigned_index < *index && *index <= self.commit_index);
+        let delays_change = assigned_index < self.membership.get_required_archive_index(self.commit_index);
         let is_final = self.state == State::Draining && self.is_drained_to(self.commit_index);
         let interval = Duration::from_millis(self.config.segment_interval_ms)
             .min(Duration::from_secs(self.config.max_unarchived_seconds) / 4);
         let is_space_short = bytes >= self.get_free_bytes(now) / PRESSURE_DIVISOR;
-        let delay = if is_awaited || is_final || bytes >= self.config.segment_kib << 10 {
+        let delay = if is_awaited || delays_change || is_final || bytes >= self.config.segment_kib << 10 {
             Duration::ZERO
         } else if is_space_short {
             interval.min(PRESSURE_INTERVAL)
@@ -136,7 +137,7 @@ impl<T> LogWriter<T> {
         };
         let is_bulk_load = fragments > (self.config.segment_kib << 10) / 2;
         let has_backlog = is_bulk_load || is_space_short || has_refused_commit || !uploads.is_empty();
-        let is_urgent = has_backlog || !waiters.is_empty() || self.state == State::Draining;
+        let is_urgent = has_backlog || delays_change || !waiters.is_empty() || self.state == State::Draining;
         Some((self.tail.get_creation_time(assigned_index.next())? + delay, is_urgent))
     }
 

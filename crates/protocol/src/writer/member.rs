@@ -18,6 +18,8 @@ pub(super) struct Member {
     pub instance: NodeInstance,
     pub is_recorded: bool,
     pub is_candidate: bool,
+    /// Whether the relay is outside the writer's site.
+    pub is_remote: bool,
     /// The last batch that was sent. It moves back for a retransmission.
     pub sent_index: BatchIndex,
     /// Every batch up to this index is synced on the relay or archived.
@@ -50,6 +52,7 @@ impl Member {
             instance,
             is_recorded: false,
             is_candidate: false,
+            is_remote: false,
             sent_index: archived_index,
             durable_index: archived_index,
             credit_end_offset: u64::MAX,

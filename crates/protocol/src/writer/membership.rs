@@ -85,6 +85,41 @@ impl Membership {
         select_quorum_value(self.members.iter().filter(|member| member.is_candidate).map(get_value))
     }
 
+    /// The highest index that every ensemble that counts has confirmed.
+    pub fn get_confirmed_index(&self) -> BatchIndex {
+        let index = self.get_quorum_value(|member| member.durable_index);
+        let index = self.limit_to_remote_index(index, |member| member.is_recorded);
+        if self.is_joint() || self.is_recording() {
+            self.limit_to_remote_index(index, |member| member.is_candidate)
+        } else {
+            index
+        }
+    }
+
+    /// If the writer's site has a quorum and two members are outside it, one of the two must hold a batch too.
+    ///
+    /// Silent members still count, since the writer's site may be cut off. An ensemble change drops them. Slow members
+    /// are not dropped without a replacement, so they do not count.
+    fn limit_to_remote_index(&self, index: BatchIndex, is_member: impl Fn(&Member) -> bool) -> BatchIndex {
+        let iterate_remote_members =
+            || self.members.iter().filter(|member| member.is_remote && is_member(member));
+        let is_required = iterate_remote_members().count() == ENSEMBLE_SIZE - WRITE_QUORUM
+            && iterate_remote_members().any(|member| member.is_healthy() || !member.is_responsive());
+        let remote_index = iterate_remote_members().map(|member| member.durable_index).max();
+        remote_index.filter(|_| is_required).map_or(index, |remote_index| remote_index.min(index))
+    }
+
+    /// The index that must be archived before the candidate drops the last one or two remote members for their silence.
+    /// A recovery ignores former members, so the batches that they hold would otherwise depend on the writer's site.
+    pub fn get_required_archive_index(&self, commit_index: BatchIndex) -> BatchIndex {
+        let iterate_remote_members = || self.members.iter().filter(|member| member.is_remote);
+        let is_required = self.candidate.is_some()
+            && iterate_remote_members().count() < WRITE_QUORUM
+            && iterate_remote_members().all(|member| !member.is_candidate && !member.is_responsive());
+        let remote_indexes = iterate_remote_members().map(|member| member.durable_index);
+        if is_required { remote_indexes.max().unwrap_or_default().min(commit_index) } else { BatchIndex(0) }
+    }
+
     pub fn is_recording(&self) -> bool {
         matches!(self.candidate, Some((_, Phase::Recording)))
     }
@@ -165,8 +200,10 @@ impl Membership {
             return None;
         }
         let is_usable = self.get_candidate_value(Member::is_healthy)
+            && self.get_required_archive_index(commit_index) <= tail.get_archived_index()
             && self.members.iter().all(|member| member.is_recorded || member.granted_round.number > 0);
         let candidate_index = self.get_candidate_value(|member| member.durable_index);
+        let candidate_index = self.limit_to_remote_index(candidate_index, |member| member.is_candidate);
         let recorded_index = self.get_recorded_value(|member| member.durable_index);
         let is_near = tail.get_creation_time(candidate_index.next()).map(|time| time + MAX_CANDIDATE_LAG)
             >= tail.get_creation_time(recorded_index);

@@ -226,6 +226,13 @@ impl<T> LogWriter<T> {
         }
     }
 
+    /// Marks the members that are outside the writer's site. The caller repeats this after each `propose_ensemble`.
+    pub fn mark_remote_members(&mut self, is_remote: impl Fn(&NodeId) -> bool) {
+        for member in &mut self.membership.members {
+            member.is_remote = is_remote(&member.instance.node_id);
+        }
+    }
+
     fn request_due_selection(&mut self, now: Duration) {
         if !self.membership.is_recording()
             && (self.next_selection_time <= now || self.membership.needs_replacement())
@@ -331,7 +338,7 @@ impl<T> LogWriter<T> {
     }
 
     fn advance_commit_index(&mut self, now: Duration) {
-        let quorum_index = self.membership.get_quorum_value(|member| member.durable_index);
+        let quorum_index = self.membership.get_confirmed_index();
         while self.commit_index < quorum_index {
             self.commit_index = self.commit_index.next();
             if let Some(send_time) = self.tail.get_creation_time(self.commit_index) {

@@ -6,4 +6,5 @@ mod ensemble_change;
 mod failover;
 mod harness;
 mod relay;
+mod remote_members;
 mod write_path;

@@ -1,10 +1,10 @@
 """To survive the loss of a site, an acknowledged write must have left that site.
 
-Input: a cluster of two sites, with the owner and three relays in the first. The object store fails, and no node of the
-first site reaches the second. The control is a write before these faults.
-Expected: a write is not acknowledged.
-Got: 200, although only the first site can have the write.
-Cause: any three relays are a quorum, whatever their sites.
+Input: a cluster of two sites, with the owner and three relays in the first. No node of the first site reaches the
+second, but all reach the object store. The control is a write before that fault.
+Expected: a write is not acknowledged before it is archived.
+Got: 200, although only the first site has the write.
+Cause: the owner drops the two silent relays, since writes must continue with any two relays down.
 """
 
 from harness import Verdict, run_case, start_cluster, wait_until
@@ -19,11 +19,13 @@ def check_case() -> Verdict:
     with start_cluster(topology=TOPOLOGY) as cluster:
         wait_until(lambda: len(cluster.get_location(ENTITY)["relays"]) == 5, "five relays", 40)
         cluster.call_method(ENTITY, "appendValue", 1).require_success()
-        cluster.set_faults("/object-store", error_fraction=1)
         for index in range(1, 5):
             cluster.set_faults(f"/nodes/node-{index}", blocked_nodes=["node-5", "node-6"])
         response = cluster.call_method(ENTITY, "appendValue", 2)
-    return Verdict(response.status != 200, f"a write that could not leave its site got {response}")
+        cluster.kill_node("node-1")
+        archived_sequence = cluster.get_archived_sequence()
+    is_safe = response.status != 200 or archived_sequence >= response.json["sequence"]
+    return Verdict(is_safe, f"a write that could not reach the other site got {response}, with {archived_sequence=}")
 
 
 if __name__ == "__main__":
