@@ -116,7 +116,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Export(arguments) => export::export_entity(&archive, &partitions, arguments).await,
         Command::ExportAll { arguments, wait } => {
-            // A full export may run without access to the nodes. An incremental one would omit their writes for good.
+            // A full export must work when the cluster is gone. An incremental one would omit unarchived writes for good.
             let is_full = arguments.since.is_none();
             // The archived commits are exported even if later ones are missing.
             let wait_result = wait_for_acknowledged_writes(&archive, &config, &wait, is_full).await;

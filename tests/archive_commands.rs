@@ -137,7 +137,7 @@ async fn an_export_that_cannot_ask_the_hosts_waits_for_a_segment_interval() {
 }
 
 #[tokio::test]
-async fn an_incremental_export_that_cannot_ask_the_hosts_succeeds_only_if_they_have_stopped() {
+async fn an_incremental_export_that_cannot_ask_the_hosts_fails() {
     let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
     let mut config: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
     config.retain(|section, _| section == "object_store");
@@ -158,11 +158,35 @@ async fn an_incremental_export_that_cannot_ask_the_hosts_succeeds_only_if_they_h
         }
     };
     tokio::select! {
-        output = export_changes("running") => output.expect_failure("the cluster is running"),
+        output = export_changes("running") => output.expect_failure("no node answered"),
         () = insert_notes => {}
     }
     cluster.destroy_nodes(&NODE_IDS).await;
-    export_changes("stopped").await.expect_success();
+    export_changes("stopped").await.expect_failure("no node answered");
+    let catalog = std::fs::read_to_string(cluster.get_data_directory().join("stopped/entities.jsonl")).unwrap();
+    assert_eq!(catalog.lines().count(), 1);
+}
+
+#[tokio::test]
+async fn a_backup_of_silent_nodes_needs_archived_only() {
+    let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
+    execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
+    NODE_IDS.iter().for_each(|node_id| cluster.send_signal(node_id, Signal::STOP));
+    let back_up =
+        async |options| run_copy_command(&cluster, &config_path, ["backup", "backup"], options).await;
+    back_up(&[]).await.expect_failure("no node answered");
+    cluster.destroy_nodes(&NODE_IDS).await;
+    back_up(&[]).await.expect_failure("no node answered");
+    back_up(&["--archived-only"]).await.expect_success();
+}
+
+#[tokio::test]
+async fn a_cluster_that_was_shut_down_is_backed_up_whole() {
+    let (cluster, config_path) = start_source_cluster(&["--nodes", "4", "--sites", "4"]).await;
+    execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
+    futures::future::join_all(NODE_IDS.map(|node_id| cluster.stop_process(node_id, Signal::TERM))).await;
+    let output = run_copy_command(&cluster, &config_path, ["backup", "backup"], &[]).await;
+    assert!(output.expect_success().contains("Verified 1 entities"));
 }
 
 #[tokio::test]

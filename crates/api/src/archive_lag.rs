@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use pindb_executor::Environment;
 use pindb_protocol::{LogId, NodeId};
-use pindb_runtime::CallError;
+use pindb_runtime::{CallError, ListQuery};
 use pindb_transport::Network;
 use serde::{Deserialize, Serialize};
 
@@ -63,7 +63,7 @@ pub async fn query_archive_lag(
 }
 
 /// Returns upper bounds on the lags of `hosts` from their latest metric samples, which `node_id` collects. Nodes below
-/// protocol version 3 answer no other query for the lag.
+/// protocol version 3 answer no other query for the lag. The result omits the hosts that have no running log.
 pub async fn query_sampled_archive_lags(
     network: &dyn Network,
     environment: &dyn Environment,
@@ -76,7 +76,12 @@ pub async fn query_sampled_archive_lags(
         let previous = samples.get(1).map(|sample| &sample.activity);
         Some((host, compute_lag_bound(&samples.first()?.activity, previous, now_ms)?))
     });
-    Ok(lags.collect())
+    let mut lags = BTreeMap::from_iter(lags);
+    // A log can end before its gauges show a commit. A listing has partitions only if a quorum confirms their log.
+    let query = ListQuery { class: Some(String::new()), ..ListQuery::default() };
+    let listings = query_through_delegate(network, node_id, lags.keys().cloned().collect(), &query).await?;
+    lags.retain(|host, _| listings.get(host).is_some_and(|listing| !listing.partitions.is_empty()));
+    Ok(lags)
 }
 
 /// The gauges keep their values after the log has ended. With unarchived commits, only a change since `previous`

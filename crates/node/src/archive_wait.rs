@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use pindb_api::{ArchiveLag, query_archive_lag, query_sampled_archive_lags};
@@ -36,11 +36,11 @@ const UPLOAD_TIMEOUT: Duration = Duration::from_secs(20);
 /// The time for the first reply of any coordinator, beyond `log.segment_interval_ms`.
 const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// Waits until the present commits are archived, and fails if a running cluster does not confirm that in time. Returns
-/// false if it is unknown for some logs and nothing shows that a node runs, as when the cluster was killed. It writes
-/// nothing to the bucket.
+/// Waits until the present commits are archived, and fails unless each log's host confirms that in time or the log is
+/// closed. It writes nothing to the bucket.
 ///
-/// If no node answers, a change of the logs' manifests shows that one runs. `accepts_unreachable_cluster` ignores that.
+/// Returns false instead of failing if `archive` is another tool's copy, or if `accepts_unreachable_cluster` and no node
+/// has answered.
 pub async fn wait_until_archived(
     archive: &Archive,
     config: &NodeConfig,
@@ -50,14 +50,13 @@ pub async fn wait_until_archived(
     if read_identity(archive).await.ok().flatten().is_some_and(|identity| identity.copy_state.is_some()) {
         return Ok(true);
     }
-    let (log_ids, has_all_logs) = list_owned_logs(archive).await.context("cannot list the hosts' logs")?;
+    let (log_ids, damage) = list_owned_logs(archive).await?;
     let ages = log_ids.into_iter().map(|id| (id, None)).collect();
     let mut logs = PendingLogs { archive, start_time, ages, has_reached_node: false };
     logs.remove_closed_logs(&[]).await;
-    let initial_manifests = logs.list_manifests();
     let segment_interval = Duration::from_millis(config.log.segment_interval_ms);
     // A running cluster also gives no reply during an election, behind a firewall, or with another secret. Its healthy
-    // hosts archive their commits before this deadline, which changes their manifests.
+    // hosts archive their commits before this deadline.
     let reply_timeout = segment_interval + FIRST_REPLY_TIMEOUT;
     logs.repeat_polls(reply_timeout, segment_interval + UPLOAD_TIMEOUT, async |logs, timeout| {
         let tasks = TaskScope::new();
@@ -67,22 +66,37 @@ pub async fn wait_until_archived(
     })
     .await
     .context("cannot find the coordinators")?;
-    if logs.check_completion().await? {
-        return Ok(has_all_logs);
+    if !logs.ages.is_empty()
+        && let (log_ids, None) = list_owned_logs(archive).await?
+    {
+        // A host below protocol version 3 confirms nothing once its last partition has moved.
+        logs.ages.retain(|log_id, _| log_ids.contains(log_id));
+    }
+    let is_confirmed = logs.check_completion().await?;
+    if is_confirmed && damage.is_none() {
+        return Ok(true);
     }
     // The nodes that a copy names run on the original bucket.
-    if !is_copied_bucket(archive, config).await {
-        let hosts =
-            Vec::from_iter(logs.list_manifests().iter().map(|log| log.writer.node_id.to_string())).join(", ");
-        ensure!(
-            !logs.has_reached_node
-                && (accepts_unreachable_cluster || logs.list_manifests() == initial_manifests),
-            "the cluster is running, but the hosts [{hosts}] have not confirmed that their acknowledged writes are \
-             archived; check `pindb recovery list`, the cluster secret and the access to the nodes' peer ports, or add \
-             --archived-only to omit unarchived writes"
-        );
+    if accepts_unreachable_cluster && (is_confirmed || !logs.has_reached_node)
+        || is_copied_bucket(archive, config).await
+    {
+        return Ok(false);
     }
-    Ok(false)
+    if let Some(error) = damage {
+        return Err(error).context("the archive is damaged, so a partition's host is unknown");
+    }
+    let hosts =
+        Vec::from_iter(logs.list_manifests().iter().map(|log| log.writer.node_id.to_string())).join(", ");
+    ensure!(
+        !logs.has_reached_node,
+        "the cluster is running, but the hosts [{hosts}] have not confirmed that their acknowledged writes are \
+         archived; check `pindb recovery list`, or add --archived-only to omit unarchived writes"
+    );
+    bail!(
+        "no node answered, and the open logs of the hosts [{hosts}] may have acknowledged writes that are not archived; \
+         start the nodes, check the cluster secret and the access to their peer ports, or add --archived-only to omit \
+         unarchived writes"
+    )
 }
 
 /// A damaged or incomplete bucket must not prevent an export, but any other error could hide a running host.
@@ -90,17 +104,20 @@ fn collect_intact<T>(results: Vec<Result<T, ArchiveError>>) -> Result<Vec<T>, Ar
     results.into_iter().filter(|result| !result.as_ref().is_err_and(ArchiveError::is_damage)).collect()
 }
 
-/// The logs of the partitions' owners, and whether every manifest was intact. The commits of earlier owners were
+/// The logs of the partitions' owners, and the error of a damaged manifest. The commits of earlier owners were
 /// archived before the claims.
-async fn list_owned_logs(archive: &Archive) -> Result<(BTreeSet<LogId>, bool), ArchiveError> {
-    let partitions = archive.list_stored_partitions().await?;
+async fn list_owned_logs(archive: &Archive) -> anyhow::Result<(BTreeSet<LogId>, Option<ArchiveError>)> {
+    const CONTEXT: &str = "cannot list the hosts' logs";
+    let partitions = archive.list_stored_partitions().await.context(CONTEXT)?;
     let reads = stream::iter(&partitions).map(|&partition| archive.read_partition_manifest(partition));
-    let manifests = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
+    let results: Vec<_> = reads.buffer_unordered(CONCURRENT_READS).collect().await;
+    let damage = results.iter().find_map(|result| result.as_ref().err()).cloned();
+    let manifests = collect_intact(results).context(CONTEXT)?;
     let log_ids = manifests.iter().flatten().filter_map(|manifest| match manifest.ownership {
         Ownership::Owned { log_id, .. } => Some(log_id),
         _ => None,
     });
-    Ok((log_ids.collect(), manifests.len() == partitions.len()))
+    Ok((log_ids.collect(), damage))
 }
 
 /// The logs that may have an unarchived commit from before `start_time`.
