@@ -163,7 +163,8 @@ async fn an_incremental_export_that_cannot_ask_the_hosts_fails() {
     }
     cluster.destroy_nodes(&NODE_IDS).await;
     export_changes("stopped").await.expect_failure("no node answered");
-    let catalog = std::fs::read_to_string(cluster.get_data_directory().join("stopped/entities.jsonl")).unwrap();
+    let catalog =
+        std::fs::read_to_string(cluster.get_data_directory().join("stopped/entities.jsonl")).unwrap();
     assert_eq!(catalog.lines().count(), 1);
 }
 

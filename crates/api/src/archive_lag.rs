@@ -103,7 +103,48 @@ fn compute_lag_bound(
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
+    use pindb_executor::{SystemEnvironment, TaskScope};
+    use pindb_protocol::{
+        BootId, NodeInstance, PartitionId, PlacementGroup, ProtocolVersion, encode_versioned,
+    };
+    use pindb_runtime::EntityListing;
+    use pindb_transport::{AcceptedPeers, MemoryNetwork, PeerAddress, Responder, Service};
+    use serde_json::json;
+
     use super::*;
+    use crate::metric_history::MergeableSample;
+
+    #[tokio::test]
+    async fn idle_gauges_count_only_while_a_quorum_confirms_the_log() {
+        let partition = PartitionId { group: PlacementGroup::DEFAULT, first_hash: 0, last_hash: u64::MAX };
+        for (partitions, expected_count) in [(vec![partition], 1), (Vec::new(), 0)] {
+            let (network, tasks, host_id) = (MemoryNetwork::new(), TaskScope::new(), NodeId::from("host"));
+            let create_address = |name: &str| PeerAddress { site: "site".into(), address: name.into() };
+            let [host, command] = [("host", BootId(1)), ("command", BootId(2))].map(|(name, boot_id)| {
+                let peers =
+                    AcceptedPeers::new(boot_id, tasks.clone(), |_| async { Ok(ProtocolVersion::CURRENT) });
+                network.connect(
+                    NodeInstance { node_id: name.into(), boot_id },
+                    create_address(name),
+                    peers,
+                    &tasks,
+                )
+            });
+            command.set_address(&host_id, create_address("host"));
+            let listing = EntityListing { partitions, entities: Vec::new() };
+            let answer_query = move |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
+                let is_listing = String::from_utf8_lossy(&payload).contains(ListQuery::NAME);
+                let reply = if is_listing { json!(listing) } else { json!([MergeableSample::default()]) };
+                let replies = vec![(NodeId::from("host"), Ok::<_, CallError>(reply.to_string()))];
+                responder.unwrap()(encode_versioned(1, &replies));
+            };
+            host.register_handler(Service::Administration, Arc::new(answer_query));
+            let (environment, hosts) = (SystemEnvironment::default(), vec![host_id.clone()]);
+            let lags = query_sampled_archive_lags(&*command, &environment, &host_id, hosts).await.unwrap();
+            assert_eq!(lags.len(), expected_count);
+        }
+    }
 
     #[test]
     fn an_unchanged_gauge_with_unarchived_commits_gives_no_bound() {
