@@ -88,6 +88,7 @@ async fn create_group_manifest(
     if !archive.has_partitions(group).await? {
         return archive.create_manifest(&format_path(group), first).await;
     }
+    archive.repair_manifest(&format_path(group)).await?;
     // Another node may have created the group and a partition since the first read.
     read_group_manifest(archive, group).await?.ok_or_else(|| ArchiveError::NotFound(format_path(group)))
 }

@@ -164,6 +164,7 @@ impl BucketFork<'_> {
         let identity = identity.await?;
         ensure!(identity.copy_state.as_ref() == Some(&state), "another fork of this bucket has begun");
         self.copy.set_write_fence(IDENTITY_PATH, Some(&identity));
+        self.copy.delete_manifest_replicas().await?;
         self.copy.close_copied_logs().await?;
         self.copy.record_upgrade_time().await?;
         self.copy.delete_version_records(&INHERITED_PATHS).await?;

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use pindb_simulation::{Report, enable_tracing, run_runtime_seed, run_seed};
+use pindb_simulation::{Report, enable_tracing, run_manifest_damage_seed, run_runtime_seed, run_seed};
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -32,17 +32,23 @@ struct Arguments {
     /// Runs the entity runtime and SQLite on the hosts, instead of arrays of pages.
     #[arg(long)]
     runtime: bool,
+    /// Also overwrites manifests, which the nodes must repair from their replicas.
+    #[arg(long, conflicts_with = "runtime")]
+    manifest_damage: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_replay: bool,
 }
 
 /// A run that deadlocks or loops within one poll is abandoned on its thread.
-fn run_seed_with_timeout(seed: u64, has_runtime: bool) -> Report {
+fn run_seed_with_timeout(seed: u64, arguments: &Arguments) -> Report {
+    let run_simulation = match arguments {
+        Arguments { runtime: true, .. } => run_runtime_seed,
+        Arguments { manifest_damage: true, .. } => run_manifest_damage_seed,
+        _ => run_seed,
+    };
     let (sender, receiver) = std::sync::mpsc::channel();
-    std::thread::spawn(move || {
-        sender.send(if has_runtime { run_runtime_seed(seed) } else { run_seed(seed) })
-    });
+    std::thread::spawn(move || sender.send(run_simulation(seed)));
     let report_error = |error| Report { violation: Some(format!("to end: {error}")), ..Report::default() };
     receiver.recv_timeout(SEED_TIMEOUT).unwrap_or_else(report_error)
 }
@@ -58,8 +64,8 @@ fn main() -> ExitCode {
     let totals = Mutex::new(BTreeMap::from([("seeds", 0), ("failed_seeds", 0)]));
     let run_seeds = || {
         for seed in std::iter::from_fn(|| seeds.lock().next()) {
-            let mut report = run_seed_with_timeout(seed, arguments.runtime);
-            if arguments.check_replay && run_seed_with_timeout(seed, arguments.runtime) != report {
+            let mut report = run_seed_with_timeout(seed, &arguments);
+            if arguments.check_replay && run_seed_with_timeout(seed, &arguments) != report {
                 report.violation = Some("a second run differs from the first".into());
             }
             if let Some(violation) = &report.violation {

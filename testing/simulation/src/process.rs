@@ -65,6 +65,9 @@ impl Process {
         let site = settings.get_site(node_index);
         let store = world.connect_object_store(node_index);
         let archive = Archive::new(store, settings.archive.clone(), cluster_clock.clone(), tasks.clone());
+        if settings.has_manifest_replicas {
+            archive.enable_version_records();
+        }
         let cache_disk = world.cache_disks.lock()[node_index].clone();
         archive.attach_disk_cache(cache_disk).expect("a disk in memory can be listed");
         let peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());

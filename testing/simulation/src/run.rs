@@ -10,6 +10,7 @@ use futures::FutureExt;
 
 use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
+use crate::manifest_faults::inject_manifest_damage;
 use crate::metric_recorder::MetricRecorder;
 use crate::runtime::inject_runtime_faults;
 use crate::{Settings, Simulator, World};
@@ -55,6 +56,13 @@ pub fn run_runtime_seed(seed: u64) -> Report {
     run_random_faults(seed, Settings::generate_with_runtime(&mut random), random)
 }
 
+/// Like [`run_seed`], while another program overwrites manifests.
+pub fn run_manifest_damage_seed(seed: u64) -> Report {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    let settings = Settings { has_manifest_replicas: true, ..Settings::generate(&mut random) };
+    run_random_faults(seed, settings, random)
+}
+
 fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -> Report {
     run_scenario(seed, settings, async |world| {
         // The faults meet the drawn load, which may overload a log. Liveness is checked under a load that cannot.
@@ -66,8 +74,10 @@ fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -
         *world.traffic.lock() = Some(world.settings.traffic);
         let runtime_faults =
             world.settings.runtime.is_some().then(|| tokio::spawn(inject_runtime_faults(world.clone())));
+        let manifest_faults =
+            world.settings.has_manifest_replicas.then(|| tokio::spawn(inject_manifest_damage(world.clone())));
         inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
-        runtime_faults.inspect(|task| task.abort());
+        runtime_faults.iter().chain(&manifest_faults).for_each(|task| task.abort());
         *world.traffic.lock() = sustainable_traffic;
         if sustainable_traffic != Some(world.settings.traffic) {
             world.heal_until(world.wait_until_queues_drain()).await;

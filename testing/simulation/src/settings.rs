@@ -27,6 +27,8 @@ pub struct Settings {
     pub max_wall_clock_offset_ms: i64,
     /// The fraction of calls before which a host drops the entity's cached state, if that is archived.
     pub eviction_fraction: f64,
+    /// Whether the nodes store replicas and progress records, and the random faults include damage to manifests.
+    pub has_manifest_replicas: bool,
     pub traffic: Traffic,
     pub log: LogConfig,
     pub relay: RelayConfig,
@@ -51,6 +53,7 @@ impl Default for Settings {
             max_clock_drift: 0.0,
             max_wall_clock_offset_ms: 0,
             eviction_fraction: 0.05,
+            has_manifest_replicas: false,
             traffic: Traffic::default(),
             log: LogConfig::default(),
             relay: RelayConfig::default(),

@@ -9,8 +9,8 @@ use super::CONCURRENT_REQUESTS;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::{
-    EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, SEGMENT_DIRECTORY,
-    VERSION_DIRECTORY, format_log_path, format_partition_path,
+    EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, REPLICA_DIRECTORY,
+    SEGMENT_DIRECTORY, VERSION_DIRECTORY, format_log_path, format_partition_path,
 };
 
 fn get_directory(path: &str) -> &str {
@@ -30,8 +30,8 @@ fn list_log_paths(manifest: &PartitionManifest) -> Vec<String> {
 }
 
 impl Archive {
-    /// Brings `target` up to date with this bucket, apart from `excluded_path`. It can be repeated, and then copies
-    /// no segment or layer again. `report_progress` receives the size of each copied object.
+    /// Brings `target` up to date with this bucket, apart from `excluded_path` and the manifests' replicas. It can be
+    /// repeated, and then copies no segment or layer again. `report_progress` receives the size of each copied object.
     ///
     /// Log manifests precede partition manifests, because a log is pruned up to the partitions' checkpoints. With an
     /// earlier partition manifest, a restore would skip the pruned segments. The objects that manifests name come
@@ -56,7 +56,9 @@ impl Archive {
                     }
                 }
             };
-            let paths = paths.into_iter().filter(|path| path != excluded_path);
+            let paths = paths
+                .into_iter()
+                .filter(|path| path != excluded_path && get_directory(path) != REPLICA_DIRECTORY);
             stream::iter(paths)
                 .map(copy_object)
                 .buffer_unordered(CONCURRENT_REQUESTS)

@@ -10,6 +10,7 @@ pub(crate) const VERSION_DIRECTORY: &str = "versions";
 pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
 pub(crate) const LAYER_DIRECTORY: &str = "layers";
 pub(crate) const LOG_DIRECTORY: &str = "logs";
+pub(crate) const REPLICA_DIRECTORY: &str = "replicas";
 
 pub(crate) fn format_segment_path(log_id: LogId, segment: &SegmentReference) -> String {
     let SegmentReference { id, first_batch, last_batch, index_offset, .. } = segment;
@@ -86,6 +87,18 @@ pub(crate) fn format_log_path(log_id: LogId) -> String {
 
 pub(crate) fn parse_log_path(path: &str) -> Option<LogId> {
     parse_fields(path, LOG_DIRECTORY).map(|[log_id]| LogId(log_id))
+}
+
+pub(crate) fn format_replica_directory(manifest_path: &str) -> String {
+    format!("{REPLICA_DIRECTORY}/{}", manifest_path.replace('/', "-"))
+}
+
+pub(crate) fn format_replica_path(manifest_path: &str, version: u64, nonce: u64) -> String {
+    format!("{}/{version:012}-{nonce:016x}", format_replica_directory(manifest_path))
+}
+
+pub(crate) fn parse_replica_version(path: &str) -> Option<u64> {
+    path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok()
 }
 
 fn parse_fields<const COUNT: usize>(path: &str, directory: &str) -> Option<[u64; COUNT]> {

@@ -24,7 +24,7 @@ pub(super) struct EpochRecord {
 }
 
 impl EpochRecord {
-    fn from_manifest(manifest: &PartitionManifest) -> Self {
+    pub fn from_manifest(manifest: &PartitionManifest) -> Self {
         let manifest = match &manifest.ownership {
             Ownership::Split { children } => children.first().unwrap_or(manifest),
             _ => manifest,
@@ -33,7 +33,7 @@ impl EpochRecord {
         Self { epoch: manifest.epoch, replay_start: manifest.checkpoint.replay_start, log_id }
     }
 
-    fn is_reached_by(self, other: Self) -> bool {
+    pub fn is_reached_by(self, other: Self) -> bool {
         let is_same_claim = self.epoch == other.epoch
             && self.log_id.zip(other.log_id).is_none_or(|(left, right)| left == right);
         (self.epoch < other.epoch || is_same_claim) && self.replay_start <= other.replay_start
@@ -85,7 +85,13 @@ impl Archive {
             return Ok(manifest);
         }
         // The record bounds only a manifest that is read after it.
-        match self.read_partition_manifest(partition).await? {
+        let mut manifest = self.read_partition_manifest(partition).await?;
+        if !manifest.as_ref().is_some_and(is_current)
+            && self.repair_manifest(&format_partition_path(partition)).await?
+        {
+            manifest = self.read_partition_manifest(partition).await?;
+        }
+        match manifest {
             Some(manifest) if is_current(&manifest) => Ok(Some(manifest)),
             Some(manifest)
                 if self.has_relaxed_records() && !Box::pin(self.has_pruned_batches(&manifest)).await? =>

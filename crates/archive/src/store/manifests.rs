@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use futures::{TryFutureExt, future};
 use object_store::path::Path;
 use object_store::{PutMode, PutPayload, UpdateVersion};
 use parking_lot::Mutex;
@@ -16,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use super::manifest_replicas::find_replica_path;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
 
@@ -28,14 +30,17 @@ const MAX_FENCED_PUT_FAILURES: u32 = 40;
 const CACHE_LIFETIME: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Envelope {
+pub(super) struct Envelope {
     format_version: u32,
-    version: u64,
+    pub version: u64,
     /// The nonces of the puts that wrote `version`, `version - 1` and so on.
     nonces: Vec<u64>,
     /// CRC-32C of the text of `body`.
     checksum: u32,
-    body: Box<RawValue>,
+    /// Whether the put of the next version must be preceded by that of its replica.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_replicated: bool,
+    pub body: Box<RawValue>,
 }
 
 #[derive(Clone)]
@@ -62,7 +67,7 @@ enum PutOutcome {
 
 impl Envelope {
     /// The nonce of the put that wrote `version`, if it is still listed.
-    fn get_nonce(&self, version: u64) -> Option<u64> {
+    pub fn get_nonce(&self, version: u64) -> Option<u64> {
         self.nonces.get(self.version.checked_sub(version)? as usize).copied()
     }
 }
@@ -78,11 +83,16 @@ fn parse_json<T: DeserializeOwned>(path: &Path, text: &[u8]) -> Result<T> {
     serde_json::from_slice(text).map_err(|error| ArchiveError::Corrupt(format!("manifest {path}: {error}")))
 }
 
-fn parse_envelope(path: &Path, text: &[u8]) -> Result<Envelope> {
-    #[derive(Deserialize)]
-    struct Header {
-        format_version: u32,
-    }
+#[derive(Deserialize)]
+struct Header {
+    format_version: u32,
+}
+
+pub(super) fn has_other_format(text: &[u8]) -> bool {
+    serde_json::from_slice(text).is_ok_and(|header: Header| header.format_version != FORMAT_VERSION)
+}
+
+pub(super) fn parse_envelope(path: &Path, text: &[u8]) -> Result<Envelope> {
     let Header { format_version } = parse_json(path, text)?;
     if format_version != FORMAT_VERSION {
         return Err(ArchiveError::Corrupt(format!(
@@ -170,7 +180,9 @@ impl Archive {
                 Err(rejection) => return Err(UpdateError::Rejected(rejection)),
             };
             let text = serialize_body(&body)?;
-            if text.get() == base.envelope.body.get() {
+            // An idle partition from before the upgrade gets its replica with its next garbage collection.
+            let needs_replica = !base.envelope.is_replicated && self.manages_replicas(&path);
+            if text.get() == base.envelope.body.get() && !needs_replica {
                 if may_be_stale {
                     continue;
                 }
@@ -199,6 +211,7 @@ impl Archive {
             version: known.version + NONCE_COUNT as u64,
             nonces: Vec::new(),
             checksum: crc32c::crc32c(body.get().as_bytes()),
+            is_replicated: false,
             body,
         };
         let copy_path = format!("{COPY_DIRECTORY}/{path}/{owner_epoch:012}-{:012}", known.version);
@@ -223,25 +236,65 @@ impl Archive {
         self.check_write_fence().await?;
         let nonce = self.generate_random();
         let earlier_nonces = base.iter().flat_map(|base| base.envelope.nonces.iter().copied());
+        // A backup or a fork keeps no replicas.
+        let is_base_replicated =
+            base.is_some_and(|base| base.envelope.is_replicated) && self.shared.write_fence.lock().is_none();
+        let version = base.map_or(1, |base| base.envelope.version.saturating_add(1));
         let envelope = Envelope {
             format_version: FORMAT_VERSION,
-            version: base.map_or(1, |base| base.envelope.version.saturating_add(1)),
+            version,
             nonces: std::iter::once(nonce).chain(earlier_nonces).take(NONCE_COUNT).collect(),
             checksum: crc32c::crc32c(body.get().as_bytes()),
+            is_replicated: is_base_replicated || self.manages_replicas(path),
             body,
         };
         let payload = PutPayload::from(serde_json::to_vec(&envelope).expect("an envelope is valid JSON"));
-        let mode = base.map_or(PutMode::Create, |base| PutMode::Update(base.precondition.clone()));
+        let replica_path = find_replica_path(path, &envelope, version).filter(|_| envelope.is_replicated);
+        let base_replica_path = find_replica_path(path, &envelope, version - 1);
+        let required_replica_path = replica_path.as_ref().filter(|_| is_base_replicated);
+        let outcome = self.put_envelope(path, base, envelope, &payload, required_replica_path).await?;
+        match (&outcome, replica_path) {
+            (PutOutcome::Applied, _) if is_base_replicated => {
+                self.spawn_replica_cleanup(path, version, base_replica_path);
+            }
+            (PutOutcome::Applied, Some(replica_path)) => self.spawn_replica_upload(replica_path, payload),
+            (PutOutcome::Superseded(_), replica_path) if is_base_replicated => {
+                self.spawn_replica_cleanup(path, version, replica_path);
+            }
+            _ => {}
+        }
+        Ok(outcome)
+    }
+
+    /// Sends `payload`, the text of `envelope`, until its outcome is known. It goes to `replica_path` first.
+    async fn put_envelope(
+        &self,
+        path: &Path,
+        base: Option<&StoredManifest>,
+        envelope: Envelope,
+        payload: &PutPayload,
+        mut replica_path: Option<&Path>,
+    ) -> Result<PutOutcome> {
+        let nonce = envelope.nonces[0];
+        let mut mode = base.map_or(PutMode::Create, |base| PutMode::Update(base.precondition.clone()));
         let mut failure_count = 0_u32;
         let version = envelope.version;
         let is_applied = || async move {
             matches!(self.fetch_manifest(path).await, Ok(Some(current)) if current.envelope.get_nonce(version) == Some(nonce))
         };
         loop {
+            let replica_result = match replica_path {
+                Some(replica_path) => {
+                    self.send_put(replica_path, payload, PutMode::Overwrite).await.map(drop)
+                }
+                None => Ok(()),
+            };
+            replica_path = replica_path.filter(|_| replica_result.is_err());
+            let put = future::ready(replica_result).and_then(|()| self.send_put(path, payload, mode.clone()));
             let mut early_reads = std::pin::pin!(self.wait_for_applied_put(is_applied));
             let result = tokio::select! {
                 biased;
-                result = self.send_put(path, &payload, mode.clone()) => result,
+                result = put => result,
                 () = &mut early_reads => return Ok(PutOutcome::Applied),
             };
             let error = match result {
@@ -276,6 +329,13 @@ impl Archive {
                     );
                     return Err(ArchiveError::from_damage(path, problem));
                 }
+                // A repair can store the same version with another ETag.
+                Ok(Some(current))
+                    if current.envelope.is_replicated
+                        && base.is_some_and(|base| base.envelope.nonces == current.envelope.nonces) =>
+                {
+                    mode = PutMode::Update(current.precondition);
+                }
                 Ok(None) if base.is_some() => return Err(ArchiveError::NotFound(path.to_string())),
                 Ok(_) | Err(ArchiveError::Unavailable(_)) => {}
                 Err(error) => return Err(error),
@@ -293,6 +353,15 @@ impl Archive {
     }
 
     async fn fetch_manifest(&self, path: &Path) -> Result<Option<StoredManifest>> {
+        match self.fetch_without_repair(path).await {
+            Err(ArchiveError::Corrupt(_)) if self.repair_manifest(path.as_ref()).await? => {
+                Box::pin(self.fetch_without_repair(path)).await
+            }
+            result => result,
+        }
+    }
+
+    async fn fetch_without_repair(&self, path: &Path) -> Result<Option<StoredManifest>> {
         let (text, precondition) = match self.send_get(path, None).await {
             Err(ArchiveError::NotFound(_)) => return Ok(None),
             response => response?,

@@ -9,6 +9,7 @@ mod fixtures;
 mod host;
 mod maintenance;
 mod manifest_damage;
+mod manifest_replicas;
 mod manifests;
 mod model;
 mod owner_cache;

@@ -27,6 +27,8 @@ pub struct ObjectChecker {
     digests: BTreeMap<String, u64>,
     /// The segments and layer parts that exist, each with the random number in its name.
     stored: BTreeSet<(u64, String)>,
+    /// The last version of each manifest that is damaged at present.
+    damaged_versions: BTreeMap<String, Vec<u8>>,
 }
 
 impl ObjectChecker {
@@ -52,7 +54,23 @@ impl ObjectChecker {
         })
     }
 
+    /// Returns false if the manifest is damaged already.
+    pub(crate) fn record_damage(&mut self, path: &str, content: &[u8]) -> bool {
+        *self.damaged_versions.entry(path.into()).or_insert_with(|| content.into()) == content
+    }
+
+    pub(crate) fn take_damaged_version(&mut self, path: &str) -> Option<Vec<u8>> {
+        self.damaged_versions.remove(path)
+    }
+
     pub fn check_put(&mut self, path: &str, content: &[u8]) -> Result<ObjectEvent, Violation> {
+        match self.take_damaged_version(path) {
+            Some(damaged) if damaged == content => return Ok(ObjectEvent::Other("manifest_repairs")),
+            Some(damaged) => ensure(get_nonce(content, 1) == get_nonce(&damaged, 0), || {
+                format!("R11: the repair of {path} is neither its last version nor a successor of that")
+            })?,
+            None => {}
+        }
         if path.starts_with("logs/") {
             return self.check_log(parse_manifest(path, content)?);
         }
@@ -187,6 +205,10 @@ fn parse_manifest<T: DeserializeOwned>(path: &str, content: &[u8]) -> Result<T, 
     }
     let envelope = serde_json::from_slice::<Envelope<T>>(content);
     envelope.map(|envelope| envelope.body).map_err(|error| format!("{path} is not a manifest: {error}"))
+}
+
+fn get_nonce(manifest: &[u8], index: usize) -> Option<u64> {
+    serde_json::from_slice::<serde_json::Value>(manifest).ok()?["nonces"][index].as_u64()
 }
 
 /// The random number in the name of a segment or a layer part: its last field of 16 hexadecimal digits.

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use pindb_simulation::run_seed;
+use pindb_simulation::{run_manifest_damage_seed, run_seed};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_mechanism() {
@@ -16,6 +16,17 @@ fn random_faults_break_no_promise_and_reach_every_mechanism() {
     for name in mechanisms.into_iter().chain(standby_paths).chain(["quorum_refusals", "unknown_outcomes"]) {
         assert!(counter_names.contains(name), "no seed has {name}");
     }
+}
+
+#[test]
+fn a_damaged_manifest_is_never_repaired_to_an_earlier_version() {
+    let mut repair_count = 0;
+    for seed in 0..30 {
+        let report = run_manifest_damage_seed(seed);
+        assert_eq!(report.violation, None, "replay with `pindb-simulation --manifest-damage --seed {seed}`");
+        repair_count += report.counters.get("manifest_repairs").unwrap_or(&0);
+    }
+    assert!(repair_count > 100, "repair_count is {repair_count}");
 }
 
 #[test]

@@ -13,7 +13,7 @@ use crate::store::manifests::Versioned;
 
 /// No change of a manifest lowers any of these fields, so the order of two records is that of their manifests.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) struct ProgressRecord {
+pub(in crate::store) struct ProgressRecord {
     archived_index: BatchIndex,
     generation: Generation,
     is_closed: bool,
@@ -66,7 +66,17 @@ impl Archive {
             // The record bounds only a manifest that is read after it.
             manifest = self.read_versioned(&path).await?;
         }
+        if check_manifest(&manifest).is_err() && self.repair_manifest(&path).await? {
+            manifest = self.read_versioned(&path).await?;
+        }
         check_manifest(&manifest).map(|()| manifest)
+    }
+
+    pub(in crate::store) async fn read_progress_record(
+        &self,
+        log_id: LogId,
+    ) -> Result<Option<ProgressRecord>> {
+        self.read_record(&format_record_path(log_id)).await
     }
 
     /// Neither a failover nor a move waits for the record. `is_new_log` saves the read of a record that cannot exist yet.
