@@ -69,3 +69,16 @@ pub(crate) async fn check_supersession(
     }
     Ok(std::fs::remove_file(path)?)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_supersession_file_of_version_0_4_0_is_read() {
+        let directory = tempfile::tempdir().unwrap();
+        let content = r#"{"format_version":1,"node_id":"a","checksum":3251651376}"#;
+        std::fs::write(directory.path().join("superseded.json"), content).unwrap();
+        assert_eq!(read_record::<Supersession>(directory.path()).unwrap().unwrap().node_id, "a".into());
+    }
+}

@@ -19,6 +19,8 @@ use crate::catalog::{COPY_NAMES, MAX_ENCODED_CATALOG_BYTES};
 use crate::frame::{has_valid_checksum, write_checksum};
 use crate::{DiskFile, SECTOR_BYTES};
 
+/// It seeds the checksums, so a record of another version means no information.
+const FORMAT_VERSION: u64 = 0;
 const FIELD_BYTES: usize = 8;
 const ORIGIN_OFFSET: usize = MAX_ENCODED_CATALOG_BYTES;
 const PUBLICATION_OFFSET: usize = ORIGIN_OFFSET + SECTOR_BYTES;
@@ -55,7 +57,7 @@ fn encode_record<const N: usize>(offset: usize, values: [u64; N]) -> [u8; SECTOR
     let mut sector = [0; SECTOR_BYTES];
     let mut body = &mut sector[FIELD_BYTES..];
     values.into_iter().for_each(|value| body.put_u64_le(value));
-    write_checksum(0, offset, &mut sector[..FIELD_BYTES * (N + 1)]);
+    write_checksum(FORMAT_VERSION, offset, &mut sector[..FIELD_BYTES * (N + 1)]);
     sector
 }
 
@@ -164,7 +166,8 @@ impl Watermarks {
     fn read_record<const N: usize>(&self, offset: usize) -> io::Result<Option<[u64; N]>> {
         let record = self.file.read_at(offset as u64, FIELD_BYTES * (N + 1))?;
         let mut values = &record[FIELD_BYTES..];
-        Ok(has_valid_checksum(0, offset, &record).then(|| std::array::from_fn(|_| values.get_u64_le())))
+        Ok(has_valid_checksum(FORMAT_VERSION, offset, &record)
+            .then(|| std::array::from_fn(|_| values.get_u64_le())))
     }
 
     fn write_record<const N: usize>(&self, offset: usize, values: [u64; N]) -> io::Result<()> {

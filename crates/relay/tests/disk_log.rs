@@ -470,6 +470,19 @@ async fn the_records_of_version_0_4_0_are_read() {
 }
 
 #[tokio::test]
+async fn the_publication_record_of_version_0_4_0_is_read() {
+    const RECORD_OFFSET: u64 = 57_856;
+    const RECORD: [u8; 16] = [0xdc, 0x4d, 0xd1, 0x8f, 0xf5, 0x0a, 0x77, 0x6e, 1, 0, 0, 0, 0, 0, 0, 0];
+    let directory = tempfile::tempdir().unwrap();
+    let disk = LocalDisk::open(directory.path()).unwrap();
+    drop(Run::start(disk.clone(), 1).await);
+    assert_eq!(Run::start(disk.clone(), 2).await.contents.copied_boot_ids, []);
+    let file = std::fs::File::options().write(true).open(directory.path().join("catalog-a")).unwrap();
+    file.write_all_at(&RECORD, RECORD_OFFSET).unwrap();
+    assert_eq!(Run::start(disk, 3).await.contents.copied_boot_ids, [BootId(1), BootId(2)]);
+}
+
+#[tokio::test]
 async fn without_published_progress_only_a_disk_with_an_exit_record_is_trusted() {
     let directory = tempfile::tempdir().unwrap();
     let disk = LocalDisk::open(directory.path()).unwrap();
