@@ -266,16 +266,20 @@ impl PartitionManifest {
         if is_due {
             self.restore_points.push(RestorePoint { time_ms, checkpoint: self.checkpoint.clone() });
         }
-        // A restore to the start of the window needs the newest point that precedes it.
+        self.restore_points.drain(..self.find_window_start_index(time_ms, retention_ms));
+        let first_epoch = self.restore_points[0].checkpoint.replay_start.epoch;
+        self.log_ranges.retain(|range| range.epoch >= first_epoch);
+    }
+
+    /// The index of the newest restore point that precedes the retention window, which a restore to its start needs.
+    pub fn find_window_start_index(&self, time_ms: u64, retention_ms: u64) -> usize {
         let window_start_ms = time_ms.saturating_sub(retention_ms);
         // A time in the future, or before an earlier point's, came from a wrong clock and expires no other point.
         let first_needed = (self.restore_points.iter().enumerate())
             .filter(|(_, point)| point.time_ms <= time_ms)
             .take_while(|(_, point)| point.time_ms <= window_start_ms)
             .max_by_key(|(_, point)| point.time_ms);
-        self.restore_points.drain(..first_needed.map_or(0, |(index, _)| index));
-        let first_epoch = self.restore_points[0].checkpoint.replay_start.epoch;
-        self.log_ranges.retain(|range| range.epoch >= first_epoch);
+        first_needed.map_or(0, |(index, _)| index)
     }
 }
 

@@ -72,11 +72,6 @@ fn create_missing_segment_error(log_id: LogId, batch: BatchIndex) -> ChangeFeedE
     ArchiveError::from_damage(format_args!("{SEGMENT_DIRECTORY}/{log_id}/"), problem).into()
 }
 
-fn get_start_position(leaf: &PartitionManifest) -> Position {
-    let oldest = get_oldest_start(leaf);
-    Position { origin: Some(oldest), ..oldest.into() }
-}
-
 impl Planner {
     pub async fn plan_visit(
         &self,
@@ -108,7 +103,7 @@ impl Planner {
         let mut steps = vec![Step::Split { ancestor: partition, descendants }];
         for leaf in leaves {
             let oldest = get_oldest_start(&leaf);
-            let start = position.unwrap_or_else(|| get_start_position(&leaf));
+            let start = position.unwrap_or_else(|| self.get_start_position(&leaf));
             let start = Position { manifest_period, ..start };
             // The manifest has dropped the log ranges before that epoch.
             if start.next.epoch < oldest.epoch {
@@ -134,14 +129,24 @@ impl Planner {
         ((archive.get_wall_time_ms() + (partition.first_hash >> 32)) / period_ms) as u8
     }
 
-    /// The leaves of `partition`, each with its oldest retained position.
+    /// The start of the retention window. Earlier restore points are in their grace period, and can expire at any time.
+    fn get_start_position(&self, leaf: &PartitionManifest) -> Position {
+        let archive = &self.feed.archive;
+        let retention_ms = archive.config().retention_seconds.saturating_mul(1000);
+        let index = leaf.find_window_start_index(archive.get_wall_time_ms(), retention_ms);
+        let starts = leaf.iterate_checkpoints().skip(index).map(|checkpoint| checkpoint.replay_start);
+        let start = starts.min().unwrap_or_default();
+        Position { origin: Some(start), ..start.into() }
+    }
+
+    /// The leaves of `partition`, each with the start of its retention window.
     pub async fn find_start_positions(&self, partition: PartitionId) -> Result<Vec<(PartitionId, Position)>> {
         let leaves = match self.read_leaves(partition).await {
             // The partition is new, or its visit will report the damage. No commit precedes this position.
             Err(error) if error.is_damage() => return Ok(vec![(partition, Position::default())]),
             result => result?,
         };
-        Ok(leaves.iter().map(|leaf| (leaf.partition, get_start_position(leaf))).collect())
+        Ok(leaves.iter().map(|leaf| (leaf.partition, self.get_start_position(leaf))).collect())
     }
 
     /// The leaves of `root`, each with the position after its last archived commit.

@@ -27,6 +27,8 @@ use crate::format::segment::decode_directory;
 use crate::restore::reader::PartitionReader;
 use crate::verification::find_gaps;
 
+/// Commits outlast the retention window by one grace period, in which a new cursor of the change feed can read them.
+const GRACE_PERIODS_PER_WINDOW: u64 = 16;
 const CONCURRENT_DELETES: usize = 8;
 const CONCURRENT_MANIFEST_READS: usize = 16;
 /// The number of further reads that confirm the damage of a segment, before every partition's manifest is read.
@@ -37,6 +39,7 @@ pub(crate) async fn collect_garbage(reader: &PartitionReader) -> MaintenanceResu
     let archive = &reader.archive;
     let (time_ms, retention_ms) =
         (archive.get_wall_time_ms(), archive.config().retention_seconds.saturating_mul(1000));
+    let retention_ms = retention_ms.saturating_add(retention_ms / GRACE_PERIODS_PER_WINDOW);
     reader
         .record_change(PartitionChange::RotateRestorePoints { epoch: reader.epoch, time_ms, retention_ms })
         .await?;

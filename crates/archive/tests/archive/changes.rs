@@ -306,6 +306,29 @@ async fn a_first_cursor_expires_with_the_changes_of_an_unvisited_partition() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_first_cursor_covers_the_retention_window_and_lasts_for_the_grace_period() {
+    const RETENTION_SECONDS: u64 = 160;
+    const GRACE_SECONDS: u64 = RETENTION_SECONDS / 16;
+    let cluster = TestCluster::new(FaultyStore::new(1), create_unmerged_config(RETENTION_SECONDS), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(1));
+    let (key, mut consumers) = (create_key(0), std::collections::VecDeque::new());
+    for elapsed_seconds in 0..2 * RETENTION_SECONDS {
+        host.append_commit(&mut model, &key, 1);
+        host.archive_tail().await;
+        let mut consumer = Consumer::new(&cluster, Arc::default(), "0/1");
+        consumer.read_page(1).await.unwrap();
+        assert!(
+            consumer.histories[&key][0].sequence.0 <= 1 + elapsed_seconds.saturating_sub(RETENTION_SECONDS)
+        );
+        consumers.push_back(consumer);
+        if consumers.len() as u64 == GRACE_SECONDS {
+            assert_eq!(consumers.pop_front().unwrap().read_to_end(1000).await, Ok(()));
+        }
+        sleep_seconds(1).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_missing_root_manifest_stops_the_feed() {
     let cluster = TestCluster::new(FaultyStore::new(1), create_eager_config(1000), 1);
     let host = cluster.start_first_host(1).await;
