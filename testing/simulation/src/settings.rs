@@ -85,6 +85,7 @@ impl Settings {
             max_clock_drift: choose(random, &[0.0, 0.04]),
             max_wall_clock_offset_ms: choose(random, &[0, 200, 3_600_000]),
             eviction_fraction: choose(random, &[0.0, 0.1, 1.0]),
+            has_manifest_replicas: false,
             traffic: Traffic {
                 mean_interval_ms: choose(random, &[8, 20, 20, 100]),
                 large_write_fraction: choose(random, &[0.0, 0.02, 0.2]),

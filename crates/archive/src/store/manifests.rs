@@ -167,10 +167,11 @@ impl Archive {
         loop {
             let base = match known.take() {
                 Some(stored) => stored,
-                None => {
-                    let stored = self.retry_request(|| self.fetch_manifest(&path)).await?;
-                    stored.ok_or_else(|| ArchiveError::NotFound(path.to_string()))?
-                }
+                None => match self.retry_request(|| self.fetch_manifest(&path)).await? {
+                    Some(stored) => stored,
+                    None if self.repair_manifest(path.as_ref()).await? => continue,
+                    None => return Err(ArchiveError::NotFound(path.to_string()).into()),
+                },
             };
             let may_be_stale = std::mem::take(&mut is_cached);
             let version = base.envelope.version;

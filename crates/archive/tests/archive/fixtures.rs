@@ -91,6 +91,23 @@ async fn a_version_record_and_an_upgrade_time_of_version_0_4_0_are_read() {
     restore_at(4_000_000_000_000).await.unwrap();
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_replicas_and_epoch_records_of_version_0_4_0_are_read() {
+    let store = load_bucket(&get_fixtures_directory().join("format-1-with-replicas/bucket")).await;
+    let archive = TestCluster::new(store.clone(), Default::default(), 1).create_archive();
+    archive.enable_version_records();
+    for object in [store.list_objects("logs").await, store.list_objects("partitions").await].concat() {
+        let original = store.read_object(&object.location).await;
+        store.objects.put(&object.location, "damaged".into()).await.unwrap();
+        assert_eq!(archive.repair_manifest(object.location.as_ref()).await, Ok(true));
+        assert_eq!(store.read_object(&object.location).await, original);
+    }
+    let mut manifest = archive.list_partition_manifests().await.unwrap().pop().unwrap();
+    archive.raise_epoch_record(&manifest).await.unwrap();
+    manifest.log_ranges.last_mut().unwrap().log_id.0 ^= 1;
+    assert!(archive.raise_epoch_record(&manifest).await.unwrap_err().is_damage());
+}
+
 /// The bucket has fragments, deletions, merged and pruned segments, compactions, a closed log and a split.
 #[tokio::test(start_paused = true)]
 #[ignore = "writes a new fixture"]
