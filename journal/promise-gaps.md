@@ -22,9 +22,9 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
   [calls without an effect start again](bugs/known_neighbor_resets_busy_instances.md) after a neighbor's endless loop. Calls that have
   written, and calls from entities, still fail (`endless_loop_fails_other_entities`). Higher latency on shared cores is a limit of capacity in docs/limits.md.
 - **GP6, lost archive data.** [The fork refuses a wrongly ordered copy](bugs/known_fork_of_slow_copy_loses_commits.md), and
-  [a rolled-back manifest is detected](bugs/known_earlier_manifest_loses_writes.md). A destroyed object still needs a version, a backup or its
-  owner's copy. That the store keeps what it acknowledged is an assumption in docs/guarantees.md. A second copy of each
-  manifest would survive damage to one, at another put per change; it was not tried (`damaged_manifest_is_unrecoverable`).
+  [a rolled-back manifest is detected](bugs/known_earlier_manifest_loses_writes.md). A destroyed segment or layer still needs a version or a backup.
+  That the store keeps what it acknowledged is an assumption in docs/guarantees.md. The manifests of partitions, logs and groups are
+  [repaired from a replica](bugs/damaged_manifest_is_unrecoverable.md).
 - **GP8, at most once for a key.** [Keys outlast an import, a restore and a deletion](bugs/known_keyed_write_reapplied_after_replacement.md),
   for their whole lifetime. The command's help and the API's pages now name the lifetime. Without conditions the promise is impossible:
   an arbitrary key can be told from a new one only while it is stored, and keys that never expire would make a bounded database grow without
@@ -43,7 +43,7 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
 
 - **GP4, archive lag.** A write is acknowledged before it is archived, and the store can fail between the two for any time, so no age can be
   guaranteed (`archive_lag_exceeds_age_limit`). Later writes are refused at a size or an age. P5, docs/change-feed.md and docs/archive.md now
-  say that. [A backup waits for acknowledged commits](bugs/known_backup_complete_despite_archive_lag.md) if it can tell that a node runs.
+  say that. [A backup waits for acknowledged commits](bugs/known_backup_complete_despite_archive_lag.md), or [fails](bugs/backup_omits_writes_of_silent_nodes.md).
 - **GP9, `call_interrupted` for a durable call.** A deletion or replacement ends an unfinished call, so it has no final result to return.
   Since keys outlast both, a retry gets that code and does not run again. Finished calls are as in GP8, and share its case.
   docs/guarantees.md now names the three operations that erase a result.

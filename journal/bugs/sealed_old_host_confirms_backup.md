@@ -7,7 +7,9 @@
   process's next log. Only the boot id was compared.
 - **Fix:** A sample counts only for the last log in the node's registration, which is read after the sample. A sample with unarchived commits also
   counts only if the lag has changed since the previous one.
-- **Limit:** By the code, a sample still confirms wrongly if the log ends before the gauge, which is set every 250 ms, shows its first unarchived commit, the
-  host cannot register another log, and the recovery is blocked. Such a host's samples equal an idle one's. This was not reproduced.
-- **Cost:** The wait for a busy host of 0.3.0 is up to 2 s longer.
-- **Test:** `a_sampled_lag_applies_only_to_the_latest_log_of_the_same_process`, `an_unchanged_gauge_with_unarchived_commits_gives_no_bound`.
+- **Second fix:** By the code, a sample still confirmed wrongly if the log ended before the gauge, which is set every 250 ms, showed its first unarchived
+  commit, the host could not register another log, and the recovery was blocked. This was reproduced only with a scripted host. After the sample, the
+  command now asks for an empty listing of entities, in which 0.3.0 names a partition only if a quorum confirms its log.
+- **Cost:** The wait for a busy host of 0.3.0 is up to 2 s longer. If such a host gives away its last partition during the wait, the wait lasts until its timeout.
+- **Test:** `a_sampled_lag_applies_only_to_the_latest_log_of_the_same_process`, `an_unchanged_gauge_with_unarchived_commits_gives_no_bound`,
+  `idle_gauges_count_only_while_a_quorum_confirms_the_log`.
