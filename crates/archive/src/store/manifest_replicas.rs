@@ -70,7 +70,7 @@ impl Archive {
         self.shared.tasks.spawn(async move {
             let mut failure_count = 0_u32;
             while let Err(ArchiveError::Unavailable(_)) =
-                archive.put_object(replica_path.as_ref(), payload.clone()).await
+                archive.send_put(&replica_path, &payload, PutMode::Overwrite).await
             {
                 archive.wait_for_backoff(failure_count).await;
                 failure_count = failure_count.saturating_add(1);
