@@ -70,7 +70,8 @@ pub struct DiskLog {
 impl DiskLog {
     /// Replays what `disk` holds and durably records `boot_id` on it. `published_runs` holds results of
     /// [`Self::get_progress`] from earlier runs. A disk that lacks their frames counts as a copy. If they are unknown
-    /// (`None`), or empty despite [`Self::record_publication`], so does a disk without the exit record of its last run.
+    /// (`None`), or have no run of this disk despite [`Self::record_publication`], so does a disk without the exit record
+    /// of its last run.
     pub async fn open(
         disk: Arc<dyn Disk>,
         limits: DiskLimits,
@@ -85,11 +86,13 @@ impl DiskLog {
             let watermarks = Watermarks::new(disk.open_file(COPY_NAMES[0])?);
             let synced_ends = watermarks.read_synced_ends()?;
             let (state, mut contents) = replay_files(&*disk, catalog.unwrap_or_default(), &synced_ends)?;
-            if published_runs.as_ref().is_none_or(|runs| !runs.is_empty()) {
+            let has_own_run =
+                |runs: &Vec<RunProgress>| runs.iter().any(|run| contents.boot_ids.contains(&run.boot_id));
+            if published_runs.as_ref().is_none_or(has_own_run) {
                 watermarks.record_publication()?;
             }
             let was_published = watermarks.has_publication_record()?;
-            let published_runs = published_runs.filter(|runs| !runs.is_empty() || !was_published);
+            let published_runs = published_runs.filter(|runs| has_own_run(runs) || !was_published);
             let is_rolled_back = published_runs.map(|runs| {
                 contents.boot_ids.last().is_some_and(|&last_id| is_rolled_back(last_id, &synced_ends, &runs))
             });

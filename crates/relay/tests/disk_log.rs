@@ -512,3 +512,15 @@ async fn absent_progress_counts_as_deleted_only_after_a_publication() {
     assert_eq!(count_copied_boots(3, vec![RunProgress { boot_id: BootId(2), frame_count: 0 }]).await, 0);
     assert_eq!(count_copied_boots(4, Vec::new()).await, 3);
 }
+
+#[tokio::test]
+async fn a_replacement_disk_is_trusted_before_its_first_publication() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = LocalDisk::open(directory.path()).unwrap();
+    for boot_id in [2, 3].map(BootId) {
+        let runs = Some(vec![RunProgress { boot_id: BootId(1), frame_count: 5 }]);
+        let environment = Arc::new(SystemEnvironment::default());
+        let open = DiskLog::open(disk.clone(), LIMITS, boot_id, runs, environment, TaskScope::new());
+        assert_eq!(open.await.unwrap().1.copied_boot_ids, []);
+    }
+}

@@ -45,12 +45,13 @@ pub async fn find_relay_progress_problems(archive: &Archive) -> Result<Vec<Strin
 }
 
 /// Publishes the progress of `disk_log` after each `PUBLICATION_INTERVAL` in which it has changed. Unless
-/// `object_exists`, it also does so at once, so that later snapshots of the disk have the publication record.
+/// the object `has_last_run` of the disk, it also does so at once, so that later snapshots of the disk have the publication
+/// record, and the object has one of the boot ids that the disk retains.
 pub(crate) async fn run_publisher(
     archive: Archive,
     node_id: NodeId,
     disk_log: Arc<DiskLog>,
-    object_exists: bool,
+    has_last_run: bool,
 ) {
     let (archive, disk_log, path) = (&archive, &disk_log, &format_progress_path(&node_id));
     let store_progress = |progress| async move {
@@ -65,16 +66,16 @@ pub(crate) async fn run_publisher(
         }
         result
     };
-    schedule_publications(|| disk_log.get_progress(), store_progress, object_exists).await;
+    schedule_publications(|| disk_log.get_progress(), store_progress, has_last_run).await;
 }
 
 async fn schedule_publications<F: Future<Output = Result<(), ArchiveError>>>(
     get_progress: impl Fn() -> RunProgress,
     store_progress: impl Fn(RunProgress) -> F,
-    object_exists: bool,
+    has_last_run: bool,
 ) {
-    let (mut published_count, mut failure_count) = (object_exists.then_some(0), 0_u64);
-    let mut timer = sleep(if object_exists { PUBLICATION_INTERVAL } else { Duration::ZERO });
+    let (mut published_count, mut failure_count) = (has_last_run.then_some(0), 0_u64);
+    let mut timer = sleep(if has_last_run { PUBLICATION_INTERVAL } else { Duration::ZERO });
     loop {
         timer.await;
         // The interval includes the publication, since an outage can delay a put until `progress` is stale.

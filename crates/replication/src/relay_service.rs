@@ -96,22 +96,18 @@ impl RelayService {
         } else {
             read_published_runs(&archive, &instance.node_id).await.map_err(io::Error::other)?
         };
-        let object_exists = published_runs.as_ref().is_none_or(|runs| !runs.is_empty());
         let (disk_log, contents) = DiskLog::open(
             disk.clone(),
             limits,
             instance.boot_id,
-            published_runs,
+            published_runs.clone(),
             environment.clone(),
             tasks.clone(),
         )
         .await?;
-        tasks.spawn(run_publisher(
-            archive.clone(),
-            instance.node_id.clone(),
-            disk_log.clone(),
-            object_exists,
-        ));
+        let has_last_run = published_runs
+            .is_none_or(|runs| runs.iter().any(|run| contents.boot_ids.last() == Some(&run.boot_id)));
+        tasks.spawn(run_publisher(archive.clone(), instance.node_id.clone(), disk_log.clone(), has_last_run));
         let logs = contents.logs.iter().map(|(&log_id, range)| (log_id, *range.end())).collect();
         let copied_boot_ids = contents.copied_boot_ids;
         let contents = DiskContents { boot_ids: contents.boot_ids, logs };

@@ -180,9 +180,16 @@ async fn a_snapshot_counts_as_the_third_loss_if_its_published_progress_is_delete
     check_third_relay(true, ProtocolVersion::V3, Some(ProgressFault::Deletion)).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_counts_as_the_third_loss_if_an_empty_disk_has_recreated_its_progress() {
+    check_third_relay(true, ProtocolVersion::V3, Some(ProgressFault::Recreation)).await;
+}
+
 enum ProgressFault {
     Damage,
     Deletion,
+    /// The relay starts with an empty disk after a deletion.
+    Recreation,
 }
 
 /// Crashes the writer and three relays, of which two return with empty disks, and checks the recovery's result.
@@ -201,6 +208,14 @@ async fn check_third_relay(
     match progress_fault {
         Some(ProgressFault::Damage) => archive.put_object(path, "damaged").await.unwrap(),
         Some(ProgressFault::Deletion) => archive.delete_object(path).await.unwrap(),
+        Some(ProgressFault::Recreation) => {
+            archive.delete_object(path).await.unwrap();
+            cluster.restart_node(3, create_disk()).await.unwrap();
+            while archive.get_object(path).await.is_err() {
+                sleep(SECOND / 100).await;
+            }
+            cluster.get_node(3).crash();
+        }
         None => {}
     }
     let third_disk = if restores_snapshot { snapshot } else { cluster.get_node(3).disk };
