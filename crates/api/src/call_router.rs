@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use pindb_cluster::{Cluster, Route, run_ordered_call};
 use pindb_flow_control::{MemoryBudget, RefusalPacer};
 use pindb_javascript::ISOLATE_LOST_MESSAGE;
-use pindb_protocol::{EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned};
+use pindb_protocol::{
+    DecodeError, EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned,
+};
 use pindb_runtime::{
     CallError, ErrorCode, Operation, Outcome, Request, Response, Router, Runtime, TimingReport,
 };
@@ -36,6 +38,8 @@ const MESSAGE_VERSION: u8 = 1;
 const GRANT_VERSION: u8 = 2;
 /// The version of a reply that is a result followed by its timings. It needs [`ProtocolVersion::V2`].
 const TIMED_RESULT_VERSION: u8 = 3;
+/// The version of a request that is followed by its [`Request::callers`]. It needs [`ProtocolVersion::V3`].
+const CALLERS_VERSION: u8 = 5;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
 pub(crate) const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
@@ -52,6 +56,24 @@ struct ForwardedRequest<R> {
     /// If it is not the recipient, the recipient passes the message on.
     owner: NodeId,
     request: R,
+}
+
+fn encode_request(owner: &NodeId, request: &Request, cluster_version: ProtocolVersion) -> Bytes {
+    let forwarded = ForwardedRequest { owner: owner.clone(), request };
+    if request.callers.is_empty() || cluster_version < ProtocolVersion::V3 {
+        return encode_versioned(MESSAGE_VERSION, &forwarded);
+    }
+    encode_versioned(CALLERS_VERSION, &(forwarded, &request.callers))
+}
+
+fn decode_request(payload: &[u8]) -> Result<ForwardedRequest<Request>, DecodeError> {
+    if payload.first() != Some(&CALLERS_VERSION) {
+        return decode_versioned(MESSAGE_VERSION, payload);
+    }
+    let (mut forwarded, callers): (ForwardedRequest<Request>, _) =
+        decode_versioned(CALLERS_VERSION, payload)?;
+    forwarded.request.callers = callers;
+    Ok(forwarded)
 }
 
 /// Whether a request for an entity on another node is sent there, or fails with `not_owner`.
@@ -296,8 +318,8 @@ impl CallRouter {
         let _credit = self.credits.acquire_credit(owner, request)?;
         request.sender_time_ms =
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
-        let payload =
-            encode_versioned(MESSAGE_VERSION, &ForwardedRequest { owner: owner.clone(), request: &*request });
+        let cluster_version = self.context.network.accepted_peers().get_cluster_version();
+        let payload = encode_request(owner, request, cluster_version);
         if payload.len() + cancellation::HEADER_BYTES > MAX_MESSAGE_BYTES {
             let message = format!(
                 "the request has {} bytes, and at most {MAX_MESSAGE_BYTES} can be forwarded to another host",
@@ -426,7 +448,7 @@ impl CallRouter {
     /// Sets `deadline` to that of the request in `payload`.
     async fn create_reply(&self, sender: NodeInstance, payload: Bytes, deadline: &mut Instant) -> Bytes {
         let mut report = None;
-        let decoded = decode_versioned::<ForwardedRequest<Request>>(MESSAGE_VERSION, &payload);
+        let decoded = decode_request(&payload);
         *deadline =
             self.compute_deadline(decoded.as_ref().ok().and_then(|forwarded| forwarded.request.timeout_ms));
         let result = match decoded {

@@ -6,7 +6,7 @@
 
 import { env } from "./classes.ts";
 import { attributeWrites, getContext, type Handler, trackDirectCall, turnHandlers } from "./context.ts";
-import { host, type ObjectGraphSnapshot, RESOLVE_FUNCTION_CLASS_ID } from "./host.ts";
+import { host, loadModule, type ObjectGraphSnapshot, RESOLVE_FUNCTION_CLASS_ID } from "./host.ts";
 import type { FieldSnapshot, Instance, Session } from "./session.ts";
 import { EntityState } from "./state.ts";
 import { EntityStorage } from "./storage.ts";
@@ -57,7 +57,7 @@ export function recordInitialFields(session: Session, newCallCount = 0): void {
   else {
     if (hasWaitingCall || session.operations?.size) {
       const [hash, graph] = snapshotFields(session);
-      session.turnSnapshot = { graph, hash, cancellationCount: session.cancellationCount };
+      session.turnSnapshot = { graph, hash, cancellationCount: session.cancellationCount ?? 0 };
       initialHash = hash;
     } else initialHash = hashFields(session);
     if (!Number.isNaN(initialHash)) return;
@@ -106,13 +106,13 @@ function hasEarlierChange({ fieldDelta = 0, committedFieldDelta = 0 }: Handler):
   return fieldDelta !== 0 || committedFieldDelta !== 0;
 }
 
-function hasCancelledOperation({ turnSnapshot, cancellationCount }: Session): boolean {
-  return turnSnapshot !== undefined && turnSnapshot.cancellationCount !== cancellationCount;
+function countCancelledOperations({ turnSnapshot, cancellationCount = 0 }: Session): number {
+  return turnSnapshot === undefined ? 0 : cancellationCount - turnSnapshot.cancellationCount;
 }
 
 /** Ends a turn. Handlers that share a turn can pass a lock to each other, so their own deltas are unknown. */
 export function attributeTurnDelta(session: Session, turnDelta: number): void {
-  if (attributeWrites() > 0 || failedWriteCount > 0 || hasCancelledOperation(session))
+  if (attributeWrites() > 0 || failedWriteCount > 0 || countCancelledOperations(session) > 0)
     for (const handler of turnHandlers)
       if (handler.responseTurnId === undefined) handler.hasEarlierEffect = true;
   if (session.turnSnapshot) session.turnSnapshot = undefined;
@@ -163,7 +163,7 @@ export function removeResolveFunction(session: Session, handlers: Handler[]): bo
 export function isTurnReversible(session: Session, turnDelta: number): boolean {
   return (
     session.turnSnapshot !== undefined &&
-    !hasCancelledOperation(session) &&
+    countCancelledOperations(session) === (session.turnSnapshot.clearedTimers?.length ?? 0) &&
     !turnHandlers.some((handler) => handler.hasEarlierEffect === true || hasEarlierChange(handler)) &&
     (failedWriteCount === 0 || addDeltas(firstFailedWriteHash, -initialHash) === turnDelta)
   );
@@ -178,7 +178,11 @@ export function restoreFields(session: Session): boolean {
   const [finalHash, finalSnapshot] = snapshotFields(session);
   // The fields can reach a handler, as through a WebSocket before the end of its handshake.
   if (Number.isNaN(finalHash) || !host.restoreObjectGraph(snapshot.graph, turnHandlers)) return false;
-  if (hashFields(session) === snapshot.hash) return true;
-  host.restoreObjectGraph(finalSnapshot, []);
-  return false;
+  const isRestored = hashFields(session) === snapshot.hash;
+  if (!isRestored) host.restoreObjectGraph(finalSnapshot, []);
+  else if (snapshot.clearedTimers) {
+    for (const timer of snapshot.clearedTimers.splice(0)) loadModule("timers").restartTimer(timer);
+    session.cancellationCount = snapshot.cancellationCount;
+  }
+  return isRestored;
 }

@@ -184,7 +184,7 @@ export function recordDiscardedCode(session: Session): void {
   session.hasDiscardedCode = true;
 }
 
-function hasWritten(handler: Handler): boolean {
+export function hasWritten(handler: Handler): boolean {
   return handler.firstWriteIndex !== undefined;
 }
 

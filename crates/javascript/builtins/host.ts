@@ -78,6 +78,7 @@ export interface Host {
   endInstance(): void;
   retireInstance(): void;
   reportStaleFields(): void;
+  reportRestoredFields(callIds: number[]): void;
   setBackgroundWork(isRunning: boolean): void;
   abort(message: string, exceptionJson?: string): void;
 
@@ -126,9 +127,10 @@ export interface Host {
   recordRequestedWrite(): void;
   getAlarm(): number | undefined;
   setAlarm(timeMs: number | undefined): void;
-  callEntity(className: string, name: string, method: string, json: string, callDepth: number): number;
+  callEntity(className: string, name: string, method: string, json: string, callDepth: number, callId: number | undefined): number;
   getCallDepth(): number;
   startTimer(delayMs: number): number;
+  restartTimer(operationId: number, delayMs: number): void;
   cancelOperation(operationId: number): void;
   setEventsBlocked(isBlocked: boolean): void;
   setOperationBlocked(operationId: number, isBlocked: boolean): void;

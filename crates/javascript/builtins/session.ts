@@ -30,7 +30,9 @@ export interface FieldSnapshot {
   graph: ObjectGraphSnapshot;
   hash: number;
   /** The session's `cancellationCount` at the time. */
-  cancellationCount: number | undefined;
+  cancellationCount: number;
+  /** The timers among the operations that it has counted since. */
+  clearedTimers?: Timer[];
 }
 
 type BackgroundWork = [promise: Promise<unknown>, handler: Handler];
@@ -64,7 +66,7 @@ export interface Session {
   abortedTurn?: FunctionRecord;
   /** The fields from before the current turn, if that found the instance busy. */
   turnSnapshot?: FieldSnapshot;
-  /** The number of operations that were cancelled in a turn without their handler. No rollback undoes that. */
+  /** The number of operations that were cancelled in a turn without their handler. */
   cancellationCount?: number;
   /** The number of turns until the next attempt to hash the fields. */
   skippedHashCount?: number;

@@ -22,7 +22,8 @@ async function callEntity(
 ): Promise<unknown> {
   const json = CLONED_ARGUMENTS_PREFIX + serializeValue(parameters) + CLONED_ARGUMENTS_SUFFIX;
   enterTransaction(getSession());
-  const operationId = host.callEntity(className, name, method, json, getContext().handler.callDepth);
+  const { callDepth, callId } = getContext().handler;
+  const operationId = host.callEntity(className, name, method, json, callDepth, callId);
   return deserializeValue(await waitForOperation(operationId));
 }
 

@@ -30,6 +30,7 @@ import {
   endFailureTracking,
   findRecordsOutsideInstance,
   hasLiveFunctions,
+  hasWritten,
   MAX_COLLECTED_HEAP_BYTES,
   needsInstanceEnd,
   newHandler,
@@ -218,6 +219,8 @@ function revertFields(
   if (!isTurnReversible(session, turnDelta) || !canRestoreFields(failures) || !restoreFields(session))
     return false;
   for (const handler of turnHandlers) handler.isCancelled = true;
+  const writers = turnHandlers.filter((handler) => handler.hasFailedWrite === true || hasWritten(handler));
+  if (!isTransient) host.reportRestoredFields(writers.map(({ callId }) => callId as number));
   return true;
 }
 

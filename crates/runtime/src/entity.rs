@@ -200,6 +200,9 @@ pub trait Turn {
     /// Needed only where a turn also runs another call's continuation.
     fn set_call_depth(&mut self, call_depth: u32);
 
+    /// Names the call whose code sends the next entity calls. Like `set_call_depth`, it is needed only for a continuation.
+    fn set_sending_call(&mut self, call_id: Option<CallId>);
+
     /// Begins a transaction if none is open. Call it for each statement, and leave no statement unfinished.
     /// Transactions are controlled through the turn, never through the session.
     fn get_session(&mut self) -> Result<&Session, EntityError>;
@@ -340,9 +343,17 @@ pub trait Turn {
     fn retire_instance(&mut self);
 
     /// Reports that the instance's memory may reflect a transaction that was rolled back. Its operations still
-    /// complete, but other events wait for a new instance, except calls that its own may depend on.
+    /// complete, but other events wait for a new instance, except the calls that its running handlers have caused.
     /// It is reset if they would have to wait too long.
     fn report_stale_fields(&mut self);
+
+    /// Reports that the instance has restored its memory from before this turn, in which the calls with `call_ids` have
+    /// written and failed. That counts as [`Self::report_stale_fields`] if the memory can be the cause of the failure: it
+    /// has missed a SQL request's commit, or the handler of one of the calls keeps failing.
+    fn report_restored_fields(&mut self, call_ids: &[CallId]);
+
+    /// Undoes this turn's cancellation of the timer with `operation_id`, which is then due after `delay`.
+    fn restart_timer(&mut self, operation_id: OperationId, delay: Duration);
 
     /// Says whether the instance runs a handler whose event is answered already. A deploy and a planned move wait for
     /// it as for a call, while the instance has an unfinished operation.

@@ -19,8 +19,8 @@ use crate::state::EntityState;
 use crate::store::Store;
 use crate::turn::ActiveTurn;
 use crate::{
-    CallError, CallId, ErrorCode, Event, OperationId, OperationOutput, RemainingCode, Turn, WebSocketEvent,
-    migrations,
+    CallError, CallId, Caller, ErrorCode, Event, OperationId, OperationOutput, RemainingCode, Turn,
+    WebSocketEvent, compute_handler_id, migrations,
 };
 
 /// The time for a handler that no caller waits for, such as an alarm's.
@@ -31,6 +31,7 @@ const TURN_REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) struct CallOptions<'a> {
     pub idempotency_key: Option<&'a str>,
     pub call_depth: u32,
+    pub callers: Box<[Caller]>,
     pub is_read_only: bool,
 }
 
@@ -108,7 +109,7 @@ impl EntityState {
         slot: &Arc<Slot>,
         method: &str,
         arguments: &[u8],
-        CallOptions { idempotency_key, call_depth, is_read_only }: CallOptions<'_>,
+        CallOptions { idempotency_key, call_depth, callers, is_read_only }: CallOptions<'_>,
         responder: Responder,
     ) {
         let arguments = match parse_arguments(arguments) {
@@ -145,7 +146,9 @@ impl EntityState {
                 Err(error) => return self.refuse_durable_call(slot, fingerprint, responder, error),
             };
         let call = PendingCall {
+            handler_id: compute_handler_id(slot.key.class(), method),
             call_depth,
+            callers,
             durable_run,
             responder: Some(responder),
             fingerprint,
@@ -179,7 +182,8 @@ impl EntityState {
         };
         host.metrics.alarms.increment(1);
         host.metrics.alarm_retries.increment(u64::from(retry_count > 0));
-        let call = PendingCall { kind: CallKind::Alarm, ..Default::default() };
+        let handler_id = compute_handler_id(slot.key.class(), "alarm");
+        let call = PendingCall { kind: CallKind::Alarm, handler_id, ..Default::default() };
         self.start_call(slot, call, |call_id| Event::Alarm { call_id, retry_count });
     }
 
@@ -199,13 +203,15 @@ impl EntityState {
         let WebSocketJob { socket_id, event, sender, responder } = job;
         let kind =
             if sender.is_some() { CallKind::WebSocketOpen(socket_id) } else { CallKind::WebSocketEvent };
+        let handler_name = if sender.is_some() { "fetch" } else { "webSocketMessage" };
+        let handler_id = compute_handler_id(slot.key.class(), handler_name);
         let checked = match sender {
             Some(sender) => self.web_sockets.insert(socket_id, sender, &slot.get_host().config),
             None => self.web_sockets.check_open(socket_id),
         };
         match (checked, responder) {
             (Ok(()), responder) => {
-                let call = PendingCall { kind, responder, ..Default::default() };
+                let call = PendingCall { kind, handler_id, responder, ..Default::default() };
                 self.start_call(slot, call, |call_id| Event::WebSocket { call_id, socket_id, event });
             }
             (Err(error), Some(responder)) => self.send_response(slot, responder, Err(error)),
@@ -348,7 +354,7 @@ impl EntityState {
                 activity.drain_deadline = Some(deadline);
                 slot.enqueue_at(deadline, Job::CheckTimeouts);
             }
-            self.invalidate_instance();
+            self.instance.take_if(|instance| instance.activity.is_idle());
         }
     }
 
@@ -365,10 +371,10 @@ impl EntityState {
         self.reset_instance(slot, error);
     }
 
-    /// Drops the instance, now or once it is idle, because its memory may differ from its database.
+    /// Drops the instance, now or once it is idle, because a SQL request has changed its database.
     pub fn invalidate_instance(&mut self) {
         self.instance.take_if(|instance| {
-            instance.activity.is_stale = true;
+            (instance.activity.is_stale, instance.activity.has_missed_commit) = (true, true);
             instance.activity.is_idle()
         });
     }

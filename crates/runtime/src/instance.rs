@@ -15,7 +15,9 @@ use crate::job::{Job, WebSocketJob};
 use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
 use crate::slot::Slot;
-use crate::{Answer, CallError, CallId, Entity, EntityError, OperationId, RemainingCode, WebSocketId};
+use crate::{
+    Answer, CallError, CallId, Caller, Entity, EntityError, OperationId, RemainingCode, WebSocketId,
+};
 
 /// How long events wait for an instance with stale fields that has no entity call or task in progress, or that may
 /// itself be waiting for one of them.
@@ -37,7 +39,11 @@ pub(crate) enum CallKind {
 #[derive(Default)]
 pub(crate) struct PendingCall {
     pub kind: CallKind,
+    /// See [`crate::compute_handler_id`]. It is 0 for a resumed durable call.
+    pub handler_id: u64,
     pub call_depth: u32,
+    /// See [`crate::Request::callers`].
+    pub callers: Box<[Caller]>,
     pub responder: Option<Responder>,
     /// Requests with the same idempotency key that arrived while the call ran.
     pub retries: Vec<Responder>,
@@ -50,6 +56,8 @@ pub(crate) struct PendingCall {
     /// Set once the open transaction has the call's result: whether the call may have had or may still have an
     /// effect outside that transaction.
     pub has_other_effect: Option<bool>,
+    /// Set at the same time: whether application code may have written or sent anything during the call.
+    pub has_written: bool,
     /// See [`crate::Turn::report_discarded_call`].
     pub is_discarded: bool,
     /// Whether the instance is being reset for the refusal of a turn in which this call did not run.
@@ -133,6 +141,10 @@ pub(crate) struct Activity {
     pub drain_deadline: Option<Instant>,
     /// See [`crate::Turn::report_stale_fields`].
     pub has_stale_fields: bool,
+    /// Whether a SQL request has committed during the instance's life.
+    pub has_missed_commit: bool,
+    /// Identifies the instance in the cluster, from its first entity call on.
+    pub caller_id: Option<u64>,
     /// See [`crate::Turn::retire_instance`].
     pub is_retired: bool,
     /// The [`PendingOperation::origin_call_id`] of the running or latest turn.
@@ -153,6 +165,22 @@ impl Activity {
         let call_id = *self.calls_by_key_hash.get(&key_hash).or(self.calls.keys().next())?;
         let call = self.calls.get_mut(&call_id).expect("only unanswered calls are indexed");
         (call.fingerprint?.key_hash == key_hash).then_some(call)
+    }
+
+    /// Returns the [`crate::Request::callers`] of an entity call with `unique_id` that the code of `call_id` sends.
+    pub fn list_callers(&mut self, call_id: CallId, unique_id: u64) -> Box<[Caller]> {
+        let caller = Caller { instance_id: *self.caller_id.get_or_insert(unique_id), call_id: call_id.0 };
+        let outer_callers = self.calls.get(&call_id).map_or(&[][..], |call| &call.callers);
+        outer_callers.iter().copied().chain([caller]).collect()
+    }
+
+    /// Whether a running handler of the instance has caused `job`, which is then a part of that handler.
+    fn is_callback(&self, job: &Job) -> bool {
+        let Job::Request(request) = job else { return false };
+        request.callers.iter().any(|caller| {
+            Some(caller.instance_id) == self.caller_id
+                && (self.has_background_work || self.calls.contains_key(&CallId(caller.call_id)))
+        })
     }
 
     /// Whether an event block, if there is one, admits the completion of `operation_id`.
@@ -256,7 +284,8 @@ impl Instance {
             (Job::Completion(operation_id, _), _) => self.activity.can_complete_operation(*operation_id),
             (_, Some(_)) => false,
             _ if self.activity.has_stale_fields => {
-                job.get_handler_name().is_none() && !self.is_outdated(slot)
+                self.activity.is_callback(job)
+                    || (job.get_handler_name().is_none() && !self.is_outdated(slot))
             }
             _ if self.may_await_job(job) => true,
             _ if self.activity.is_draining() => false,

@@ -57,6 +57,14 @@ impl Operation {
     }
 }
 
+/// A call whose code has sent an entity call.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Caller {
+    /// See `Activity::caller_id`.
+    pub(crate) instance_id: u64,
+    pub(crate) call_id: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct Request {
@@ -72,6 +80,9 @@ pub struct Request {
     pub sender_time_ms: Option<u64>,
     /// The number of entity calls between a client and this request.
     pub call_depth: u32,
+    /// The calls that may be waiting for this request, outermost first. A node forwards them beside the request.
+    #[serde(skip)]
+    pub callers: Box<[Caller]>,
     /// Identifies the connection or the node that the request came from. Clients take turns at a busy host.
     #[serde(skip)]
     pub client_id: u64,
@@ -87,6 +98,7 @@ impl Request {
             is_quorum_read: false,
             sender_time_ms: None,
             call_depth: 0,
+            callers: Box::default(),
             client_id: 0,
         }
     }

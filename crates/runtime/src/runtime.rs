@@ -171,6 +171,7 @@ impl Runtime {
             is_quorum_read,
             sender_time_ms,
             call_depth,
+            callers,
             client_id,
         } = request;
         let submission = Submission {
@@ -201,6 +202,7 @@ impl Runtime {
                     operation,
                     idempotency_key,
                     call_depth,
+                    callers,
                     may_be_awaited: false,
                     responder,
                 })

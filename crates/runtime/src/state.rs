@@ -95,8 +95,21 @@ impl EntityState {
             _ if self.exclusive_work.is_some() => self.continues_transaction(job),
             _ if self.is_restoring || self.cancellation_deadline.is_some() => false,
             _ if job.get_interruption().is_some() => true,
-            _ => self.instance.as_ref().is_none_or(|instance| instance.accepts(slot, job)),
+            _ => self.instance.as_ref().is_none_or(|instance| {
+                instance.accepts(slot, job) && !self.has_predecessor_for_new_instance(slot, instance, job)
+            }),
         }
+    }
+
+    /// Whether an earlier call in the stream of `job` waits because `instance` has stale fields.
+    fn has_predecessor_for_new_instance(&self, slot: &Slot, instance: &Instance, job: &Job) -> bool {
+        instance.activity.has_stale_fields
+            && job.get_call_order().is_some_and(|order| {
+                self.deferred_jobs.iter().any(|other_job| {
+                    other_job.get_call_order().is_some_and(|other| other.precedes_call(&order))
+                        && !instance.accepts(slot, other_job)
+                })
+            })
     }
 
     pub fn has_resumable_job(&self, slot: &Slot) -> bool {
@@ -299,21 +312,22 @@ impl EntityState {
     }
 
     fn handle_request(&mut self, slot: &Arc<Slot>, request: RequestJob) {
-        let RequestJob { operation, idempotency_key, call_depth, responder, .. } = request;
+        let RequestJob { operation, idempotency_key, call_depth, callers, responder, .. } = request;
         let idempotency_key = idempotency_key.as_deref();
         if let Some(instance) = &mut self.instance
             && call_depth > 0
             && instance.is_finishing_handlers(slot)
+            && instance.is_outdated(slot)
         {
             instance.outdated_since.get_or_insert_with(Instant::now);
         }
         match operation {
             Operation::Call { method, arguments } | Operation::OrderedCall { method, arguments, .. } => {
-                let options = CallOptions { idempotency_key, call_depth, is_read_only: false };
+                let options = CallOptions { idempotency_key, call_depth, callers, is_read_only: false };
                 self.handle_call(slot, &method, &arguments, options, responder);
             }
             Operation::ReadOnlyCall { method, arguments, .. } => {
-                let options = CallOptions { idempotency_key: None, call_depth, is_read_only: true };
+                let options = CallOptions { idempotency_key: None, call_depth, callers, is_read_only: true };
                 self.handle_call(slot, &method, &arguments, options, responder);
             }
             Operation::Sql { body, read_only } => {

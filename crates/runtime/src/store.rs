@@ -17,6 +17,7 @@ use crate::idempotency::{Bucket, ResultRow, UnstoredResults, insert_unstored_res
 use crate::initial_database::InitialDatabase;
 use crate::large_buffer::defer_large_release;
 use crate::panic_guard::abort_on_panic;
+use crate::repeated_failures::RepeatedFailures;
 use crate::slot::Slot;
 use crate::{CallError, ErrorCode, Interrupt};
 
@@ -93,6 +94,7 @@ pub(crate) struct StoredEntity {
     pub may_have_pending_erasure: bool,
     /// The task of the latest `start_page_release`.
     pub page_release: Option<Box<AbortOnDropHandle<Option<()>>>>,
+    pub repeated_failures: Option<Box<RepeatedFailures>>,
 }
 
 impl StoredEntity {
@@ -108,6 +110,7 @@ impl StoredEntity {
             may_have_lost_keys: true,
             may_have_pending_erasure: metadata.exists(),
             page_release: None,
+            repeated_failures: None,
         }
     }
 

@@ -53,6 +53,8 @@ pub(crate) struct ActiveTurn<'a> {
     pub read_only_call_id: Option<CallId>,
     web_sockets: WebSocketTransaction<'a>,
     call_depth: u32,
+    /// See [`Turn::set_sending_call`].
+    sending_call_id: Option<CallId>,
     /// The call that began with this turn. Until it is claimed, its caller may abandon it.
     new_call_id: Option<CallId>,
     effects: Vec<Effect>,
@@ -77,6 +79,7 @@ impl<'a> ActiveTurn<'a> {
         let (effects, savepoints) = Default::default();
         Self {
             store,
+            sending_call_id: activity.origin_call_id,
             activity,
             read_only_call_id: None,
             web_sockets: WebSocketTransaction::new(web_sockets),
@@ -265,6 +268,7 @@ impl<'a> ActiveTurn<'a> {
         let Some(call) = self.activity.calls.get_mut(&answer.call_id) else { return Ok(()) };
         self.store.slot.get_host().check_response_size(answer.get_byte_count())?;
         let had_effect = call.may_have_had_effect(self.activity.effect_count);
+        call.has_written = had_effect || has_changes;
         let later_ids = (Bound::Excluded(OperationId(answer.call_id.0)), Bound::Unbounded);
         let needs_no_reset = call.is_discarded && call.fingerprint.is_some();
         let has_unfinished_work = !needs_no_reset
@@ -351,6 +355,12 @@ impl<'a> ActiveTurn<'a> {
         let has_effect = has_committed_changes
             || call.has_other_effect == Some(true)
             || (answer.result.is_ok() && self.store.has_committed);
+        if let Some(failures) = &mut self.store.stored.repeated_failures
+            && answer.result.is_ok()
+            && call.has_written
+        {
+            failures.record_success(call.handler_id);
+        }
         self.clean_up_call(&call, answer.result.as_ref().err());
         let is_suspended = call.is_suspended();
         if let Some(job) = call.deferred_close {
@@ -391,20 +401,25 @@ impl<'a> ActiveTurn<'a> {
         }
     }
 
-    /// Registers an operation, and returns the future that runs it and reports its completion.
-    fn register_operation(
-        &mut self,
-        kind: OperationKind,
-        operation: impl Future<Output = OperationOutput> + Send + 'static,
-    ) -> Result<(OperationId, BoxFuture<'static, ()>), EntityError> {
-        let slot = self.store.slot.clone();
-        let limit = slot.get_host().config.max_operations_per_entity;
+    fn allocate_operation_id(&self) -> Result<OperationId, EntityError> {
+        let host = self.store.slot.get_host();
+        let limit = host.config.max_operations_per_entity;
         if self.activity.operations.len() >= limit {
             return Err(EntityError::new(format!(
                 "the entity already has {limit} unfinished calls, timers and tasks"
             )));
         }
-        let operation_id = OperationId(slot.get_host().allocate_id());
+        Ok(OperationId(host.allocate_id()))
+    }
+
+    /// Registers an operation, and returns the future that runs it and reports its completion.
+    fn register_operation(
+        &mut self,
+        operation_id: OperationId,
+        kind: OperationKind,
+        operation: impl Future<Output = OperationOutput> + Send + 'static,
+    ) -> BoxFuture<'static, ()> {
+        let slot = self.store.slot.clone();
         let (abort_handle, registration) = AbortHandle::new_pair();
         self.activity.operations.insert(
             operation_id,
@@ -424,7 +439,7 @@ impl<'a> ActiveTurn<'a> {
                 slot.enqueue(Job::Completion(operation_id, output));
             }
         });
-        Ok((operation_id, task.boxed()))
+        task.boxed()
     }
 
     fn start_gated_operation(
@@ -432,7 +447,8 @@ impl<'a> ActiveTurn<'a> {
         kind: OperationKind,
         operation: impl Future<Output = OperationOutput> + Send + 'static,
     ) -> Result<OperationId, EntityError> {
-        let (operation_id, task) = self.register_operation(kind, operation)?;
+        let operation_id = self.allocate_operation_id()?;
+        let task = self.register_operation(operation_id, kind, operation);
         self.effects.push(match self.read_only_call_id {
             Some(_) => Effect::ReadOnlyOperation(operation_id, task),
             None => Effect::Operation(operation_id, task),
@@ -506,6 +522,10 @@ impl Turn for ActiveTurn<'_> {
 
     fn set_call_depth(&mut self, call_depth: u32) {
         self.call_depth = call_depth;
+    }
+
+    fn set_sending_call(&mut self, call_id: Option<CallId>) {
+        self.sending_call_id = call_id;
     }
 
     fn get_session(&mut self) -> Result<&Session, EntityError> {
@@ -703,27 +723,32 @@ impl Turn for ActiveTurn<'_> {
             .ok_or_else(|| EntityError::new("this host cannot call other entities"))?;
         let call =
             self.store.slot.partition.outgoing_streams.begin_call(self.store.slot, key, self.call_depth + 1);
+        let callers = (self.sending_call_id)
+            .map_or_else(Box::default, |call_id| self.activity.list_callers(call_id, call.get_unique_id()));
         let method = method.to_owned();
         let is_read_only = self.read_only_call_id.is_some();
         let operation = async move {
-            let result = call.send_request(&**router, method, arguments, is_read_only).await;
+            let result = call.send_request(&**router, method, arguments, is_read_only, callers).await;
             OperationOutput::EntityCall(result.map(|response| response.body))
         };
         self.start_gated_operation(OperationKind::EntityCall, operation)
     }
 
     fn start_timer(&mut self, delay: Duration) -> Result<OperationId, EntityError> {
+        self.allocate_operation_id().inspect(|operation_id| self.restart_timer(*operation_id, delay))
+    }
+
+    fn restart_timer(&mut self, operation_id: OperationId, delay: Duration) {
         let operation = async move {
             tokio::time::sleep(delay).await;
             OperationOutput::Timer
         };
-        let (operation_id, task) = self.register_operation(OperationKind::Timer, operation)?;
+        let task = self.register_operation(operation_id, OperationKind::Timer, operation);
         self.activity
             .operations
             .entry(operation_id)
             .and_modify(|timer| timer.due_time = Instant::now().checked_add(delay));
         self.store.slot.partition.tasks.spawn(task);
-        Ok(operation_id)
     }
 
     fn start_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError> {
@@ -740,8 +765,9 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn start_sync(&mut self) -> Result<OperationId, EntityError> {
-        let (operation_id, task) =
-            self.register_operation(OperationKind::Task, async { OperationOutput::Synced })?;
+        let operation_id = self.allocate_operation_id()?;
+        let task =
+            self.register_operation(operation_id, OperationKind::Task, async { OperationOutput::Synced });
         self.effects.push(Effect::Sync(operation_id, task));
         Ok(operation_id)
     }
@@ -795,6 +821,17 @@ impl Turn for ActiveTurn<'_> {
 
     fn report_stale_fields(&mut self) {
         (self.activity.is_stale, self.activity.has_stale_fields) = (true, true);
+    }
+
+    fn report_restored_fields(&mut self, call_ids: &[CallId]) {
+        let (failures, now) = (self.store.stored.repeated_failures.get_or_insert_default(), Instant::now());
+        let mut needs_reset = self.activity.has_missed_commit;
+        for call in call_ids.iter().filter_map(|call_id| self.activity.calls.get(call_id)) {
+            needs_reset |= failures.record_failure(call.handler_id, call.kind == CallKind::Alarm, now);
+        }
+        if needs_reset {
+            self.report_stale_fields();
+        }
     }
 
     fn list_web_sockets(&self, tag: Option<&str>) -> Vec<WebSocketId> {

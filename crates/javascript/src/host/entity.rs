@@ -35,10 +35,17 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
 
     host.define(
         "callEntity",
-        |ctx: Ctx<'js>, class: String, name: String, method: String, json: String, call_depth: u32| {
+        |ctx: Ctx<'js>,
+         class: String,
+         name: String,
+         method: String,
+         json: String,
+         call_depth: u32,
+         call_id: Option<u64>| {
             count_outgoing_message(method.len() + json.len());
             with_turn(&ctx, |turn| {
                 turn.set_call_depth(call_depth);
+                turn.set_sending_call(call_id.map(CallId));
                 Ok(turn.call_entity(EntityKey::new(&class, &name)?, &method, json.into())?.0)
             })
         },
@@ -48,6 +55,10 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         // The callback need not be a revoked function itself.
         check_revocation(&ctx);
         with_turn(&ctx, |turn| Ok(turn.start_timer(Duration::from_millis(delay_ms as u64))?.0))
+    })?;
+    host.define("restartTimer", |ctx: Ctx<'js>, operation_id: u64, delay_ms: f64| {
+        let delay = Duration::from_millis(delay_ms.ceil() as u64);
+        use_turn(&ctx, |turn| turn.restart_timer(OperationId(operation_id), delay))
     })?;
     host.define("cancelOperation", |ctx: Ctx<'js>, operation_id: u64| {
         use_turn(&ctx, |turn| turn.cancel_operation(OperationId(operation_id)))

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pindb_runtime::CallId;
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
@@ -56,5 +57,9 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
     host.define("retireInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.retire_instance()))?;
     host.define("reportStaleFields", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.report_stale_fields()))?;
+    host.define("reportRestoredFields", |ctx: Ctx<'js>, call_ids: Vec<u64>| {
+        let call_ids: Vec<_> = call_ids.into_iter().map(CallId).collect();
+        use_turn(&ctx, |turn| turn.report_restored_fields(&call_ids))
+    })?;
     host.define("abort", abort_instance)
 }

@@ -21,6 +21,7 @@ mod read_only;
 mod refused_commits;
 mod reset_keys;
 mod shared_isolates;
+mod stale_callbacks;
 mod stale_fields;
 mod support;
 mod transactions;

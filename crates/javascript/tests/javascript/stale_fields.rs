@@ -23,6 +23,7 @@ async fn later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_c
             "this.value.add(1)",
             "this.value.add(0)",
         ),
+        ("value = setTimeout(() => {}, 1e6)", "this.value = clearTimeout(this.value)", "+!this.value"),
         ("value = new Date(0)", "this.value.setTime(1)", "+this.value"),
         ("#value = 1n << 70n", "this.#value++", "Number(this.#value % 2n)"),
         ("value = new Proxy([], {})", "this.value.push(1)", "this.value.length"),
@@ -35,7 +36,6 @@ async fn later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_c
         ),
     ];
     let irreversible_changes = [
-        ("value = setTimeout(() => {}, 1e6)", "this.value = clearTimeout(this.value)", "+!this.value"),
         ("value = {}", "Object.freeze(this.value)", "+Object.isFrozen(this.value)"),
         ("value = new ArrayBuffer(1)", "this.value.transfer()", "+this.value.detached"),
         ("value = [1, 1]", "delete this.value[0]", "+!this.value[0]"),
@@ -438,4 +438,87 @@ async fn rollback_without_a_waiting_call_does_not_restore_the_cause_of_the_failu
         call_method(&host, "a", "run").await.unwrap_err();
         assert_eq!(call_method(&host, "a", "run").await, Ok(json!(null)), "{body}");
     }
+}
+
+#[tokio::test]
+async fn rollback_does_not_restore_fields_from_before_an_sql_request() {
+    let host = start_class(&format!(
+        "{MEMBERS} nextId = this.readLog().length + 1; readValue() {{}}
+         run() {{ this.sql.exec('INSERT INTO log (rowid) VALUES (?)', this.nextId++); }}"
+    ));
+    _ = tokio::join!(biased; call_method(&host, "a", "waitForSignal"), async {
+        host.run_sql("Test", "a", "INSERT INTO log VALUES (0)").await.unwrap();
+        call_method(&host, "a", "run").await.unwrap_err();
+        call_method(&host, "a", "run").await.unwrap();
+        call_method(&host, "a", "getValue").await.unwrap();
+    });
+}
+
+#[tokio::test]
+async fn second_failure_of_an_alarm_does_not_restore_its_batch() {
+    let host = start_class(&format!(
+        "{MEMBERS} batch = []; readValue() {{}}
+         queueInvalidValue() {{ this.batch.push(9, 9); this.ctx.storage.setAlarm(Date.now()); }}
+         alarm({{ retryCount }}) {{
+           const batch = retryCount < 3 ? this.batch : [];
+           this.batch = [];
+           for (const value of batch) this.sql.exec('INSERT INTO log (rowid) VALUES (?)', value);
+           this.append(retryCount);
+         }}"
+    ));
+    _ = tokio::join!(biased; call_method(&host, "a", "waitForSignal"), async {
+        call_method(&host, "a", "queueInvalidValue").await.unwrap();
+        while call_method(&host, "a", "readLog").await.unwrap() == json!([]) {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+        assert_eq!(call_method(&host, "a", "readLog").await, Ok(json!([2])));
+        call_method(&host, "a", "getValue").await.unwrap();
+    });
+}
+
+#[tokio::test]
+async fn rollback_restarts_the_timers_that_its_turn_has_cleared() {
+    let host = start_class(
+        "signal = Promise.withResolvers();
+         startTimers() {
+           this.timerIds = [1, 2, 3, 4].map((value) => setTimeout(() => this.append(value), 500));
+           setTimeout(() => this.signal.resolve(this.readLog()), 500);
+           return this.signal.promise;
+         }
+         fail() {
+           for (const index of [0, 2, 3]) clearTimeout(this.timerIds[index]);
+           this.timerIds = [setTimeout(() => this.append('failed'))];
+           this.append(0);
+           throw new Error('failure');
+         }
+         clearLastTimer() { clearTimeout(this.timerIds[3]); }",
+    );
+    let calls =
+        ["startTimers", "fail", "fail", "clearLastTimer"].map(|method| call_method(&host, "a", method));
+    assert_eq!(futures::future::join_all(calls).await[0], Ok(json!([1, 2, 3])));
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the waiting call failed")]
+async fn irreversible_change_keeps_the_waiting_calls() {
+    let members = "count = 0; readValue() { return this.count; }
+        async run() { this.count++; await scheduler.wait(1); this.append(1); throw new Error(); }";
+    let (count, is_kept) = read_after_failure(members).await;
+    assert_eq!(count, 0);
+    assert!(is_kept, "the waiting call failed");
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the retry failed")]
+async fn first_retry_beside_a_waiting_call_does_not_meet_the_cause_of_the_failure() {
+    let host = start_class(&format!(
+        "{MEMBERS} nextId = this.readLog().length + 1; readValue() {{}}
+         createConflict() {{ this.append(1); }}
+         run() {{ this.sql.exec('INSERT INTO log (rowid) VALUES (?)', this.nextId++); }}"
+    ));
+    let calls = ["waitForSignal", "createConflict", "run", "run", "getValue"]
+        .map(|method| call_method(&host, "a", method));
+    assert!(futures::future::join_all(calls).await[3].is_ok(), "the retry failed");
 }
