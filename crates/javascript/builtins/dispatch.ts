@@ -31,7 +31,7 @@ export { registerClasses, setVariables } from "./classes.ts";
 export { createDirectContext, enterSession } from "./context.ts";
 export { recordInitialFields } from "./fields.ts";
 export { formatGeneralValue } from "./json.ts";
-export { closeSession, listFunctionsOfCalls } from "./session.ts";
+export { closeSession, hasUntrackedFunctionsOfCalls, listFunctionsOfCalls } from "./session.ts";
 export { clearTurn, findCodeOutsideInstance, recordAbortedFunctions } from "./turn.ts";
 
 export function createSession(id: number, className: string, name: string): Session {

@@ -95,11 +95,20 @@ export interface Operation {
   turnId?: number;
 }
 
-/** Returns the live functions that the current session's aborted turn, or its calls with `callIds`, have created. */
-export function listFunctionsOfCalls(callIds?: number[]): object[] {
+function listFunctionRecords(callIds?: number[]): (FunctionRecord | undefined)[] {
   const { abortedTurn, trackedHandlers } = currentSession as Session;
   const handlers = callIds?.map((callId) => trackedHandlers?.get(callId)) ?? trackedHandlers?.values() ?? [];
-  return [abortedTurn, ...handlers]
+  return [abortedTurn, ...handlers];
+}
+
+/** Whether `listFunctionsOfCalls(callIds)` may be incomplete. */
+export function hasUntrackedFunctionsOfCalls(callIds?: number[]): boolean {
+  return listFunctionRecords(callIds).some((record) => record?.hasUntrackedFunctions);
+}
+
+/** Returns the live functions that the current session's aborted turn, or its calls with `callIds`, have created. */
+export function listFunctionsOfCalls(callIds?: number[]): object[] {
+  return listFunctionRecords(callIds)
     .flatMap((record) => record?.createdFunctions ?? [])
     .flatMap((reference) => reference.deref() ?? []);
 }

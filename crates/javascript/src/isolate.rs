@@ -56,7 +56,7 @@ pub(crate) struct Isolate {
     pub closed_instance_ids: Vec<u64>,
     /// For some of them, the ids of the calls whose functions are revoked first.
     pub revoked_call_ids: BTreeMap<u64, Vec<u64>>,
-    /// The instances for which the last turn has caused promise jobs, also if it then failed.
+    /// The instances for which the last turn has caused promise jobs or run a function, also if it then failed.
     pub woken_instance_ids: Vec<u64>,
     pub has_other_busy_instances: bool,
     /// The number of turns that have written or sent anything.
@@ -190,18 +190,17 @@ impl Isolate {
         instance.had_busy_neighbors = self.has_other_busy_instances;
         self.engine.set_interrupts_delayed(self.has_other_busy_instances);
         let mut woken_instance_ids = Vec::new();
+        // The effect of a function in another instance must not count as that of a new or a read-only call.
+        let can_report_effect = instance.single_turn_call_id.is_none() && turn.get_read_only_call().is_none();
         let get_growth_bytes = || self.engine.usage.get_byte_count().saturating_sub(self.startup_bytes);
         let result = self.engine.enter(Activity::Turn { instance_id: instance.id, turn }, |ctx| {
             let (context, dispatcher) = (ctx.into(), &mut self.dispatcher);
             if self.was_turn_aborted {
                 call_export::<()>(&dispatcher.get_namespace(context)?, "clearTurn", ())?;
             }
-            while let Some((closed_id, call_ids)) = self.revoked_call_ids.pop_first() {
-                if dispatcher.has_session(closed_id) {
-                    dispatcher.enter_session(context, closed_id, None)?;
-                    host::revoke_functions(ctx, dispatcher, call_ids)
-                        .inspect_err(|_| self.engine.usage.mark_corrupt())?;
-                }
+            if !self.revoked_call_ids.is_empty() {
+                host::revoke_functions(ctx, dispatcher, std::mem::take(&mut self.revoked_call_ids))
+                    .inspect_err(|_| self.engine.usage.mark_corrupt())?;
             }
             self.closed_instance_ids
                 .iter()
@@ -214,6 +213,9 @@ impl Isolate {
             self.engine.usage.begin_turn(self.startup_bytes, neighbor_bytes);
             dispatcher.enter_session(context, instance.id, new_key.as_ref())?;
             self.foreign_functions.begin_turn(ctx, dispatcher, instance.id, was_idle)?;
+            if can_report_effect && self.foreign_functions.take_new_effect(ctx, dispatcher, instance.id)? {
+                host::use_turn(ctx, |turn| turn.report_foreign_effect())?;
+            }
             let is_idle = dispatcher.dispatch_event(context, event, was_idle);
             instance.single_turn_call_id.take_if(|_| is_idle.is_ok() && host::has_new_functions(context));
             instance.heap_bytes = get_growth_bytes().saturating_sub(neighbor_bytes);
@@ -221,8 +223,13 @@ impl Isolate {
             instance.has_discarded_code |= output.has_discarded_code;
             self.writing_turn_count += u64::from(output.has_writes);
             instance.expected_writing_turn_count += u64::from(output.has_writes);
-            self.foreign_functions.end_turn(instance, matches!(is_idle, Ok(true)), output.foreign_functions);
             woken_instance_ids = output.woken_instance_ids;
+            self.foreign_functions.end_turn(
+                ctx,
+                instance,
+                matches!(is_idle, Ok(true)),
+                &mut woken_instance_ids,
+            );
             Ok((is_idle?, output.answers))
         });
         (self.is_in_turn, self.woken_instance_ids) = (false, woken_instance_ids);

@@ -115,9 +115,16 @@ unsafe extern "C" {
     /// Gives `owner` to the functions that are created from now on, while function tracking is not paused. 0 means none.
     pub fn JS_SetFunctionOwner(context: *mut JSContext, owner: u32);
 
-    /// Returns a function on the stack with another owner than the current one, and moves that owner to `owner`.
-    /// Returns `undefined` if there is no such function.
-    pub fn JS_TakeForeignFunction(context: *mut JSContext, owner: &mut u32) -> JSValue;
+    /// Returns, once each, the functions and generators that have run under another owner than their own, and then
+    /// `undefined`. Sets `owner` to their own, and `is_untracked` if [`JS_GetNewFunctions`] had no space for them.
+    pub fn JS_TakeForeignFunction(
+        context: *mut JSContext,
+        owner: &mut u32,
+        is_untracked: &mut bool,
+    ) -> JSValue;
+
+    /// Visits the whole heap, and revokes the functions of `owners` for which [`JS_GetNewFunctions`] had no space.
+    pub fn JS_RevokeUntrackedFunctions(context: *mut JSContext, owners: *const u32, owner_count: usize);
 
     /// Marks a function or generator as revoked. It still runs, and the functions that it creates are revoked too.
     pub fn JS_RevokeFunction(context: *mut JSContext, function: JSValue);

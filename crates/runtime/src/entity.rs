@@ -352,6 +352,10 @@ pub trait Turn {
     /// has missed a SQL request's commit, or the handler of one of the calls keeps failing.
     fn report_restored_fields(&mut self, call_ids: &[CallId]);
 
+    /// Reports that code of the instance has run in another entity's turn. That counts as an output of the open
+    /// transaction, whose commit therefore stores the idempotency keys of the unanswered calls.
+    fn report_foreign_effect(&mut self);
+
     /// Undoes this turn's cancellation of the timer with `operation_id`, which is then due after `delay`.
     fn restart_timer(&mut self, operation_id: OperationId, delay: Duration);
 

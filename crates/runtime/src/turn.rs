@@ -36,6 +36,8 @@ enum Effect {
     /// The completion of a sync. It passes the output gate, but nothing outside the entity observes it.
     Sync(OperationId, BoxFuture<'static, ()>),
     WebSocketFrame(WebSocketId, WebSocketFrame),
+    /// See [`Turn::report_foreign_effect`]. It has left already.
+    Foreign,
 }
 
 struct Savepoint {
@@ -137,7 +139,9 @@ impl<'a> ActiveTurn<'a> {
 
     /// Whether the open transaction sends anything that can have an effect outside the entity.
     fn has_external_effects(&self) -> bool {
-        self.effects.iter().any(|effect| matches!(effect, Effect::Operation(..) | Effect::WebSocketFrame(..)))
+        self.effects.iter().any(|effect| {
+            matches!(effect, Effect::Operation(..) | Effect::WebSocketFrame(..) | Effect::Foreign)
+        })
     }
 
     /// Whether the open transaction has external effects, or changes the state of a WebSocket.
@@ -190,6 +194,7 @@ impl<'a> ActiveTurn<'a> {
                 Effect::Operation(_, task) | Effect::ReadOnlyOperation(_, task) | Effect::Sync(_, task) => {
                     self.store.send_output(Output::Task(task))
                 }
+                Effect::Foreign => {}
                 Effect::WebSocketFrame(socket_id, frame) => {
                     if let Some(frame) = self.web_sockets.sockets.prepare_frame(socket_id, frame) {
                         self.store.send_output(Output::WebSocketFrame(frame));
@@ -831,6 +836,14 @@ impl Turn for ActiveTurn<'_> {
         }
         if needs_reset {
             self.report_stale_fields();
+        }
+    }
+
+    fn report_foreign_effect(&mut self) {
+        let effect_count = self.activity.effect_count;
+        let mut calls = self.activity.calls.values();
+        if calls.any(|call| call.fingerprint.is_some() && !call.may_have_had_effect(effect_count)) {
+            self.effects.push(Effect::Foreign);
         }
     }
 

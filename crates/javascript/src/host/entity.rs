@@ -111,7 +111,7 @@ fn convert_optional_integer(context: RawContext<'_>, integer: Option<u64>) -> Ow
 }
 
 /// [`with_turn`] for a `body` that cannot fail.
-pub(super) fn use_turn<T>(ctx: &Ctx<'_>, body: impl FnOnce(&mut dyn Turn) -> T) -> Result<T> {
+pub(crate) fn use_turn<T>(ctx: &Ctx<'_>, body: impl FnOnce(&mut dyn Turn) -> T) -> Result<T> {
     with_turn(ctx, |turn| Ok(body(turn)))
 }
 

@@ -29,6 +29,7 @@ use rquickjs::{Array, Ctx, Function, Object, Result, TypedArray, Value};
 
 pub(crate) use self::direct_call::DirectCall;
 pub use self::entity::set_module_clock;
+pub(crate) use self::entity::use_turn;
 pub(crate) use self::fetch::{FetchClient, FetchOutput};
 pub(crate) use self::foreign_functions::{ForeignEffects, ForeignFunctions};
 pub(crate) use self::jobs::{clear_async_context, has_new_functions, run_job, track_rejection};

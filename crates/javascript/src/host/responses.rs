@@ -20,8 +20,6 @@ pub(crate) struct TurnOutput {
     pub has_discarded_code: bool,
     /// Whether the turn has written or sent anything, even if that was rolled back.
     pub has_writes: bool,
-    /// The functions of other instances that have done so, with their owners.
-    pub foreign_functions: Vec<(u32, rquickjs::Persistent<rquickjs::Value<'static>>)>,
 }
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {

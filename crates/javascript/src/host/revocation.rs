@@ -3,6 +3,8 @@
 //! A function that only computes, such as a cached validator, keeps working. An effect ends the isolate: an exception
 //! would leave a module-level queue stuck, or a cached client unusable.
 
+use std::collections::BTreeMap;
+
 use pindb_quickjs as patched;
 use pindb_runtime::{EntityError, ErrorCode};
 use rquickjs::{Ctx, Result, Value};
@@ -20,11 +22,38 @@ pub(super) fn list_call_functions<'js>(
     call_export(&dispatcher.get_namespace(ctx.into())?, "listFunctionsOfCalls", (call_ids,))
 }
 
-/// Revokes the live functions of the current session's calls with `call_ids`.
-pub(crate) fn revoke_functions(ctx: &Ctx<'_>, dispatcher: &Dispatcher, call_ids: Vec<u64>) -> Result<()> {
-    for function in list_call_functions(ctx, dispatcher, Some(call_ids))? {
-        // SAFETY: the context and the function are alive.
-        unsafe { patched::JS_RevokeFunction(ctx.as_raw().as_ptr(), function.as_raw()) };
+/// Whether those calls may have further functions, because one of their turns had too many to list.
+pub(super) fn has_untracked_functions(
+    ctx: &Ctx<'_>,
+    dispatcher: &Dispatcher,
+    call_ids: Option<Vec<u64>>,
+) -> Result<bool> {
+    call_export(&dispatcher.get_namespace(ctx.into())?, "hasUntrackedFunctionsOfCalls", (call_ids,))
+}
+
+/// Revokes the live functions of the calls in `call_ids_by_instance`. It changes the current session.
+pub(crate) fn revoke_functions(
+    ctx: &Ctx<'_>,
+    dispatcher: &mut Dispatcher,
+    call_ids_by_instance: BTreeMap<u64, Vec<u64>>,
+) -> Result<()> {
+    let mut owners = Vec::new();
+    for (instance_id, call_ids) in call_ids_by_instance {
+        if !dispatcher.has_session(instance_id) {
+            continue;
+        }
+        dispatcher.enter_session(ctx.into(), instance_id, None)?;
+        if has_untracked_functions(ctx, dispatcher, Some(call_ids.clone()))? {
+            owners.push(instance_id as u32);
+        }
+        for function in list_call_functions(ctx, dispatcher, Some(call_ids))? {
+            // SAFETY: the context and the function are alive.
+            unsafe { patched::JS_RevokeFunction(ctx.as_raw().as_ptr(), function.as_raw()) };
+        }
+    }
+    if !owners.is_empty() {
+        // SAFETY: the context is alive, and the length is that of `owners`.
+        unsafe { patched::JS_RevokeUntrackedFunctions(ctx.as_raw().as_ptr(), owners.as_ptr(), owners.len()) };
     }
     Ok(())
 }

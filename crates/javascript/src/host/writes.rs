@@ -3,7 +3,6 @@
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
-use super::foreign_functions::record_foreign_functions;
 use super::revocation::check_revocation;
 use super::scope::with_scope;
 use crate::raw::{Call, OwnedValue, RawResult};
@@ -32,6 +31,5 @@ pub(super) fn count_writes(write_count: usize) {
         // SAFETY: a scope exists only while this thread runs the isolate's only context.
         let ctx = unsafe { Ctx::from_raw(context) };
         check_revocation(&ctx);
-        record_foreign_functions(&ctx);
     }
 }

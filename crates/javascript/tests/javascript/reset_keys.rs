@@ -171,6 +171,7 @@ async fn function_of_a_call_whose_key_cannot_commit_has_no_effect() {
         "(entity) => Promise.resolve(entity).then().then(Test.write)",
         "Test.write.bind(null)",
         "Test.writeLater.bind(null)",
+        "(globalThis.tasks = Array.from({ length: 100 }, () => (entity) => entity.append(1)))[99]",
         "(globalThis.generator = Test.generateAsync(), Test.resume)",
         "(globalThis.generator = Test.generate(), Test.resume)",
         "(globalThis.create = (entity) => () => entity.append(1), Test.invoke)",
@@ -271,24 +272,43 @@ async fn cached_function_in_a_shared_isolate_admits_the_retry() {
     assert!(host.execute_json(create_keyed_request("run")).await.is_ok(), "the retry was refused");
 }
 
+const WRITING_TASK: &str = "(entity) => { globalThis.task = undefined; entity.append(1); }";
+
 /// Makes a neighbor run the function of a waiting keyed call, which `end_call` then fails.
 async fn fail_call_after_its_function(end_call: impl AsyncFnOnce(&mut TestHost)) {
-    let body = "globalThis.task = (entity) => { globalThis.task = undefined; entity.append(1); };
-        return this.gate.promise;";
+    fail_call_after_task(WRITING_TASK, async |_| {}, end_call).await;
+}
+
+async fn fail_call_after_task(
+    task: &str,
+    precede_task: impl AsyncFnOnce(&TestHost),
+    end_call: impl AsyncFnOnce(&mut TestHost),
+) {
+    let body = &format!("globalThis.task = {task}; return this.gate.promise;");
     let members = "gate = Promise.withResolvers();
+        static write(entity) { globalThis.task = globalThis.job = undefined; entity.append(1); }
+        static async writeLater(entity) { await 0; Test.write(entity); }
+        static *generate() { yield Test.write; }
+        static async *generateAsync() { yield Test.write; }
+        static async resume(entity) { (await globalThis.job.next()).value(entity); }
+        static construct(entity) { new globalThis.job(entity); }
+        static Writer = class { constructor(entity) { Test.write(entity); } };
+        static runJobs(entity) { for (const job of globalThis.job.slice(100)) job(entity); Test.write(entity); }
         open() { this.gate.resolve(); this.stayBusy(); }
         fail() { this.gate.reject(new Error('failure')); }
         abort() { this.ctx.abort(); }
         writeInLargeHeap() { globalThis.buffer = new Uint8Array(10 << 20); this.gate.resolve(); this.append(2); }
         loop() { while (true); }";
-    let mut host = start_host(body, members, Default::default()).await;
+    let config = HostConfig { transaction_idle_timeout_ms: 60_000, ..Default::default() };
+    let mut host = start_host(body, members, config).await;
     let (neighbor, runtime) = (add_busy_neighbor(&host).await, host.runtime.clone());
     let (result, ()) = tokio::join!(biased; runtime.execute(create_keyed_request("run")), async {
         call_method(&host, "a", "readLog").await.unwrap();
+        precede_task(&host).await;
         assert_eq!(run_task(&host, &neighbor).await, json!([1]));
         end_call(&mut host).await;
     });
-    assert_eq!(result.unwrap_err().outcome, Outcome::Unknown);
+    assert_eq!(result.unwrap_err().outcome, Outcome::Unknown, "{task}");
     call_method(&host, "a", "open").await.unwrap();
     assert!(host.execute_json(create_keyed_request("run")).await.is_err(), "the retry ran");
 }
@@ -297,6 +317,25 @@ async fn fail_call_after_its_function(end_call: impl AsyncFnOnce(&mut TestHost))
 async fn function_that_another_entity_has_run_counts_as_an_effect() {
     for method in ["fail", "abort"] {
         fail_call_after_its_function(async |host| _ = call_method(host, "a", method).await).await;
+    }
+}
+
+#[tokio::test]
+async fn function_that_another_entity_has_run_counts_without_a_stack_frame_at_its_effect() {
+    for task in [
+        "Test.write.bind(null)",
+        "(entity) => Test.writeLater(entity)",
+        "(entity) => Promise.resolve(entity).then(Test.write)",
+        "(entity) => void setTimeout(Test.write, 0, entity)",
+        "(globalThis.job = Test.generate(), Test.resume)",
+        "(globalThis.job = Test.generateAsync(), Test.resume)",
+        "(globalThis.job = Test.Writer.bind(null), Test.construct)",
+        "(globalThis.job = Array.from({ length: 200 }, () => (entity) => entity.ctx.storage.kv.put('a', 1)), Test.runJobs)",
+    ] {
+        for method in ["fail", "abort"] {
+            fail_call_after_task(task, async |_| {}, async |host| _ = call_method(host, "a", method).await)
+                .await;
+        }
     }
 }
 
@@ -315,11 +354,24 @@ async fn function_that_another_entity_has_run_counts_after_an_interrupt() {
     fail_call_after_its_function(async |host| _ = call_method(host, "a", "loop").await).await;
 }
 
-/// A known issue.
+#[tokio::test]
+async fn waiting_call_stores_its_key_once_another_entity_has_run_its_function() {
+    fail_call_after_its_function(async |host| {
+        // The first read follows the wake-up of the entity, and the second the turn that the wake-up has enqueued.
+        for _ in 0..2 {
+            call_read_only(host, "a", "readLog").await.unwrap();
+        }
+        host.fail_over();
+    })
+    .await;
+}
+
+/// A known issue. The transaction delays the commit of the key until the failover.
 #[tokio::test]
 #[should_panic(expected = "the retry ran")]
 async fn failover_keeps_the_key_of_a_call_whose_function_another_entity_has_run() {
-    fail_call_after_its_function(async |host| host.fail_over()).await;
+    let begin_transaction = async |host: &TestHost| run_in_stream(host, "BEGIN", false).await;
+    fail_call_after_task(WRITING_TASK, begin_transaction, async |host| host.fail_over()).await;
 }
 
 #[tokio::test]
