@@ -573,6 +573,19 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn callers_are_forwarded_only_in_an_upgraded_cluster() {
+        let owner: NodeId = serde_json::from_str(r#""node-1""#).unwrap();
+        let plain_request = create_sql_request("Ledger", "a", &serde_json::json!([]));
+        let mut request = plain_request.clone();
+        request.callers = serde_json::from_str(r#"[{"instance_id": 1, "call_id": 2}]"#).unwrap();
+        let payload = encode_request(&owner, &request, ProtocolVersion::V3);
+        assert_eq!(decode_request(&payload).unwrap().request, request);
+        let payload = encode_request(&owner, &request, ProtocolVersion::V2);
+        let forwarded: ForwardedRequest<Request> = decode_versioned(MESSAGE_VERSION, &payload).unwrap();
+        assert_eq!(forwarded.request, plain_request);
+    }
+
     #[tokio::test]
     async fn probe_is_answered_without_a_job_of_the_entity() {
         let host = TestHost::start(Arc::new(NativeApplication::default()));
