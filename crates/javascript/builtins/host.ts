@@ -127,7 +127,14 @@ export interface Host {
   recordRequestedWrite(): void;
   getAlarm(): number | undefined;
   setAlarm(timeMs: number | undefined): void;
-  callEntity(className: string, name: string, method: string, json: string, callDepth: number, callId: number | undefined): number;
+  callEntity(
+    className: string,
+    name: string,
+    method: string,
+    json: string,
+    callDepth: number,
+    callId: number | undefined,
+  ): number;
   getCallDepth(): number;
   startTimer(delayMs: number): number;
   restartTimer(operationId: number, delayMs: number): void;

@@ -111,14 +111,16 @@ export function clearTimeout(timerId: number): void {
   removeTimer(timer);
   cancelOperation(timer.operationId);
   const { turnSnapshot } = timer.context.handler.session;
-  if (turnSnapshot && timer.context.handler.turnId !== currentTurnId) (turnSnapshot.clearedTimers ??= []).push(timer);
+  if (turnSnapshot && timer.context.handler.turnId !== currentTurnId)
+    (turnSnapshot.clearedTimers ??= []).push(timer);
 }
 
 /** Undoes the current turn's `clearTimeout` of `timer`. */
 export function restartTimer(timer: Timer): void {
   const { timers: queue = [], operations } = getSession();
   let index = findQueueIndex(queue, timer.dueTimeMs);
-  while (index > 0 && queue[index - 1].dueTimeMs === timer.dueTimeMs && queue[index - 1].id > timer.id) index--;
+  while (index > 0 && queue[index - 1].dueTimeMs === timer.dueTimeMs && queue[index - 1].id > timer.id)
+    index--;
   queue.splice(index, 0, timer);
   timersById.set(timer.id, timer);
   operations?.set(timer.operationId, timer);
