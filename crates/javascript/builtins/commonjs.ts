@@ -24,7 +24,11 @@ function createLiveExports(namespace: object): object {
 export function requireModule(name: string): unknown {
   const loadedModule = modules.get(name);
   if (loadedModule !== undefined) return loadedModule.exports;
+  // A module's functions are not code of the call that loads it first.
+  return host.runWithoutFunctionTracking(() => evaluateModule(name));
+}
 
+function evaluateModule(name: string): unknown {
   const namespace = host.importModule(name);
   const isCommonJs = host.isCommonJs(name);
   const module: Module = { exports: isCommonJs ? {} : createLiveExports(namespace) };

@@ -4,6 +4,7 @@ import { type Context, getContext, type Handler, setContext } from "./context.ts
 import { abortInstance } from "./errors.ts";
 import { host } from "./host.ts";
 import { getSession, type Operation, type Session } from "./session.ts";
+import { hasJobOfOtherHandler, openSavepoints, waitForEmptyJobQueue } from "./transaction.ts";
 
 /** Cloudflare resets an object whose callback takes longer. */
 const DURABLE_OBJECT_TIMEOUT_MS = 30_000;
@@ -121,6 +122,8 @@ async function runSection<T>(callback: () => T | Promise<T>): Promise<T> {
   try {
     // This waits also without a predecessor: the callback must not see a constructor's half-initialized instance.
     await predecessor;
+    // A handler that has resumed in this turn cannot be held back without splitting its transaction, so it goes first.
+    while (openSavepoints.length === 0 && hasJobOfOtherHandler(context.handler)) await waitForEmptyJobQueue();
     setContext({ ...context, section });
     if (parent === undefined && session.entityClass.isDurableObject)
       host.restartEventBlock(DURABLE_OBJECT_TIMEOUT_MS);

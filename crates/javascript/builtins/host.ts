@@ -87,7 +87,7 @@ export interface Host {
   createExec<Cursor>(
     cursorPrototype: Cursor,
     singleWriteCursor: Cursor,
-    onFailedWrite: () => void,
+    onFailedWrite: (error: unknown) => void,
   ): (sql: string, ...bindings: unknown[]) => Cursor;
   getDatabaseSize: (this: object) => number;
 
@@ -161,7 +161,7 @@ export interface Host {
   hasWebSockets(): boolean;
   listWebSockets(tag: string | undefined): number[];
   getWebSocketState(socketId: number): [tags: string[], attachment: string, isClosing: boolean] | undefined;
-  setWebSocketState(socketId: number, tags: string[], attachment: string): void;
+  setWebSocketState(socketId: number, tags: string[], attachment: string, endsWithInstance: boolean): void;
   sendWebSocketMessage(socketId: number, message: string | Uint8Array): void;
   closeWebSocket(socketId: number, code: number, reason: string): void;
 

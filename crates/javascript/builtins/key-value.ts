@@ -3,7 +3,7 @@
 import { deserializeValue, serializeValue } from "./clone.ts";
 import { recordFailedWrite } from "./fields.ts";
 import { host } from "./host.ts";
-import type { SqlStorage } from "./sql.ts";
+import { isKeyValueTableMissing, type SqlStorage } from "./sql.ts";
 import { convertToOptions } from "./web-idl.ts";
 
 export interface ListOptions {
@@ -95,7 +95,7 @@ function runIfTableExists<T>(runStatement: () => T): T | undefined {
   try {
     return runStatement();
   } catch (error) {
-    if (error instanceof Error && error.message.includes("no such table: __kv")) return undefined;
+    if (isKeyValueTableMissing(error)) return undefined;
     throw error;
   }
 }

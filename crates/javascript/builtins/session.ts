@@ -93,6 +93,8 @@ export interface Operation {
   onCompleted: CompletionCallback;
   /** The turn that passed it to `watchOperation`. */
   turnId?: number;
+  /** Set for a timer that repeats. */
+  intervalMs?: number | undefined;
 }
 
 function listFunctionRecords(callIds?: number[]): (FunctionRecord | undefined)[] {

@@ -41,10 +41,17 @@ export class SqlStorage {
   declare exec: (sql: string, ...bindings: unknown[]) => SqlCursor;
 }
 
+/** `KeyValueStorage` catches this error, so the application sees no failed write. */
+export function isKeyValueTableMissing(error: unknown): boolean {
+  return error instanceof Error && error.message.includes("no such table: __kv");
+}
+
 const exec = host.createExec(
   SqlCursor.prototype,
   host.createSingleWriteCursor(SqlCursor.prototype),
-  recordFailedWrite,
+  (error) => {
+    if (!isKeyValueTableMissing(error)) recordFailedWrite();
+  },
 );
 Object.defineProperties(SqlStorage.prototype, {
   databaseSize: { get: host.getDatabaseSize, configurable: true },

@@ -12,8 +12,6 @@ export interface Timer extends Operation {
   id: number;
   callback: Callback;
   parameters: unknown[] | undefined;
-  /** Set if the timer repeats. */
-  intervalMs: number | undefined;
   dueTimeMs: number;
   operationId: number;
   /** Keeps the argument of `rejectOnAbort` alive. */

@@ -180,12 +180,14 @@ function hasCallOutsideTurn({ unansweredCallCount }: Session): boolean {
 }
 
 /** Whether a handler that has not run in this turn has an unanswered call or an operation. */
-function hasWorkOutsideTurn(session: Session): boolean {
+function hasWorkOutsideTurn(session: Session, includesIntervals = true): boolean {
   if (hasCallOutsideTurn(session)) return true;
   const { operations } = session;
   if (operations !== undefined)
-    for (const { context } of operations.values())
+    for (const { context, intervalMs } of operations.values()) {
+      if (intervalMs !== undefined && !includesIntervals) continue;
       if (context.handler.turnId !== currentTurnId && !context.handler.isCancelled) return true;
+    }
   return false;
 }
 
@@ -204,7 +206,10 @@ function canRestoreFields({ responses }: TurnFailures): boolean {
   return true;
 }
 
-/** Follows a rollback. Returns false if the fields may keep a change of the turn or of the failed `handlers`. */
+/**
+ * Follows a rollback. Returns false if later events need a new instance, as when the fields may keep a change of the
+ * turn or of the failed `handlers`.
+ */
 function revertFields(
   session: Session,
   failures: TurnFailures,
@@ -214,13 +219,15 @@ function revertFields(
 ): boolean {
   if (hasNoRemainingChange(handlers, turnDelta)) return true;
   if (handlers.length > 1 && removeResolveFunction(session, handlers)) return true;
-  // The earlier fields may have caused the failure, so a reset is preferred unless it would fail another call (X3).
-  if (!isTransient && !hasCallOutsideTurn(session)) return false;
+  if (!isTransient && !hasWorkOutsideTurn(session)) return false;
   if (!isTurnReversible(session, turnDelta) || !canRestoreFields(failures) || !restoreFields(session))
     return false;
   for (const handler of turnHandlers) handler.isCancelled = true;
+  if (isTransient) return true;
+  // The earlier fields may have caused the failure, so a reset is preferred if it stops nothing but intervals.
+  if (!hasWorkOutsideTurn(session, false) && !session.webSockets?.hasSocketWithListeners()) return false;
   const writers = turnHandlers.filter((handler) => handler.hasFailedWrite === true || hasWritten(handler));
-  if (!isTransient) host.reportRestoredFields(writers.map(({ callId }) => callId as number));
+  host.reportRestoredFields(writers.map(({ callId }) => callId as number));
   return true;
 }
 

@@ -102,7 +102,12 @@ function runWhenBound({ socketId, pendingActions }: Connection, action: (socketI
 
 function saveState(connection: Connection, changes?: StoredState): void {
   const stored = { ...connection.stored, ...changes, settings: getRegistry().settings };
-  host.setWebSocketState(connection.socketId ?? UNBOUND_SOCKET_ID, connection.tags, JSON.stringify(stored));
+  host.setWebSocketState(
+    connection.socketId ?? UNBOUND_SOCKET_ID,
+    connection.tags,
+    JSON.stringify(stored),
+    stored.usesListeners === true,
+  );
   setField(connection, "stored", stored);
 }
 
@@ -322,6 +327,10 @@ export class WebSocketRegistry {
     });
     // workerd lists the newest socket first.
     return isDurableObject ? sockets.reverse() : sockets;
+  }
+
+  hasSocketWithListeners(): boolean {
+    return this.boundSockets.values().some((socket) => getConnection(socket).keepAliveTimerId !== undefined);
   }
 
   getTags(socket: WebSocket): string[] {

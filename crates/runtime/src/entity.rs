@@ -163,6 +163,8 @@ pub struct WebSocketState {
     pub attachment: Bytes,
     /// Whether the entity has closed the socket. It stays listed until its [`WebSocketEvent::Close`].
     pub is_closing: bool,
+    /// Whether only the current instance can serve the socket, so that the end of that instance closes it.
+    pub ends_with_instance: bool,
 }
 
 /// An entity's access to its database and to the outside during one event.

@@ -92,15 +92,19 @@ impl EntityState {
     }
 
     /// Returns the class that runs the next event: the deployed one, unless older code has a running handler.
-    pub fn select_class(&mut self, slot: &Slot) -> Result<Arc<Class>, CallError> {
+    pub fn select_class(&mut self, slot: &Arc<Slot>) -> Result<Arc<Class>, CallError> {
         if let Some(instance) = &self.instance
             && instance.activity.has_running_handler()
         {
             return Ok(instance.class.clone());
         }
         let class = slot.get_host().find_class(slot.key.class())?;
-        self.instance
-            .take_if(|instance| instance.activity.is_retired || !Arc::ptr_eq(&instance.class, &class));
+        let is_outdated = |instance: &mut Box<Instance>| {
+            instance.activity.is_retired || !Arc::ptr_eq(&instance.class, &class)
+        };
+        if self.instance.take_if(is_outdated).is_some() {
+            self.close_instance_sockets(slot);
+        }
         Ok(class)
     }
 
@@ -354,7 +358,9 @@ impl EntityState {
                 activity.drain_deadline = Some(deadline);
                 slot.enqueue_at(deadline, Job::CheckTimeouts);
             }
-            self.instance.take_if(|instance| instance.activity.is_idle());
+            if self.instance.take_if(|instance| instance.activity.is_idle()).is_some() {
+                self.close_instance_sockets(slot);
+            }
         }
     }
 
@@ -452,6 +458,7 @@ impl EntityState {
         if !revoked_call_ids.is_empty() {
             instance.entity.revoke_remaining_code(&revoked_call_ids);
         }
+        self.close_instance_sockets(slot);
     }
 
     /// Resets an instance with stale fields as soon as the wait of the deferred events has no benefit.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use crate::gate::ReadPolicy;
+use crate::gate::{Output, ReadPolicy};
 use crate::handlers::compute_handler_id;
 use crate::instance::Instance;
 use crate::job::{Job, WebSocketJob};
@@ -330,6 +330,23 @@ impl WebSocketInput {
 }
 
 impl EntityState {
+    /// Follows the end of an instance. See [`WebSocketState::ends_with_instance`].
+    pub fn close_instance_sockets(&mut self, slot: &Arc<Slot>) {
+        let Some(stored) = &self.stored else { return };
+        let socket_ids: Vec<_> = (self.web_sockets.0.iter())
+            .filter_map(|(socket_id, (_, state))| state.ends_with_instance.then_some(*socket_id))
+            .collect();
+        for socket_id in socket_ids {
+            let frame = WebSocketFrame::Close {
+                code: RECONNECT_CLOSE_CODE,
+                reason: "the instance was replaced".into(),
+            };
+            if let Some(frame) = self.web_sockets.prepare_frame(socket_id, frame) {
+                slot.send_output(stored.metadata.sequence, false, Output::WebSocketFrame(frame));
+            }
+        }
+    }
+
     /// Whether an event with a `CallId` below `call_id_bound` may have background work that continues before `deadline`.
     /// Alarms and the events of other sockets count too, because a handler can await their promises. Work without any
     /// operation awaits a later event.

@@ -64,7 +64,7 @@ fn execute_sql<'a>(call: &Call<'a, 3>) -> RawResult<OwnedValue<'a>> {
             return Err(thrown);
         }
         let ([.., on_failed_write], exception) = (call.captures, call.context.take_exception(thrown));
-        on_failed_write.call([])?;
+        on_failed_write.call([exception.borrow()])?;
         call.context.to_ctx().throw(exception.borrow().to_value());
         Err(Thrown)
     })

@@ -37,10 +37,15 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
     host.define(
         "setWebSocketState",
-        |ctx: Ctx<'js>, socket_id: u64, tags: Array<'js>, attachment: String| {
+        |ctx: Ctx<'js>, socket_id: u64, tags: Array<'js>, attachment: String, ends_with_instance: bool| {
             let tags = copy_strings(&tags, &mut 0)?;
             count_writes(1);
-            use_turn(&ctx, |turn| turn.set_web_socket_state(WebSocketId(socket_id), tags, attachment.into()))
+            use_turn(&ctx, |turn| {
+                turn.set_web_socket_state(WebSocketId(socket_id), tags, attachment.into());
+                if let Some(state) = turn.get_web_socket_state(WebSocketId(socket_id)) {
+                    state.ends_with_instance = ends_with_instance;
+                }
+            })
         },
     )?;
     host.define("sendWebSocketMessage", |ctx: Ctx<'js>, socket_id: u64, data: Value<'js>| {

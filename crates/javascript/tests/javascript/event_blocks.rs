@@ -108,3 +108,40 @@ async fn timer_that_a_call_races_against_its_callback_fires_and_its_other_timers
         assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!(["timeout", []]), "{race}");
     }
 }
+
+#[tokio::test]
+async fn callback_starts_after_the_other_calls_of_its_turn() {
+    for deposit in [
+        "await this.add(this.ctx.storage, 10)",
+        "await this.ctx.storage.transaction((storage) => this.add(storage, 10))",
+        "await this.ctx.blockConcurrencyWhile(() => scheduler.wait(1)); await this.add(this.ctx.storage, 10)",
+    ] {
+        let members = format!(
+            "ready = Promise.withResolvers();
+             async add(storage, amount, delayMs) {{
+               if (!delayMs) await storage.get('isFrozen');
+               const balance = await storage.get('balance') ?? 0;
+               if (delayMs) await scheduler.wait(delayMs);
+               await storage.put('balance', balance + amount);
+             }}
+             async addInBlock() {{
+               await this.ready.promise;
+               await this.ctx.blockConcurrencyWhile(() => this.add(this.ctx.storage, 100, 1));
+             }}
+             async deposit() {{ await this.ready.promise; {deposit}; }}
+             start() {{ this.ready.resolve(); }}
+             getBalance() {{ return this.ctx.storage.get('balance'); }}"
+        );
+        for methods in [["addInBlock", "deposit", "start"], ["deposit", "addInBlock", "start"]] {
+            for host in [start_class(&members), start_durable_object(&members)] {
+                let calls = methods.map(|method| call_method(&host, "a", method));
+                futures::future::try_join_all(calls).await.unwrap();
+                assert_eq!(
+                    call_method(&host, "a", "getBalance").await.unwrap(),
+                    110,
+                    "{deposit}, {methods:?}"
+                );
+            }
+        }
+    }
+}

@@ -1,6 +1,7 @@
 //! JavaScript applications on the real runtime and storage, with an in-memory log.
 
 mod allocation_failures;
+mod background_fields;
 mod call_order;
 mod concurrent_calls;
 mod crashes;

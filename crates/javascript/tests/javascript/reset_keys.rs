@@ -389,3 +389,22 @@ async fn functions_that_another_entity_has_run_are_freed_after_their_calls() {
     }
     assert!(call_method(&host, "a", "countFunctions").await.unwrap().as_u64().unwrap() < 100);
 }
+
+#[tokio::test]
+async fn functions_of_a_lazily_loaded_module_do_not_belong_to_the_call_that_loads_it() {
+    for loader in ["import('./plain.js')", "import('./awaiting.js')", "load()"] {
+        let members = format!(
+            "async run() {{ await {loader}; await scheduler.wait(1e6); }} abort() {{ this.ctx.abort(); }}"
+        );
+        let files = [
+            ("index.js", &*format_main_module("import load from './loader.cjs';", &members)),
+            ("plain.js", "export function first() {} export const second = () => {};"),
+            ("awaiting.js", "await 0; export const second = () => {};"),
+            ("loader.cjs", "module.exports = () => [require('./required.cjs'), require('./plain.js')];"),
+            ("required.cjs", "exports.first = () => {};"),
+        ];
+        let host = TestHost::start(load_files(&files, &JavaScriptConfig::default()).unwrap());
+        let (result, _) = tokio::join!(biased; host.execute_json(create_keyed_request("run")), call_method(&host, "a", "abort"));
+        assert_eq!(result.unwrap_err().outcome, Outcome::NotApplied, "{loader}");
+    }
+}

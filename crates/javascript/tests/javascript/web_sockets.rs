@@ -197,3 +197,30 @@ async fn socket_that_another_call_accepts_is_listed_until_its_handshake_ends() {
         });
     }
 }
+
+#[tokio::test]
+async fn socket_with_listeners_survives_a_restoration_and_closes_with_its_instance() {
+    for (statement, is_kept) in
+        [("this.count++", true), ("Object.freeze(this)", false), ("this.ctx.abort()", false)]
+    {
+        let host = start_class(&format!(
+            "count = 0;
+             fetch() {{
+               const [client, server] = Object.values(new WebSocketPair());
+               (this.socket = server).accept();
+               return new Response(null, {{ status: 101, webSocket: client }});
+             }}
+             fail() {{ {statement}; this.sql.exec('INSERT INTO'); }}
+             sendMessage() {{ this.socket?.send('text'); }}"
+        ));
+        let (_input, mut output) = open_socket(&host).await;
+        call_method(&host, "a", "fail").await.unwrap_err();
+        call_method(&host, "a", "sendMessage").await.unwrap();
+        let expected = match is_kept {
+            true => WebSocketFrame::Message(WebSocketMessage::Text("text".into())),
+            false => WebSocketFrame::Close { code: 1012, reason: "the instance was replaced".into() },
+        };
+        let frame = tokio::time::timeout(Duration::from_secs(30), output.receive_frame()).await;
+        assert_eq!(frame.expect(statement), expected, "{statement}");
+    }
+}
