@@ -100,7 +100,8 @@ A model that had not written them read each change up to 47d6738. It ran the 14 
 | The cases `damaged_history_prevents_backups` and `same_name_copy_is_reported_damaged` | Deleted | Allowed: both still fail unchanged, but each had asked for an option. The new tests check the result with and without it. |
 
 Both weaker tests have since got an expected-failure case for what they no longer check: `stale_instance_blocks_callback` and
-`slow_store_drain_stops_writes`. The blocking Python client's header has a test again.
+`slow_store_drain_stops_writes`. The blocking Python client's header has a test again. The callback was then
+[fixed](bugs/stale_instance_blocks_callback.md), and has its original test again.
 
 `only_a_disk_that_lacks_published_frames_counts_as_a_copy` failed after 09c403d, because its last reopening passed empty progress, which now means a
 deleted object. It passes progress that omits the first run instead. Another model read the change: the expected values are the same, and still

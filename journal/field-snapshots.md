@@ -12,7 +12,7 @@ The hash that decided on a reset was missing for idle instances, and each rule f
 | A snapshot before each turn of a busy instance | A rollback restores objects in place, so waiting calls keep their references. It is a QuickJS array, so the garbage collector needs no new code. |
 | No restoration after an effect of an earlier turn | The turn's changes may describe a commit, a request or a cleared timer, which stay. |
 | No restoration of a change that follows a write's exception | It may discard the stale cache that caused the exception. |
-| No restoration without a waiting call, except after a refusal of the log | It can [bring back the cause of the failure](bugs/rollback_restores_cause_of_failure.md). |
+| A new instance after a restoration, if only intervals are lost | The restoration can [bring back the cause of the failure](bugs/rollback_restores_cause_of_failure.md). |
 | The hash verifies each restoration | If it differs, a second snapshot puts the changed state back, and the instance is reset as before. |
 | Objects of top-level code are not restored | Module-level variables, which stay changed, may describe them. |
 
@@ -25,11 +25,23 @@ rollbacks reset the instance.
 
 A restoration still undoes the invalidation of a cache by a call that then throws its own exception after a successful write. No hash can tell that from an update.
 
+## Restored causes
+
+A stale id counter and a duplicate argument look the same: a field changes, and a write fails. Only a new instance tells them apart, and it fails the long polls.
+
+| Option | Result |
+|---|---|
+| A new instance beside the old one | Rejected without a trial: each would miss the other's writes in its caches, and a lock in a field would exclude nothing. |
+| Keeping a change that only discards | Rejected: `this.owner = undefined` beside a rolled-back `DELETE` is such a change. |
+| A reset at the second failure in a row | Rejected for methods: two duplicate requests would fail the waiting calls, which three tests of X3 forbid. It is used for alarms, which have no arguments. |
+| A reset if the instance has missed a SQL request's commit | Chosen. That instance is known to be out of date, and the rule fires once for each such commit. |
+| A reset after four failures over 10 s, then after twice as many | Chosen. The numbers are a judgement. They bound the outage, and a sold-out flight causes a logarithmic number of resets. |
+
 ## What is still reset
 
 X3 forbids a cancelled call's `finally` blocks. If such a call has passed a lock on, or holds one across a commit, neither the fields before the turn nor those after it
-are consistent. The same holds for cancelled background work, which only the constructor restarts. Restarting a cleared timer, and restoring `WeakMap` entries,
-are possible but were not built. Larger graphs would need a write barrier in the interpreter instead of a walk for each turn.
+are consistent. The same holds for cancelled background work, which only the constructor restarts. Restoring `WeakMap` entries, or an array that `splice` has made sparse,
+is possible but was not built. Larger graphs would need a write barrier in the interpreter instead of a walk for each turn.
 
 Hashing idle instances broke one test of X3, in which a cancelled call has stored `this.wake = resolve` and committed. Ignoring such a field would leave it set
 for code that reads it as a lock, so the rollback clears it if it is the only change.

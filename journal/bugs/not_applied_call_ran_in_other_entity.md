@@ -5,7 +5,9 @@
 - **Cause:** Only a function that was still reachable counted, and this one had been freed.
 - **Fix:** Each function records its instance. One that is on the stack during another instance's write is kept alive while its call can fail, so the
   search finds it, the outcome is `unknown`, and the key is stored.
-- **Still open:** The key is not stored before that failure or the call's first commit, so a change of owner in between admits a retry. Storing it
-  would make one entity's commit wait for another's. A write in a helper that the function has started, after an await, has no such frame.
-- **Test:** `function_that_another_entity_has_run_counts_as_an_effect`; the expected failure
-  `failover_keeps_the_key_of_a_call_whose_function_another_entity_has_run`.
+- **Second fix:** The key was not stored before that failure or the call's first commit, so any change of owner during the wait admitted a retry. The run of the
+  function now wakes the call's entity, which commits the key. That also costs the retry of a call whose function is only a cached validator.
+- **Still open:** The owner can change before that commit. The other entity's commit is a synchronous part of its turn, so waiting for the key would block a thread on an
+  entity that may be in a SQL transaction. Storing the key in advance would add a commit to every keyed call that awaits with a live closure, and forbid its retry.
+- **Test:** `function_that_another_entity_has_run_counts_as_an_effect` and `waiting_call_stores_its_key_once_another_entity_has_run_its_function`. The expected failure
+  `failover_keeps_the_key_of_a_call_whose_function_another_entity_has_run` would race with the commit, so it now delays it with a SQL transaction.

@@ -7,7 +7,7 @@
   whenever its key does not commit, also when a partition closes. That needs no search of the heap. Each write checks the stack, and a revoked frame
   ends the isolate before the turn commits. Throwing instead would leave a queue stuck, and refusing every invocation would break cached validators.
 - **Costs:** One walk of the stack per write. When a revoked function tries to have an effect, the busy instances of its isolate are reset.
-- **Still open:** A turn tracks only 64 live functions, so others are not revoked. A value that a revoked function returns to other code counts as
+- **Still open:** A value that a revoked function returns to other code counts as
   data, like a plain value in the queue. For a function that has run before the owner changes, see
   [not_applied_call_ran_in_other_entity](not_applied_call_ran_in_other_entity.md).
 - **Test:** `function_of_a_call_whose_key_cannot_commit_has_no_effect`, `reset_in_a_large_heap_revokes_only_the_effects_of_a_function` and

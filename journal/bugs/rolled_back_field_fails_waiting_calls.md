@@ -5,7 +5,8 @@
 - **Cause:** Later events must not read the field, so they cannot wake the calls of the old instance.
 - **Fix:** Partial. A first turn that has only changed primitive values of public fields is undone, and the hash verifies that. Otherwise events wait only while the old instance can make progress.
 - **Second fix:** [Snapshots](../field-snapshots.md) restore private fields, objects and closures too, also after a refused commit. The table is from before that.
-- **Still open:** The case `irreversible_change_fails_waiting_calls`.
+- **Third fix:** A restoration restarts the timers that its turn has cleared, with their ids and due times. The case `irreversible_change_fails_waiting_calls` then passed, and `rollback_restarts_the_timers_that_its_turn_has_cleared` replaced it.
+- **Still open:** The other irreversible changes, for which `irreversible_change_keeps_the_waiting_calls` is the expected failure.
 - **Costs:** A busy turn that changes the hash copies the primitive fields; its time was not measured.
 - **Test:** `rollback_of_a_first_turn_restores_primitive_fields_and_keeps_the_waiting_calls`, `random_fields.rs`, and the two tests of X3 that had been expected failures.
 
