@@ -238,6 +238,36 @@ async fn a_backup_fails_while_a_blocked_recovery_holds_acknowledged_writes() {
 }
 
 #[tokio::test]
+async fn the_rerun_of_a_backup_deletes_the_manifests_that_its_source_lacks() {
+    let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
+    execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
+    let (archive, path) = (open_archive(&config_path), "versions/cluster/nodes/unknown");
+    let back_up = async || run_copy_command(&cluster, &config_path, ["backup", "backup"], &[]).await;
+    archive.put_object(path, "damaged").await.unwrap();
+    back_up().await.expect_failure("incomplete or damaged");
+    archive.delete_object(path).await.unwrap();
+    assert!(back_up().await.expect_success().contains("Verified 1 entities"));
+}
+
+#[tokio::test]
+async fn a_move_saves_the_owners_copy_of_a_manifest_that_no_replica_repairs() {
+    let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
+    execute_sql(&cluster, "site:site-1:a", "CREATE TABLE notes (note)").await;
+    let build_request = |method, route| {
+        cluster.build_request("node-1", method, &format!("/v1/entities/Flight/site:site-1:a/{route}"))
+    };
+    let location = send_request(build_request(Method::GET, "location")).await.1;
+    let path = format!("partitions/{}", location["partition"].as_str().unwrap());
+    let archive = open_archive(&config_path);
+    archive.put_object(&path, r#"{"format_version":9}"#).await.unwrap();
+    tokio::spawn(build_request(Method::PUT, "pin").json(&json!({ "node": "node-2" })).send());
+    wait_until("the owner saves its copy", async || {
+        archive.list_paths(&format!("manifest-copies/{path}")).await.unwrap().pop()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn only_damage_that_spares_the_latest_commits_can_be_accepted() {
     const BLOB_BYTES: usize = 90_000;
     let arguments = [&SHORT_INTERVAL_ARGUMENTS[..], &["--set", "archive.checkpoint_age_seconds=1"]].concat();

@@ -64,6 +64,7 @@ impl ClusterFiles {
             .with_context(|| format!("cannot write {}", self.config_path.display()))
     }
 
+    /// Fails if the file exists, since it may hold the only copy of a concurrent run's cluster secret.
     pub fn write_config(&self, config: &toml::Table) -> anyhow::Result<()> {
         self.write_private_file(&self.config_path, &config.to_string())
     }
@@ -95,9 +96,23 @@ impl ClusterFiles {
             let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
             file.write_all(content.as_bytes())?;
             file.as_file().sync_all()?;
-            file.persist(path)?;
+            if path == self.config_path { file.persist_noclobber(path) } else { file.persist(path) }?;
             File::open(&self.directory)?.sync_all()
         };
         write_file().with_context(|| format!("cannot write {}", path.display()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_concurrent_run_does_not_replace_the_configuration() {
+        let directory = tempfile::tempdir().unwrap();
+        let files = ClusterFiles::new(directory.path().into());
+        files.write_config(&toml::toml! { run = 1 }).unwrap();
+        assert!(files.write_config(&toml::toml! { run = 2 }).is_err());
+        assert_eq!(std::fs::read_to_string(&files.config_path).unwrap(), "run = 1\n");
     }
 }

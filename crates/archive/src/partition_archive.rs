@@ -131,6 +131,11 @@ impl PartitionArchive {
         self.reader.get_view().manifest.body.clone()
     }
 
+    /// Stores [`Self::get_manifest`] for an operator, after the manifest was found to be damaged.
+    pub async fn save_manifest_copy(&self) -> Result<()> {
+        self.reader.save_manifest_copy().await
+    }
+
     /// Yields the entity from the pages that were prepared for it, unless it was written since the takeover.
     fn restore_prepared_entity(&self, key: &EntityKey) -> Option<BoxFuture<'static, Option<RestoredEntity>>> {
         let (restore, reader) = (self.prepared_restores.lock().get(key)?.clone(), self.reader.clone());

@@ -91,6 +91,7 @@ pub async fn back_up_bucket(
     let mut incomplete = identity;
     incomplete.set_copy_state(CopyState::IncompleteBackup);
     let stored = read_identity(target).await?;
+    let is_rerun = stored.is_some();
     target.set_write_fence(IDENTITY_PATH, stored.as_ref());
     let stored = match stored {
         Some(stored) => stored,
@@ -112,6 +113,10 @@ pub async fn back_up_bucket(
     target.set_write_fence(IDENTITY_PATH, Some(&stored));
     update_identity(target, |identity| *identity = incomplete.clone()).await?;
     target.set_write_fence(IDENTITY_PATH, Some(&incomplete));
+    if is_rerun {
+        // The earlier run may have copied another backup of the cluster, or an object that was deleted since.
+        source.delete_obsolete_copies(target, IDENTITY_PATH).await?;
+    }
     let mut report = VerificationReport::default();
     for pass_number in 1..=MAX_COPY_PASSES {
         source.replace_damaged_copies(target, &report.problems).await?;

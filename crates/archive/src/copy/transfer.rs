@@ -10,7 +10,7 @@ use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::{
     EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, REPLICA_DIRECTORY,
-    SEGMENT_DIRECTORY, VERSION_DIRECTORY, format_log_path, format_partition_path,
+    SEGMENT_DIRECTORY, VERSION_DIRECTORY, format_log_path, format_partition_path, parse_layer_path,
 };
 
 fn get_directory(path: &str) -> &str {
@@ -105,6 +105,22 @@ impl Archive {
                 .contains(&get_directory(path))
         });
         copy_paths(paths).await
+    }
+
+    /// Deletes what an earlier run has copied to `target` and this bucket lacks, apart from `excluded_path`. Segments and
+    /// the layers of existing partitions stay: they count only if a manifest needs them, and may be the last copy.
+    pub async fn delete_obsolete_copies(&self, target: &Self, excluded_path: &str) -> Result<()> {
+        let paths = target.list_missing_paths(self, "").await?;
+        let partitions = BTreeSet::from_iter(self.list_stored_partitions().await?);
+        let is_obsolete = |path: &String| match parse_layer_path(path) {
+            Some(id) => !partitions.contains(&id.partition),
+            None => !is_immutable(path) && !path.is_empty() && path != excluded_path,
+        };
+        stream::iter(paths.into_iter().filter(is_obsolete))
+            .map(|path| async move { target.delete_object(&path).await })
+            .buffer_unordered(CONCURRENT_REQUESTS)
+            .try_collect()
+            .await
     }
 
     /// Copies the segments and layers again that `problems`, from a verification of `target`, name.

@@ -215,7 +215,8 @@ impl<'a> Collector<'a> {
         let mut garbage: Vec<_> =
             segments.iter().filter(|segment| is_superseded(segment, &manifest, &pruned)).cloned().collect();
         pruned.retain(|segment| !garbage.contains(segment));
-        garbage.extend_from_slice(self.find_expired_prefix(log_id, &pruned).await?);
+        let ends_log = manifest.is_closed() && manifest.segments.is_empty();
+        garbage.extend_from_slice(self.find_expired_prefix(log_id, &pruned, ends_log).await?);
         self.delete_objects(garbage.iter().map(|segment| format_segment_path(log_id, segment)).collect())
             .await
     }
@@ -262,25 +263,35 @@ impl<'a> Collector<'a> {
     }
 
     /// The leading `pruned_segments` that precede the retention window. Their commits are all in checkpoints. A
-    /// damaged one expires once a later one with records has, and no partition's restore points may replay it.
+    /// damaged one expires once a later one with records has, and no partition's restore points may replay it. With
+    /// `ends_log` no segment follows `pruned_segments`, so the last ones need only the second condition.
     async fn find_expired_prefix<'s>(
         &mut self,
         log_id: LogId,
         pruned_segments: &'s [SegmentReference],
+        mut ends_log: bool,
     ) -> Result<&'s [SegmentReference]> {
         let (mut expired_count, mut errors) = (0, BTreeMap::new());
         for (index, segment) in pruned_segments.iter().enumerate() {
             match self.find_segment_use(log_id, segment, get_oldest_start).await? {
-                SegmentUse::Needed => break,
+                SegmentUse::Needed => {
+                    ends_log = false;
+                    break;
+                }
                 SegmentUse::Unknown(error) => drop(errors.insert(index, error)),
                 SegmentUse::Empty if expired_count < index => {}
                 SegmentUse::Unused | SegmentUse::Empty => expired_count = index + 1,
             }
         }
+        // The last segments are not read again, since that delay would recur in each collection until they expire.
+        let reread_indexes = Vec::from_iter(errors.range(..expired_count).map(|(&index, _)| index));
+        if ends_log {
+            expired_count = pruned_segments.len();
+        }
         self.damage = errors.split_off(&expired_count).into_values().next().or(self.damage.take());
         let unknown_indexes: Vec<_> = errors.keys().copied().collect();
         // Restore points differ between partitions, so a segment can be needed although a later one is not.
-        if let Some(index) = self.find_intact_segment(log_id, pruned_segments, &unknown_indexes).await? {
+        if let Some(index) = self.find_intact_segment(log_id, pruned_segments, &reread_indexes).await? {
             return Ok(&pruned_segments[..index]);
         }
         if let Some(index) = self.find_history_segment(log_id, pruned_segments, &unknown_indexes).await? {

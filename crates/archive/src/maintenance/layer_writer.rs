@@ -206,13 +206,17 @@ impl Archive {
 }
 
 impl PartitionReader {
+    pub async fn save_manifest_copy(&self) -> Result<()> {
+        let (path, view) = (format_partition_path(self.partition), self.get_view());
+        self.archive.save_manifest_copy(&path, view.manifest.body.epoch.0, &view.manifest).await
+    }
+
     /// Applies `change` to the partition manifest, and advances the view to the result.
     pub async fn record_change(&self, change: PartitionChange) -> MaintenanceResult {
         let known = self.get_view().manifest.body.clone();
         let result = self.archive.change_versioned_partition(self.partition, &change, Some(&known)).await;
         if matches!(&result, Err(UpdateError::Archive(error)) if error.is_damage()) {
-            let (path, view) = (format_partition_path(self.partition), self.get_view());
-            self.archive.save_manifest_copy(&path, view.manifest.body.epoch.0, &view.manifest).await?;
+            self.save_manifest_copy().await?;
         }
         let manifest = result?;
         Ok(self.read_with_reload(|| self.update_view(Some(manifest.clone()), LogSource::Known(&[]))).await?)

@@ -147,6 +147,15 @@ async fn overwritten_pages_leave_the_object_store() {
 
 #[tokio::test(start_paused = true)]
 async fn a_damaged_segment_expires_with_the_later_ones() {
+    check_expiry_of_damaged_segment(0).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_damaged_last_segment_of_a_closed_log_expires() {
+    check_expiry_of_damaged_segment(2).await;
+}
+
+async fn check_expiry_of_damaged_segment(segment_index: usize) {
     let store = FaultyStore::new(1);
     let config = ArchiveConfig { merge_segment_count: 0, ..create_eager_config(60) };
     let cluster = TestCluster::new(store.clone(), config, 1);
@@ -156,7 +165,7 @@ async fn a_damaged_segment_expires_with_the_later_ones() {
         host.archive_tail().await;
     }
     sleep_seconds(30).await;
-    let path = store.list_objects("segments").await.remove(0).location;
+    let path = store.list_objects("segments").await.remove(segment_index).location;
     let mut content = store.read_object(&path).await.to_vec();
     *content.iter_mut().nth_back(8).unwrap() ^= 1;
     store.objects.put(&path, content.into()).await.unwrap();

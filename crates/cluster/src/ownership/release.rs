@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use pindb_archive::UpdateError;
+use pindb_archive::{PartitionArchive, UpdateError};
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
 use pindb_protocol::{NodeId, PartitionId, ProtocolVersion};
 use tokio::time::{Instant, sleep, timeout_at};
@@ -106,7 +106,7 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
             closed.extend(next);
         }
         let Ok(last_batch) = owned.log.archive_all().await else { return };
-        for ((ServedPartition { partition, epoch, .. }, fallback), successor) in closed {
+        for ((ServedPartition { partition, epoch, source, .. }, fallback), successor) in closed {
             let (cluster, task_owned, archive_duration) =
                 (cluster.clone(), owned.clone(), start_time.elapsed());
             tasks.push(owned.tasks.spawn(async move {
@@ -117,6 +117,7 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
                     Release { epoch, last_batch },
                     &successor,
                     fallback,
+                    Some(source),
                 )
                 .await;
                 let duration = start_time.elapsed();
@@ -152,6 +153,7 @@ pub(super) async fn hand_over(
     release: Release,
     successor: &NodeId,
     fallback: Option<ReadFallback>,
+    source: Option<Arc<PartitionArchive>>,
 ) {
     let membership = &cluster.membership;
     owned.used_epochs.lock().insert(partition, release.epoch);
@@ -180,7 +182,7 @@ pub(super) async fn hand_over(
         return membership
             .publish_facts(facts.into_iter().filter(|fact| matches!(fact, Fact::Route(_))).collect());
     }
-    if record_release(cluster, owned, partition, PartitionChange::Release { epoch, last_batch })
+    if record_release(cluster, owned, partition, PartitionChange::Release { epoch, last_batch }, source)
         .await
         .is_some()
     {
@@ -202,7 +204,7 @@ pub(crate) async fn split_partition(
         let (owned, _guard) = (task_owned, cluster.archive.expedite_requests());
         owned.log.archive_all().await.ok()?;
         is_object_store_usable(&cluster, &owned).await.then_some(())?;
-        let (ServedPartition { epoch, .. }, fallback) =
+        let (ServedPartition { epoch, source, .. }, fallback) =
             close_partition(cluster.clone(), owned.clone(), partition).await?;
         let split =
             PartitionChange::Split { epoch, last_batch: owned.log.archive_all().await.ok()?, split_hashes };
@@ -212,7 +214,7 @@ pub(crate) async fn split_partition(
             cluster.split_fallbacks.insert_fallback(partition, fallback.with_split(&cluster));
         }
         if let Ownership::Split { children } =
-            record_release(&cluster, &owned, partition, split).await?.ownership
+            record_release(&cluster, &owned, partition, split, Some(source)).await?.ownership
         {
             tracing::info!(%partition, child_count = children.len(), "split a partition");
             metrics::counter!("pindb_cluster_splits_total").increment(1);
@@ -248,13 +250,19 @@ async fn record_release(
     owned: &OwnedLog,
     partition: PartitionId,
     change: PartitionChange,
+    source: Option<Arc<PartitionArchive>>,
 ) -> Option<PartitionManifest> {
     // A release that was sent is irrevocable, so the lock is held until the manifest no longer names this epoch.
     let manifest = retry_until_success(&cluster.membership, "release a partition", || async {
         match cluster.archive.change_partition_manifest(partition, change.clone()).await {
             Ok(manifest) => Ok(Some(manifest)),
             Err(UpdateError::Rejected(_)) => Ok(None),
-            Err(UpdateError::Archive(error)) => Err(error),
+            Err(UpdateError::Archive(error)) => {
+                if let Some(source) = source.as_ref().filter(|_| error.is_damage()) {
+                    source.save_manifest_copy().await?;
+                }
+                Err(error)
+            }
         }
     })
     .await;

@@ -82,7 +82,7 @@ pub(super) async fn open_or_hand_over(
             owned.tasks.spawn(async move {
                 monitor_claim(
                     &task_owned,
-                    hand_over(&cluster, &task_owned, partition, release, &successor, None),
+                    hand_over(&cluster, &task_owned, partition, release, &successor, None, None),
                 )
                 .await
             });
