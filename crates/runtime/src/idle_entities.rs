@@ -49,7 +49,7 @@ enum VisitReason {
     Inspection,
     /// Small databases exceed their share of the memory.
     MemoryPressure,
-    /// The spill files are nearly full, so databases of any size are dropped.
+    /// The spill files are nearly full or a write was refused, so databases of any size are dropped.
     SpillPressure,
 }
 
@@ -196,6 +196,7 @@ impl EntityState {
             return false;
         };
         stored.database.fail_snapshots();
+        slot.get_host().storage.record_dropped_database(&stored.database);
         slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));
         (self.instance, self.stored, *slot.key_store.lock()) = (None, None, None);
         true

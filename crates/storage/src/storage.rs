@@ -59,6 +59,16 @@ impl Storage {
         self.0.cache.get_excess_bytes()
     }
 
+    /// Whether a write was refused recently, and too few pages have been freed since. Excess bytes include them.
+    pub fn has_shortage(&self) -> bool {
+        self.0.cache.has_shortage()
+    }
+
+    /// Subtracts the pages of `database`, which the caller is about to drop, from the shortage.
+    pub fn record_dropped_database(&self, database: &Database) {
+        self.0.cache.record_freed_pages(database.get_page_table().count_cached_pages());
+    }
+
     /// Makes up to `byte_count` of the cache's unused memory resident, so that filling it causes no page faults. This blocks.
     pub fn prefault_memory(&self, byte_count: u64) {
         self.0.cache.prefault_memory(byte_count);

@@ -59,6 +59,55 @@ async fn database_in_use_grows_beyond_the_caches() {
     assert_files(&host, "a").await;
 }
 
+/// Inserts `row_count` rows of 100 KB, after reading every stored row.
+fn format_bulk_insert(row_count: usize) -> String {
+    format!(
+        "WITH RECURSIVE series (value) AS (SELECT 1 + 0 * total(length(hex(content))) FROM files UNION ALL \
+         SELECT value + 1 FROM series WHERE value < {row_count}) INSERT INTO copies SELECT randomblob(100000) FROM series"
+    )
+}
+
+/// Repeats `sql` on the entity `name` until it succeeds.
+async fn retry_sql(host: &TestHost, name: &str, sql: &str) {
+    run_with_archiving(host, wait_until(async || host.run_sql("Counter", name, sql).await.is_ok())).await;
+}
+
+/// Stores 9 MB, which is below every threshold, in `entity_count` databases that exports keep in use. Then writes 9 MB more.
+async fn assert_large_write_succeeds(host: TestHost, entity_count: usize) {
+    let (names, mut exports) = (Vec::from_iter((0..entity_count).map(|index| index.to_string())), Vec::new());
+    for name in &names {
+        retry_sql(&host, name, "CREATE TABLE files (content)").await;
+        let request = Request::new(create_key(name), Operation::Inspect);
+        exports.push(host.runtime.export_database(&request).await.unwrap());
+        for _ in 0..9 / entity_count {
+            retry_sql(&host, name, INSERT_FILE).await;
+        }
+    }
+    retry_sql(&host, "0", "CREATE TABLE copies (content)").await;
+    host.archive_log();
+    // Pages must be freed between two attempts, when the write's own pages cause no excess.
+    wait_until(async || {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        host.run_sql("Counter", "0", &format_bulk_insert(90)).await.is_ok()
+    })
+    .await;
+    for name in &names {
+        let sql = "SELECT count(*), (SELECT * FROM pragma_integrity_check) FROM files";
+        assert_eq!(host.run_sql("Counter", name, sql).await.unwrap(), json!([[9 / entity_count, "ok"]]));
+    }
+}
+
+#[tokio::test]
+async fn large_write_displaces_the_archived_and_fetched_pages_of_its_database() {
+    assert_large_write_succeeds(start_small_host(), 1).await;
+}
+
+#[tokio::test]
+async fn large_write_displaces_the_archived_pages_of_small_databases_in_use() {
+    let host = start_host_with(HostConfig { cache_mib: 4, spill_mib: 12, ..Default::default() });
+    assert_large_write_succeeds(host, 9).await;
+}
+
 #[tokio::test]
 async fn database_larger_than_the_caches_is_restored_and_exported() {
     let mut host = start_small_host();

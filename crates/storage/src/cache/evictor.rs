@@ -87,6 +87,9 @@ impl Evictor {
                 last_maintenance = Instant::now();
                 self.run_maintenance(&cache);
             }
+            if !waiters.is_empty() && cache.spill.is_failing() {
+                cache.free_fetched_pages();
+            }
             if cache.needs_eviction() {
                 self.evict_pages(&cache);
             }
@@ -115,6 +118,8 @@ impl Evictor {
         for queue in &mut self.queues {
             queue.retain(|table| table.strong_count() > 0);
         }
+        cache.fetched_tables.lock().retain(|table| table.strong_count() > 0);
+        cache.shortage.record_maintenance_interval();
         // A busy cache needs eviction whenever this thread wakes, so an interval without a failed write suffices too.
         if !cache.spill.take_recent_failure() || !cache.needs_eviction() {
             cache.spill.clear_failure();

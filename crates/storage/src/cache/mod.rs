@@ -9,20 +9,23 @@ mod evictor;
 mod extent_allocator;
 mod frame;
 mod page_table;
+mod shortage;
 mod slot;
 mod spill;
 mod staging;
 
+use std::collections::VecDeque;
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 
+use parking_lot::Mutex;
 use pindb_protocol::PAGE_BYTES;
 
 pub(crate) use self::frame::{Frame, copy_to_frame};
 pub(crate) use self::page_table::{PageTable, PinnedTable};
 pub(crate) use self::slot::Origin;
-use self::{evictor::EvictorHandle, spill::SpillStore, staging::StagingLimit};
+use self::{evictor::EvictorHandle, shortage::Shortage, spill::SpillStore, staging::StagingLimit};
 use crate::error::{Result, StorageError};
 use crate::{StorageConfig, StorageUsage};
 
@@ -45,6 +48,9 @@ pub(crate) struct Cache {
     prefault_threshold_pages: AtomicI64,
     spill: SpillStore,
     evictor: EvictorHandle,
+    shortage: Shortage,
+    /// The tables that may have fetched pages in the spill files, each at most once.
+    fetched_tables: Mutex<VecDeque<Weak<PageTable>>>,
     staging_limits: [StagingLimit; 2],
     observer: Option<Arc<dyn BlockingObserver>>,
 }
@@ -65,6 +71,8 @@ impl Cache {
             prefault_threshold_pages: AtomicI64::new(PREFAULT_STEP_PAGES),
             spill: SpillStore::create(&config)?,
             evictor: handle,
+            shortage: Shortage::default(),
+            fetched_tables: Mutex::default(),
             staging_limits: Default::default(),
             observer,
             config,
@@ -112,7 +120,16 @@ impl Cache {
 
     pub fn get_excess_bytes(&self) -> u64 {
         let unspillable_pages = if self.spill.is_failing() { self.count_pages_above(12) } else { 0 };
-        convert_to_bytes(self.spill.count_pages_above(14)) + convert_to_bytes(unspillable_pages)
+        (convert_to_bytes(self.spill.count_pages_above(14)) + convert_to_bytes(unspillable_pages))
+            .max(convert_to_bytes(self.shortage.get_page_count()))
+    }
+
+    pub fn has_shortage(&self) -> bool {
+        self.shortage.get_page_count() > 0
+    }
+
+    pub fn record_freed_pages(&self, page_count: u32) {
+        self.shortage.record_freed_pages(page_count.into());
     }
 
     pub fn has_memory_for_commit(&self) -> bool {
@@ -124,9 +141,18 @@ impl Cache {
         self.spill.count_pages_above(12) < 0 && !self.spill.is_failing()
     }
 
-    /// A release of archived pages goes on until the spill files are half empty.
+    /// A release of archived pages goes on until the spill files are half empty, and any shortage has ended.
     fn needs_spill_space(&self) -> bool {
-        self.spill.count_pages_above(8) > 0 || self.spill.is_failing()
+        self.spill.count_pages_above(8) > 0 || self.spill.is_failing() || self.has_shortage()
+    }
+
+    /// Frees up to an eighth of the used spill space by dropping pages that can be fetched again.
+    fn free_fetched_pages(&self) {
+        let mut remaining_count = self.spill.count_pages_above(0) / 8;
+        while remaining_count > 0 {
+            let Some(table) = self.fetched_tables.lock().pop_front() else { return };
+            remaining_count -= table.upgrade().map_or(0, |table| table.free_fetched_pages(remaining_count));
+        }
     }
 
     /// Fails unless the cache can keep the pages that bulk work is about to fetch.
@@ -138,10 +164,15 @@ impl Cache {
         }
     }
 
-    /// When the spill files are full, eviction can still free the memory of pages that they already hold.
+    /// When the spill files are full, eviction can still free the memory of pages that they already hold, and the
+    /// spill space of fetched pages. Only the cache's user can free written pages, so a failure records a shortage.
     fn reclaim_memory(&self) -> Result<()> {
         self.run_blocking(|| self.evictor.wait_for_round());
-        if self.has_memory_for_bulk_data() { Ok(()) } else { Err(StorageError::CacheFull) }
+        if self.has_memory_for_bulk_data() {
+            return Ok(());
+        }
+        self.shortage.record_refusal(self.count_pages_above(0) + self.spill.count_pages_above(0));
+        Err(StorageError::CacheFull)
     }
 
     fn has_memory_for_bulk_data(&self) -> bool {

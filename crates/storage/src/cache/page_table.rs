@@ -36,6 +36,8 @@ struct TableState {
     clock_hand: u32,
     /// Indexed by `Queue`.
     is_queued: [bool; 2],
+    /// Whether the table is in `Cache::fetched_tables`.
+    is_in_fetched_tables: bool,
 }
 
 impl TableState {
@@ -203,6 +205,9 @@ impl PageTable {
                     let slot = Slot { frame, checksum, address, origin, is_dirty, ..Slot::default() };
                     unused.extend(state.store_slot(page_index, slot));
                 }
+                if origin == Origin::Fetched && addresses[0].is_some() {
+                    self.register_fetched_pages(state);
+                }
             });
         }
         Ok(combined_checksum)
@@ -301,13 +306,17 @@ impl PageTable {
         let is_written = self.cache.spill.write_pages(pages, &mut addresses).is_ok();
         self.update_state(|state, unused| {
             for (page_index, address) in written_indexes.into_iter().zip(addresses) {
-                state.slots.update_slot(page_index, |slot| {
+                let origin = state.slots.update_slot(page_index, |slot| {
                     if std::mem::take(&mut slot.is_being_spilled) && is_written {
                         (slot.address, slot.is_dirty) = (address, false);
                     } else {
                         unused.extend(address);
                     }
+                    slot.origin
                 });
+                if origin == Some(Origin::Fetched) {
+                    self.register_fetched_pages(state);
+                }
             }
             let is_pinned = self.is_pinned.load(Relaxed);
             for page_index in run_indexes {
