@@ -18,7 +18,7 @@ pub enum AppendRefusal {
         "the commit has {commit_bytes} bytes, and the relays' disks (relay.max_disk_mib) limit it to {limit_bytes}"
     )]
     TooLargeForRelays { commit_bytes: u64, limit_bytes: u64 },
-    #[error("the archive backlog is at its limit")]
+    #[error("the relays' queue or the archive backlog is at its limit")]
     Backlog { retry_after: Duration },
     #[error("fewer than three relays are reachable")]
     NoQuorum,

@@ -3,6 +3,7 @@
 //! An entity may hold at most twice as many unarchived bytes as remain free. As the free space shrinks, the
 //! entities that hold most are refused first, and the space that they cannot take is the light writers' reserve.
 //! In the second half of its share an entity is throttled: the responses to its writes are delayed.
+//! A large commit is also refused if the relays are too slow for the commits that are queued ahead of it.
 
 use std::time::Duration;
 
@@ -18,6 +19,8 @@ const BACKLOG_RETRY_AFTER: Duration = Duration::from_secs(1);
 const MAX_THROTTLE_DELAY_MS: u64 = 500;
 /// Relays that have no room for a commit of this size are about to be replaced, so its retry can succeed.
 const MIN_RELAY_COMMIT_LIMIT_BYTES: u64 = 64 << 10;
+/// A third of the default request timeout. The rest is for the commit's own fragments, and for errors of the estimate.
+const MAX_QUEUE_SECONDS: u64 = 10;
 
 impl<T> LogWriter<T> {
     /// Reserves `record`'s bytes and queues it. `token` is completed once the record and every earlier batch are on
@@ -52,9 +55,15 @@ impl<T> LogWriter<T> {
             self.archiver.has_refused_commit = true;
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
+        let is_small = record.deltas.len() as u64 <= self.config.fragment_kib << 10;
+        if !is_small
+            && let Some(bytes_per_second) = self.fragment_window.throughput.get_bytes_per_second(now)
+            && self.queue.estimate_preceding_bytes(&record) > bytes_per_second * MAX_QUEUE_SECONDS
+        {
+            return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
+        }
         self.pacer.count_commit(queue_time);
         // Delaying a small commit would not shrink a backlog of large ones.
-        let is_small = record.deltas.len() as u64 <= self.config.fragment_kib << 10;
         let throttled_bytes = entity_bytes - if is_small { held_bytes.fragments } else { 0 };
         self.queue.push_record(
             now,

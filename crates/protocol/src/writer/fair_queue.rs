@@ -112,6 +112,16 @@ impl<T> FairQueue<T> {
         self.account_indexes.get(key).map(|&index| self.accounts[index].unarchived_bytes).unwrap_or_default()
     }
 
+    /// Estimates the queued bytes that would be sent before the last fragment of `record`.
+    pub fn estimate_preceding_bytes(&self, record: &LogRecord) -> u64 {
+        if record.deltas.len() >= MIN_BULK_RECORD_BYTES && self.started_bulk_count >= MAX_STARTED_BULK_RECORDS
+        {
+            return self.queued_bytes;
+        }
+        let entity_bytes = self.get_unconfirmed_bytes(&record.key) + self.compute_record_bytes(record);
+        self.queued_bytes.min(entity_bytes * self.large_round.len() as u64)
+    }
+
     /// When the oldest record was appended that is queued, or has an entry in an unarchived batch.
     pub fn find_oldest_append_time(&self) -> Option<Duration> {
         let scheduled = self.small_round.iter().chain(&self.large_round).chain(&self.waiting_bulk_accounts);

@@ -4,8 +4,11 @@
 //! window suits both a slow link and a long round trip. So the window follows the time that batches take to be
 //! confirmed: once per round trip, it shrinks if that time is above the path's own latency, and otherwise may grow.
 
+mod throughput;
+
 use std::time::Duration;
 
+use self::throughput::ThroughputMeter;
 use super::LogWriterConfig;
 
 /// Batches behind this many bytes of fragments count as not queued, and show the path's own latency.
@@ -46,6 +49,7 @@ pub(super) struct FragmentWindow {
     round: Round,
     /// Whether the batches that this round confirms, which the previous one sent, may have been queued.
     was_loaded: bool,
+    pub throughput: ThroughputMeter,
 }
 
 impl FragmentWindow {
@@ -62,6 +66,7 @@ impl FragmentWindow {
             excess_bytes: 0,
             round: Round::default(),
             was_loaded: false,
+            throughput: ThroughputMeter::default(),
         }
     }
 
@@ -106,6 +111,7 @@ impl FragmentWindow {
     ) {
         self.excess_bytes = sent_bytes.saturating_sub(self.get_paced_bytes(now));
         self.last_batch_time = now;
+        self.throughput.count_sent_batch(now, sent_bytes, in_flight_bytes, has_held_back_fragments);
         self.round.max_in_flight_bytes = self.round.max_in_flight_bytes.max(in_flight_bytes);
         self.round.has_held_back_fragments |= has_held_back_fragments;
     }

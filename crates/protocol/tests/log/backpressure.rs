@@ -137,7 +137,6 @@ fn the_age_of_a_commit_includes_its_time_in_the_queue() {
 }
 
 #[test]
-#[should_panic(expected = "admitted commits are unconfirmed after 120 s")]
 fn a_slow_log_refuses_large_commits_that_it_cannot_confirm_in_time() {
     let config = LogWriterConfig { max_fragments_in_flight_kib: 32, ..LogWriterConfig::default() };
     let mut harness = Harness::start_with_config(5, config);
@@ -150,4 +149,52 @@ fn a_slow_log_refuses_large_commits_that_it_cannot_confirm_in_time() {
     let unconfirmed_count = harness.appends.iter().filter(|append| append.outcome.is_none()).count();
     assert!(unconfirmed_count < harness.appends.len(), "the log must make progress");
     assert_eq!(unconfirmed_count, 0, "admitted commits are unconfirmed after 120 s");
+}
+
+fn start_slow_log() -> Harness {
+    let config = LogWriterConfig { max_fragments_in_flight_kib: 32, ..LogWriterConfig::default() };
+    let mut harness = Harness::start_with_config(5, config);
+    harness.relays.iter_mut().for_each(|relay| relay.delay = ms(100));
+    harness
+}
+
+#[test]
+fn a_slow_log_admits_commits_that_pass_its_backlog_and_all_commits_once_it_is_fast() {
+    let mut harness = start_slow_log();
+    harness.try_append("bulk", 20 << 20).unwrap();
+    harness.run_for(ms(2000));
+    assert!(matches!(harness.try_append("other-bulk", 20 << 20), Err(AppendRefusal::Backlog { .. })));
+    assert!(matches!(harness.try_append("bulk", 200_000), Err(AppendRefusal::Backlog { .. })));
+    let indexes = [900, 200_000, 600_000]
+        .map(|byte_count| harness.try_append(&byte_count.to_string(), byte_count).unwrap());
+    harness.run_for(ms(15_000));
+    assert!(indexes.iter().all(|&index| harness.appends[index].outcome.is_some()));
+
+    harness.relays.iter_mut().for_each(|relay| relay.delay = ms(1));
+    harness.run_for(ms(2000));
+    harness.try_append("other-bulk", 20 << 20).unwrap();
+}
+
+#[test]
+fn a_stall_of_the_relays_refuses_no_large_commit() {
+    for stall_index in [0, 1, 30] {
+        let mut harness = Harness::start(5);
+        for index in 0..100 {
+            let is_stalled = (stall_index..stall_index + 30).contains(&index);
+            harness.relays.iter_mut().for_each(|relay| relay.is_disk_stalled = is_stalled);
+            harness.try_append(&index.to_string(), 1 << 20).unwrap();
+            harness.try_append("small", 900).unwrap();
+            harness.run_for(ms(50));
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "admitted commits are unconfirmed after 120 s")]
+fn a_slow_log_refuses_a_burst_that_precedes_its_first_confirmation() {
+    let mut harness = start_slow_log();
+    (0..40).for_each(|index| _ = harness.try_append(&index.to_string(), 1 << 20));
+    harness.run_for(ms(120_000));
+    let is_confirmed = harness.appends.iter().all(|append| append.outcome.is_some());
+    assert!(is_confirmed, "admitted commits are unconfirmed after 120 s");
 }
