@@ -41,7 +41,7 @@ groups:
         for: 2m
         labels: { severity: page }
         annotations:
-          summary: "{{ $labels.instance }} refuses writes because of its archive backlog."
+          summary: "{{ $labels.instance }} refuses writes because of its archive or relay backlog."
           runbook: docs/runbooks.md#pindbwritesrefused
 
       - alert: PindbArchiveLagging
