@@ -24,11 +24,9 @@ function createLiveExports(namespace: object): object {
 export function requireModule(name: string): unknown {
   const loadedModule = modules.get(name);
   if (loadedModule !== undefined) return loadedModule.exports;
-  // A module's functions are not code of the call that loads it first.
-  return host.runWithoutFunctionTracking(() => evaluateModule(name));
-}
+  // A module's functions are not code of the call that loads it first. A nested `require` saves the stack frames.
+  if (!host.isFunctionTrackingPaused()) return host.runWithoutFunctionTracking(() => requireModule(name));
 
-function evaluateModule(name: string): unknown {
   const namespace = host.importModule(name);
   const isCommonJs = host.isCommonJs(name);
   const module: Module = { exports: isCommonJs ? {} : createLiveExports(namespace) };

@@ -43,6 +43,7 @@ export interface Host {
   hasNewFunctions(maxCollectedHeapBytes: number): boolean;
   /** For a cache of the built-ins, whose functions are not code of the call that fills it. */
   runWithoutFunctionTracking<T>(callback: () => T): T;
+  isFunctionTrackingPaused(): boolean;
   getNewFunctions(): object[];
   hasUntrackedFunctions(): boolean;
   /** Returns NaN if what `root` refers to cannot be hashed. */

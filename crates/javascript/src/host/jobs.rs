@@ -64,6 +64,12 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("runWithoutFunctionTracking", |callback: Function<'js>| {
         run_without_function_tracking(callback.ctx(), || callback.call::<_, Value<'js>>(()))
     })?;
+    // SAFETY: the context is alive.
+    host.define("isFunctionTrackingPaused", |ctx: Ctx<'js>| unsafe {
+        let is_paused = patched::JS_PauseFunctionTracking(ctx.as_raw().as_ptr(), true);
+        patched::JS_PauseFunctionTracking(ctx.as_raw().as_ptr(), is_paused);
+        is_paused
+    })?;
     host.define_native(c"hashObjectGraph", hash_object_graph)?;
     host.define("snapshotObjectGraph", snapshot_object_graph)?;
     host.define_native(c"restoreObjectGraph", restore_object_graph)?;

@@ -310,3 +310,12 @@ fn missing_tsconfig_base_is_an_error_if_the_code_depends_on_it() {
     assert_eq!(load(&without_fields, r#"{"extends": "./absent.json"}"#), None);
     assert_eq!(load(&with_fields, r#"{"extends": ["base", "base/tsconfig"]}"#), None);
 }
+
+#[test]
+fn chain_of_250_commonjs_modules_loads() {
+    let mut files = vec![("index.js".to_owned(), format_main_module("import './0.cjs';", ""))];
+    files.extend((0..250).map(|index| (format!("{index}.cjs"), format!("require('./{}.cjs');", index + 1))));
+    files.push(("250.cjs".into(), String::new()));
+    let files: Vec<_> = files.iter().map(|(name, source)| (name.as_str(), source.as_str())).collect();
+    load_files(&files, &Default::default()).unwrap();
+}
