@@ -253,7 +253,10 @@ async fn export_database(client: &Client, entity: &EntityArguments, path: &Path)
     let build_request = || anyhow::Ok(client.build_request(Method::GET, &entity.format_path("/database")?));
     let mut response = client.send_until_accepted(build_request).await?;
     let progress = create_progress_bar(response.content_length().unwrap_or_default());
-    while let Some(chunk) = response.chunk().await.context("the export was interrupted")? {
+    let url = response.url().to_string();
+    while let Some(chunk) =
+        client.monitor_transfer(&url, response.chunk()).await?.context("the export was interrupted")?
+    {
         progress.wrap_write(&mut file).write_all(&chunk)?;
     }
     file.as_file().sync_all()?;

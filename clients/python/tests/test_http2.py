@@ -344,6 +344,35 @@ async def test_no_copy_is_sent_during_the_upload_time_of_a_large_body() -> None:
 
 
 @run_in_event_loop
+async def test_a_large_body_is_copied_once_its_node_fails_a_handshake() -> None:
+    async with (
+        start_node(echo_arguments) as owner,
+        start_node(lambda call: call.send_response(200, {"result": 7, "sequence": 1})) as standby,
+        owner.create_client(timeout_seconds=3600) as client,
+    ):
+        owner.route_table = {"urls": [owner.url, standby.url], "partitions": [["0" * 16, 0, 1]]}
+        entity = client.get_entity("Flight", "a")
+        await entity.call("connect")
+        owner.is_silent = True
+        # The upload time is 61 s.
+        assert await asyncio.wait_for(entity.call("upload", "x" * 2_000_000), 40) == 7
+
+
+@run_in_event_loop
+async def test_no_copy_is_sent_during_the_upload_time_of_concurrent_bodies() -> None:
+    async with (
+        start_node(lambda _call: None) as node,
+        node.create_client(timeout_seconds=3600, attempt_timeout_seconds=1) as client,
+    ):
+        entity = client.get_entity("Flight", "a")
+        calls = [asyncio.create_task(entity.call("upload", "x" * 40_000)) for _ in range(40)]
+        await asyncio.wait(calls, timeout=3)
+        for call in calls:
+            assert call.cancel()
+    assert len({call.headers["idempotency-key"] for call in node.calls}) == len(node.calls)
+
+
+@run_in_event_loop
 async def test_a_large_response_cancels_the_other_attempts() -> None:
     def answer_copy_first(call: Call) -> None:
         if len(node.calls) == 2:

@@ -160,7 +160,7 @@ impl Client {
 
     /// Like [`Client::send_request`], but builds and sends the request again after a transient failure that had
     /// no effect, until [`ClientConfig::timeout`] has passed. `build_request` must call [`Client::build_request`], which
-    /// then selects a host that has just answered.
+    /// then selects a host that has just answered. The request fails if that host [stays silent](Client::monitor_transfer).
     pub async fn send_until_accepted<E: From<Error>>(
         &self,
         build_request: impl Fn() -> Result<RequestBuilder, E>,
@@ -169,7 +169,11 @@ impl Client {
         let mut retries = Retries::new(config, Instant::now(), config.timeout, false);
         loop {
             self.probe_configured_nodes().await;
-            let error = match self.send_request(build_request()?).await {
+            let (http, request) = build_request()?.build_split();
+            let request = request.map_err(Error::from)?;
+            let url = request.url().to_string();
+            let response = self.send_request(RequestBuilder::from_parts(http, request));
+            let error = match self.monitor_transfer(&url, response).await? {
                 Ok(response) => return Ok(response),
                 Err(error) => error,
             };

@@ -59,15 +59,14 @@ impl Attempt<'_> {
         self.times.progress.lock().received_bytes
     }
 
-    /// Returns `None` unless a large request or response is being transferred.
-    fn get_transfer_deadline(&self) -> Option<Instant> {
-        self.times.progress.lock().transfer_deadline.filter(|deadline| Instant::now() < *deadline)
+    fn is_silence_expected(&self) -> bool {
+        self.node.is_silence_expected(&self.times.progress.lock())
     }
 
     /// Whether the attempt's node is silent outside a transfer, or has been replaced as the owner.
     fn is_stalled(&self, route: Option<&Route>) -> bool {
         let is_replaced = |route: &Route| route.owner.is_some() && !route.is_owner(&self.node);
-        let is_silent = !self.node.is_usable() && self.get_transfer_deadline().is_none();
+        let is_silent = !self.node.is_usable() && !self.is_silence_expected();
         is_silent || (self.is_direct && route.is_some_and(is_replaced))
     }
 }
@@ -362,6 +361,10 @@ impl<'a> Delivery<'a> {
         if now >= self.copy_time {
             self.copy_overdue_attempt(now);
         }
+        // Unlike a ping, the handshake of a new connection does not wait behind the body.
+        for attempt in self.attempts.iter().filter(|attempt| attempt.is_silence_expected()) {
+            attempt.node.reconnect_if_due();
+        }
         Ok(())
     }
 
@@ -376,17 +379,18 @@ impl<'a> Delivery<'a> {
         if now - progress_time < self.attempt_timeout {
             return self.schedule_copy(progress_time);
         }
-        if let Some(transfer_deadline) = attempt.get_transfer_deadline() {
-            self.copy_time = transfer_deadline;
-            return;
-        }
-        attempt.is_overdue = true;
-        attempt.replace_connection();
         // The probe would hold back every call to the only usable URL, although that may be a load balancer.
         if self.shared.routes.read().find_usable_node(None, |node| Arc::ptr_eq(node, &attempt.node)).is_some()
         {
             attempt.node.record_timeout();
         }
+        if let Some(transfer_deadline) = attempt.node.get_transfer_deadline(&attempt.times.progress.lock()) {
+            // The deadline becomes earlier when other uploads end.
+            self.copy_time = self.copy_time.min(transfer_deadline);
+            return;
+        }
+        attempt.is_overdue = true;
+        attempt.replace_connection();
         if self.request.is_repeatable
             && self.retry_wait.is_none()
             && self.shared.retry_budget.try_take_token()

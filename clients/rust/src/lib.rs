@@ -30,6 +30,7 @@ mod routes;
 mod socket;
 mod sql;
 mod stream_queue;
+mod uploads;
 
 pub use changes::{Change, ChangeFollower, ChangeKind, ChangePage, ChangeQuery, ChangeStart};
 pub use client::{Client, ClientConfig, Idempotency, RequestOptions};

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
 use crate::name_resolver::NameResolver;
+use crate::uploads::Uploads;
 use crate::{ClientConfig, Error};
 
 /// The interval between connections to nodes from the routes while none is reachable. It bounds the sockets that a
@@ -38,6 +39,7 @@ pub(crate) struct Network {
     /// Signals that a node has become usable or unusable, or that a route has changed.
     /// It wakes requests in the order of their start, so that a node gets their copies in that order too.
     pub changes: Notify,
+    pub uploads: Uploads,
     direct_access: Mutex<DirectAccess>,
 }
 
@@ -95,6 +97,7 @@ impl Network {
             resolver,
             use_http2: config.use_http2,
             changes: Notify::new(),
+            uploads: Uploads::default(),
             direct_access: Mutex::new(DirectAccess::Untried),
         })
     }

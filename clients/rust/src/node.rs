@@ -20,6 +20,7 @@ use crate::connection::{
 };
 use crate::network::Network;
 use crate::stream_queue::StreamQueue;
+use crate::uploads::{MIN_UPLOAD_BYTES_PER_SECOND, Uploads};
 use crate::{Error, ErrorKind, Outcome};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -35,8 +36,6 @@ const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
 const MAX_SMALL_BODY_BYTES: usize = 4 << 10;
 /// Copies of a larger request or response would take a slow link from the attempt that is transferring it.
 pub(crate) const MAX_SMALL_TRANSFER_BYTES: usize = 64 << 10;
-/// Buffers hide an upload's progress and delay the pings behind it, so an upload gets its time at this rate.
-const MIN_UPLOAD_BYTES_PER_SECOND: f64 = 32.0 * 1024.0;
 const MAX_DOWNLOAD_PAUSE: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -44,17 +43,28 @@ pub(crate) struct Progress {
     /// When a part of the response's body last arrived.
     pub receive_time: Option<Instant>,
     pub received_bytes: usize,
-    /// Until this time, a large request or response counts as being transferred.
-    pub transfer_deadline: Option<Instant>,
+    /// The size of the body once it is sent, unless it is small.
+    upload_bytes: usize,
+    /// The longest period that the upload may get.
+    upload_period: Option<Range<Instant>>,
 }
 
 impl Progress {
     fn record_part(&mut self, byte_count: usize) {
-        let now = *self.receive_time.insert(Instant::now());
+        self.receive_time = Some(Instant::now());
         self.received_bytes += byte_count;
+    }
+
+    fn compute_transfer_deadline(&self, uploads: &Uploads) -> Option<Instant> {
         if self.received_bytes > MAX_SMALL_TRANSFER_BYTES {
-            self.transfer_deadline = Some(now + MAX_DOWNLOAD_PAUSE);
+            return Some(self.receive_time? + MAX_DOWNLOAD_PAUSE);
         }
+        let (period, mut upload_time) = (self.upload_period.as_ref()?, uploads.estimate_time());
+        if self.upload_bytes > MAX_SMALL_TRANSFER_BYTES {
+            let min_seconds = self.upload_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
+            upload_time = upload_time.max(Duration::from_secs_f64(min_seconds));
+        }
+        Some(period.end.min(period.start + upload_time))
     }
 }
 
@@ -163,6 +173,21 @@ impl Node {
                 || !self.network.is_direct_access_failing())
     }
 
+    /// Returns `None` unless the attempt's upload or large response counts as being transferred.
+    pub fn get_transfer_deadline(&self, progress: &Progress) -> Option<Instant> {
+        progress
+            .compute_transfer_deadline(&self.network.uploads)
+            .filter(|deadline| Instant::now() < *deadline)
+    }
+
+    /// Whether the attempt's large transfer may delay the pings. An upload does not explain a failed connection.
+    pub fn is_silence_expected(&self, progress: &Progress) -> bool {
+        let has_connection_failed = || !self.state.borrow().reconnect_interval.is_zero();
+        let is_uploading = progress.upload_bytes > MAX_SMALL_TRANSFER_BYTES && !has_connection_failed();
+        let is_downloading = progress.received_bytes > MAX_SMALL_TRANSFER_BYTES;
+        (is_uploading || is_downloading) && self.get_transfer_deadline(progress).is_some()
+    }
+
     /// Starts a connection to an unusable node in the background, unless the last one failed too recently.
     pub fn reconnect_if_due(self: &Arc<Self>) {
         let (now, state) = (Instant::now(), self.state.borrow());
@@ -223,11 +248,12 @@ impl Node {
             None => Box::pin(self.wait_for_transport()).await?,
         };
         let send_time = *times.send_time.get_or_init(Instant::now);
-        if body_bytes > MAX_SMALL_TRANSFER_BYTES {
-            let upload_time = Duration::from_secs_f64(body_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND);
-            let max_upload_time = (lifetime.end - send_time) * 2 / 3;
-            times.progress.lock().transfer_deadline = Some(send_time + upload_time.min(max_upload_time));
-        }
+        let upload = (body_bytes > MAX_SMALL_BODY_BYTES).then(|| {
+            let mut progress = times.progress.lock();
+            progress.upload_bytes = body_bytes;
+            progress.upload_period = Some(send_time..send_time + (lifetime.end - send_time) * 2 / 3);
+            self.network.uploads.start_upload(body_bytes)
+        });
         let mut request = build_request(send_time);
         *request.uri_mut() = self.resolve_path(std::mem::take(request.uri_mut()))?;
         let record_progress = |byte_count| times.progress.lock().record_part(byte_count);
@@ -242,6 +268,9 @@ impl Node {
         };
         match &result {
             Ok(response) => {
+                if let Some(upload) = upload.filter(|_| response.status().is_success()) {
+                    upload.record_success(send_time.elapsed());
+                }
                 permit.is_refused =
                     matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::GATEWAY_TIMEOUT)
             }

@@ -20,8 +20,8 @@ const MIN_LOOKUP_INTERVAL_MS = 250;
 const MAX_STANDBY_LOOKUP_AGE_MS = 2000;
 
 /** Whether the attempt's node is silent outside a transfer, or has been replaced as the owner. */
-function isStalled({ node, isDirect, transferDeadline }: Attempt, route: Route | undefined): boolean {
-  const isSilent = !node.isUsable && performance.now() >= transferDeadline;
+function isStalled({ node, isDirect, isSilenceExpected }: Attempt, route: Route | undefined): boolean {
+  const isSilent = !node.isUsable && !isSilenceExpected;
   return isSilent || (isDirect && route?.owner !== undefined && route.owner !== node);
 }
 
@@ -223,6 +223,8 @@ export class Delivery {
           this.#transport.discovery.lookForSuccessor(this.#table, this.#request.target, prefersStandby);
       }
       if (now >= this.#copyTime) this.#copyOverdueAttempt(now);
+      // Unlike a ping, the handshake of a new connection does not wait behind the body.
+      for (const attempt of this.#attempts) if (attempt.isSilenceExpected) attempt.node.reconnectIfDue();
       this.#bypassStalledAttempts();
     }
     this.#scheduleTimer(now);
@@ -250,14 +252,19 @@ export class Delivery {
     // A copy would compete with an upload, or with a response that is arriving.
     const receiveTimes = this.#attempts.map((other) => other.receiveTime);
     const progressTime = Math.max(attempt?.sendTime ?? now, ...receiveTimes);
-    this.#copyTime = Math.max(progressTime + this.#attemptTimeoutMs, attempt?.transferDeadline ?? -Infinity);
+    this.#copyTime = progressTime + this.#attemptTimeoutMs;
     if (!attempt || now < this.#copyTime) return;
     this.#copyTime = now + this.#attemptTimeoutMs;
-    attempt.isOverdue = true;
-    attempt.node.replaceConnection(attempt);
     // The probe would hold back every call to the only usable URL, although that may be a load balancer.
     if (this.#transport.routes.findUsableNode(undefined, (node) => node === attempt.node))
       attempt.node.recordTimeout();
+    if (now < attempt.transferDeadline) {
+      // The deadline becomes earlier when other uploads end.
+      this.#copyTime = Math.min(this.#copyTime, attempt.transferDeadline);
+      return;
+    }
+    attempt.isOverdue = true;
+    attempt.node.replaceConnection(attempt);
     if (this.#state !== "sending" || !this.#transport.retryBudget.tryTakeToken()) return;
     this.#attemptTimeoutMs *= 2;
     this.#startNextAttempt();

@@ -4,6 +4,7 @@ import { createConnectionError, PindbError } from "./error.ts";
 import type { Request, Response } from "./request.ts";
 import { computeWindowGrowth, type Permit, StreamQueue } from "./stream-queue.ts";
 import { setBackgroundTimeout, type Timer } from "./timer.ts";
+import { countUploadBytes, MIN_UPLOAD_BYTES_PER_MS, type Uploads } from "./uploads.ts";
 
 const MIN_RECONNECT_INTERVAL_MS = 100;
 const MAX_RECONNECT_INTERVAL_MS = 5000;
@@ -13,16 +14,7 @@ const PROBE_INTERVAL_MS = 100;
 const MIN_CONNECTION_AGE_MS = 1000;
 /** Copies of a larger request or response would take a slow link from the attempt that is transferring it. */
 const MAX_SMALL_TRANSFER_BYTES = 64 * 1024;
-/** Buffers hide an upload's progress and delay the pings behind it, so an upload gets its time at this rate. */
-const MIN_UPLOAD_BYTES_PER_MS = (32 * 1024) / 1000;
 const MAX_DOWNLOAD_PAUSE_MS = 2000;
-
-/** Returns 0 for a small body. */
-function computeUploadTimeMs(body = ""): number {
-  // A UTF-16 code unit takes at most three bytes.
-  const byteCount = 3 * body.length > MAX_SMALL_TRANSFER_BYTES ? new TextEncoder().encode(body).length : 0;
-  return byteCount > MAX_SMALL_TRANSFER_BYTES ? byteCount / MIN_UPLOAD_BYTES_PER_MS : 0;
-}
 
 function removeOutcomeHeader(request: Request): Request {
   return { ...request, headers: request.headers.filter(([name]) => name !== "pindb-outcome") };
@@ -37,6 +29,7 @@ export interface Network {
   /** Whether the nodes that only routes name are reachable, which they are not from behind a load balancer. */
   directAccess: "untried" | "available" | "failing";
   nextProbeTime: number;
+  readonly uploads: Uploads;
 }
 
 /** One transmission of a request to one node. `handleResult` is called at most once, and never synchronously. */
@@ -46,8 +39,6 @@ export class Attempt {
   /** When a part of the response's body last arrived. */
   receiveTime = -Infinity;
   receivedBytes = 0;
-  /** Until this time, a large request or response counts as being transferred. */
-  transferDeadline = -Infinity;
   /** Whether the route named `node` as the owner when the attempt started. */
   isDirect = false;
   /** Whether `attemptTimeoutMs` has passed, after which the request no longer relies on a response. */
@@ -58,6 +49,8 @@ export class Attempt {
   readonly #handleDownload: (() => void) | undefined;
   readonly #permit: Permit<Attempt>;
   #cancelStream: (() => void) | undefined;
+  /** The size of the body once it is sent, unless it is small. */
+  #uploadBytes = 0;
 
   /** `handleDownload` follows each further part of a large response. */
   constructor(node: Node, request: Request, handleResult: ResultHandler, handleDownload?: () => void) {
@@ -74,11 +67,28 @@ export class Attempt {
     return this.sendTime !== undefined;
   }
 
+  /** Until this time, an upload or a large response counts as being transferred. */
+  get transferDeadline(): number {
+    if (this.receivedBytes > MAX_SMALL_TRANSFER_BYTES) return this.receiveTime + MAX_DOWNLOAD_PAUSE_MS;
+    if (this.sendTime === undefined || this.#uploadBytes === 0) return -Infinity;
+    let uploadTimeMs = this.node.uploads.estimateTimeMs();
+    if (this.#uploadBytes > MAX_SMALL_TRANSFER_BYTES)
+      uploadTimeMs = Math.max(uploadTimeMs, this.#uploadBytes / MIN_UPLOAD_BYTES_PER_MS);
+    return this.sendTime + Math.min(uploadTimeMs, ((this.#request.deadline - this.sendTime) * 2) / 3);
+  }
+
+  /** Whether a large transfer may delay the pings. An upload does not explain a failed connection. */
+  get isSilenceExpected(): boolean {
+    const isUploading = this.#uploadBytes > MAX_SMALL_TRANSFER_BYTES && !this.node.hasConnectionFailed;
+    const isDownloading = this.receivedBytes > MAX_SMALL_TRANSFER_BYTES;
+    return (isUploading || isDownloading) && performance.now() < this.transferDeadline;
+  }
+
   send(connection: Connection): void {
     this.sendTime = performance.now();
     const remainingMs = this.#request.deadline - this.sendTime;
-    this.transferDeadline =
-      this.sendTime + Math.min(computeUploadTimeMs(this.#request.body), (remainingMs * 2) / 3);
+    this.#uploadBytes = countUploadBytes(this.#request.body);
+    this.node.uploads.pendingBytes += this.#uploadBytes;
     this.#cancelStream = connection.sendRequest(
       this.node.isAdvertised ? this.#request : removeOutcomeHeader(this.#request),
       remainingMs,
@@ -89,7 +99,11 @@ export class Attempt {
 
   complete(result: Response | PindbError): void {
     const isRefused = !(result instanceof PindbError) && (result.status === 429 || result.status === 504);
-    if (this.#releasePermit(isRefused)) this.#handleResult(result);
+    if (!this.#releasePermit(isRefused)) return;
+    const isSuccess = !(result instanceof PindbError) && result.status >= 200 && result.status < 300;
+    if (isSuccess && this.#uploadBytes > 0 && this.sendTime !== undefined)
+      this.node.uploads.recordSuccess(this.#uploadBytes, performance.now() - this.sendTime);
+    this.#handleResult(result);
   }
 
   cancel(): void {
@@ -100,11 +114,11 @@ export class Attempt {
     this.receiveTime = performance.now();
     this.receivedBytes += byteCount;
     if (this.receivedBytes <= MAX_SMALL_TRANSFER_BYTES || this.#permit.state === "released") return;
-    this.transferDeadline = this.receiveTime + MAX_DOWNLOAD_PAUSE_MS;
     this.#handleDownload?.();
   }
 
   #releasePermit(isRefused: boolean): boolean {
+    if (this.#permit.state !== "released") this.node.uploads.pendingBytes -= this.#uploadBytes;
     const now = performance.now();
     const remainingMs = this.#request.deadline - now;
     const windowGrowth = computeWindowGrowth(now - (this.sendTime ?? now), remainingMs);
@@ -146,6 +160,15 @@ export class Node {
 
   get isUsable(): boolean {
     return !this.failure && (this.isConfigured || this.#network.directAccess !== "failing");
+  }
+
+  /** Whether a connection has failed since the node last responded. */
+  get hasConnectionFailed(): boolean {
+    return this.#reconnectIntervalMs > 0;
+  }
+
+  get uploads(): Uploads {
+    return this.#network.uploads;
   }
 
   /** Starts a connection to an unusable node, unless the last one failed too recently. */

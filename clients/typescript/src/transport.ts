@@ -8,6 +8,7 @@ import { decodeResult, type Request, RequestFactory, type Target } from "./reque
 import { RetryBudget } from "./retry-budget.ts";
 import { RouteDiscovery } from "./route-discovery.ts";
 import { Routes } from "./routes.ts";
+import { Uploads } from "./uploads.ts";
 
 /** Sends a client's requests, and holds the state that they share. */
 export class Transport {
@@ -35,6 +36,7 @@ export class Transport {
       notifyChange: () => this.#notifyChange(),
       directAccess: "untried",
       nextProbeTime: 0,
+      uploads: new Uploads(),
     };
     this.routes = new Routes([config.urls].flat(), this.network);
     this.requestFactory = new RequestFactory(config.token, config.timeoutMs ?? 30_000);

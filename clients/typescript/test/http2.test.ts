@@ -302,6 +302,30 @@ test("no copy is sent during the upload time of a large body", async (context) =
   assert.equal(nodes.flatMap(({ calls }) => calls).length, 1);
 });
 
+test("a large body is copied once its node fails a handshake", { timeout: 40_000 }, async (context) => {
+  const [owner, standby] = [await startNode(context, succeed), await startNode(context, succeed)];
+  owner.routeTable = { urls: [owner.url, standby.url], partitions: [["0".repeat(16), 0, 1]] };
+  const entity = createClient(owner, { timeoutMs: 90_000 }).getEntity("Flight", "a");
+  await entity.call("connect");
+  owner.isSilent = true;
+  // The upload time is 60 s.
+  assert.equal(await entity.call("upload", "x".repeat(2_000_000)), 7);
+});
+
+test("no copy is sent during the upload time of concurrent bodies", async (context) => {
+  const answerTime = setTimeout(3000);
+  const node = await startNode(context, async (stream) => {
+    stream.resume();
+    await answerTime;
+    keysBeforeAnswer ??= node.calls.map((headers) => headers["idempotency-key"]);
+    if (!stream.destroyed) succeed(stream);
+  });
+  let keysBeforeAnswer: unknown[] | undefined;
+  const entity = createClient(node, { timeoutMs: 90_000, attemptTimeoutMs: 1000 }).getEntity("Flight", "a");
+  await Promise.all(Array.from({ length: 40 }, () => entity.call("upload", "x".repeat(40_000))));
+  assert.equal(new Set(keysBeforeAnswer).size, keysBeforeAnswer?.length);
+});
+
 test("a large response cancels the other attempts", async (context) => {
   const streams: ServerHttp2Stream[] = [];
   const node = await startNode(context, (stream) => {

@@ -72,7 +72,7 @@ class Transport:
 
 def _is_stalled(attempt: Attempt, route: Route) -> bool:
     """Whether the attempt's node is silent outside a transfer, or has been replaced as the owner."""
-    is_silent = not attempt.node.is_usable and time.monotonic() >= attempt.transfer_deadline
+    is_silent = not attempt.node.is_usable and not attempt.is_silence_expected
     return is_silent or (attempt.is_direct and route.owner not in (None, attempt.node))
 
 
@@ -270,6 +270,10 @@ class _Delivery:
                     )
             if now >= self._copy_time:
                 self._copy_overdue_attempt(now)
+            for attempt in self._attempts:
+                # Unlike a ping, the handshake of a new connection does not wait behind the body.
+                if attempt.is_silence_expected:
+                    attempt.node.reconnect_if_due()
             self._bypass_stalled_attempts()
         self._schedule_timer()
 
@@ -296,15 +300,19 @@ class _Delivery:
             return
         # A copy would compete with an upload, or with a response that is arriving.
         progress_time = max(attempt.send_time, *(other.receive_time for other in self._attempts))
-        overdue_time = max(progress_time + self._attempt_timeout_seconds, attempt.transfer_deadline)
+        overdue_time = progress_time + self._attempt_timeout_seconds
         if now < overdue_time:
             self._copy_time = overdue_time
             return
-        attempt.is_overdue = True
-        attempt.node.replace_connection(attempt)
         # The probe would hold back every call to the only usable URL, although that may be a load balancer.
         if self._transport.routes.find_usable_node(NO_ROUTE, [attempt.node]):
             attempt.node.probe_for_silence()
+        if now < attempt.transfer_deadline:
+            # The deadline becomes earlier when other uploads end.
+            self._copy_time = min(self._copy_time, attempt.transfer_deadline)
+            return
+        attempt.is_overdue = True
+        attempt.node.replace_connection(attempt)
         if self._state == "sending" and self._transport.retry_budget.try_take_token():
             self._attempt_timeout_seconds *= 2
             self._start_next_attempt()

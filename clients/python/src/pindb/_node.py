@@ -23,6 +23,7 @@ from ._network import Network
 from ._requests import Request
 from ._sockets import Address, connect_socket, resolve_host
 from ._stream_queue import StreamQueue, compute_window_growth
+from ._uploads import MAX_SMALL_BODY_BYTES, MIN_UPLOAD_BYTES_PER_SECOND
 
 _MIN_RECONNECT_INTERVAL_SECONDS = 0.1
 _MAX_RECONNECT_INTERVAL_SECONDS = 5
@@ -32,8 +33,6 @@ _PROBE_INTERVAL_SECONDS = 0.1
 _MIN_CONNECTION_AGE_SECONDS = 1
 # Copies of a larger request or response would take a slow link from the attempt that is transferring it.
 _MAX_SMALL_TRANSFER_BYTES = 64 * 1024
-# Buffers hide an upload's progress and delay the pings behind it, so an upload gets its time at this rate.
-_MIN_UPLOAD_BYTES_PER_SECOND = 32 * 1024
 _MAX_DOWNLOAD_PAUSE_SECONDS = 2
 
 
@@ -56,8 +55,6 @@ class Attempt:
         # When a part of the response's body last arrived.
         self.receive_time = -math.inf
         self.received_bytes = 0
-        # Until this time, a large request or response counts as being transferred.
-        self.transfer_deadline = -math.inf
         # Whether the route named the node as the owner when the attempt started.
         self.is_direct = False
         # Whether attempt_timeout_seconds has passed, after which the request no longer relies on a response.
@@ -65,6 +62,8 @@ class Attempt:
         self.late_time = (start_time + deadline) / 2
         self._request = request
         self._deadline = deadline
+        # The size of the body once it is sent, unless it is small.
+        self._upload_bytes = 0
         self._handle_result = handle_result
         self._handle_download = handle_download
         self._cancel_stream: Callable[[], object] | None = None
@@ -76,12 +75,31 @@ class Attempt:
     def is_sent(self) -> bool:
         return self.send_time is not None
 
+    @property
+    def transfer_deadline(self) -> float:
+        """Until this time, an upload or a large response counts as being transferred."""
+        if self.received_bytes > _MAX_SMALL_TRANSFER_BYTES:
+            return self.receive_time + _MAX_DOWNLOAD_PAUSE_SECONDS
+        if self.send_time is None or not self._upload_bytes:
+            return -math.inf
+        upload_seconds = self.node.uploads.estimate_seconds()
+        if self._upload_bytes > _MAX_SMALL_TRANSFER_BYTES:
+            upload_seconds = max(upload_seconds, self._upload_bytes / MIN_UPLOAD_BYTES_PER_SECOND)
+        return self.send_time + min(upload_seconds, (self._deadline - self.send_time) * 2 / 3)
+
+    @property
+    def is_silence_expected(self) -> bool:
+        """Whether a large transfer may delay the pings. An upload does not explain a failed connection."""
+        is_uploading = self._upload_bytes > _MAX_SMALL_TRANSFER_BYTES and not self.node.has_connection_failed
+        is_downloading = self.received_bytes > _MAX_SMALL_TRANSFER_BYTES
+        return (is_uploading or is_downloading) and time.monotonic() < self.transfer_deadline
+
     def send(self, connection: Connection, authorization: str) -> None:
         self.send_time = time.monotonic()
         remaining_seconds = self._deadline - self.send_time
-        if (body_bytes := len(self._request.body or b"")) > _MAX_SMALL_TRANSFER_BYTES:
-            upload_seconds = min(body_bytes / _MIN_UPLOAD_BYTES_PER_SECOND, remaining_seconds * 2 / 3)
-            self.transfer_deadline = self.send_time + upload_seconds
+        if (body_bytes := len(self._request.body or b"")) > MAX_SMALL_BODY_BYTES:
+            self._upload_bytes = body_bytes
+            self.node.uploads.pending_bytes += body_bytes
         headers = build_headers(
             self._request, authorization, remaining_seconds, is_advertised_url=self.node.is_advertised
         )
@@ -93,11 +111,12 @@ class Attempt:
         self.receive_time = time.monotonic()
         self.received_bytes += byte_count
         if self.received_bytes > _MAX_SMALL_TRANSFER_BYTES and not self._has_ended:
-            self.transfer_deadline = self.receive_time + _MAX_DOWNLOAD_PAUSE_SECONDS
             self._handle_download(self)
 
     def complete(self, result: Response | PindbError) -> None:
         if not self._has_ended:
+            if self._upload_bytes and self.send_time and isinstance(result, Response) and result.status < 300:
+                self.node.uploads.record_success(self._upload_bytes, time.monotonic() - self.send_time)
             self._leave_queue(is_refused=isinstance(result, Response) and result.status in (429, 504))
             self._handle_result(self, result)
 
@@ -110,6 +129,7 @@ class Attempt:
     def _leave_queue(self, *, is_refused: bool) -> None:
         self._has_ended = True
         self._cancel_stream = None
+        self.node.uploads.pending_bytes -= self._upload_bytes
         now = time.monotonic()
         self.node.queue.remove_item(
             self._request.target.path,
@@ -130,6 +150,7 @@ class Node:
         # Why the node last failed or became silent, unless it has responded since.
         self.failure: Exception | None = None
         self.failure_time = -math.inf
+        self.uploads = network.uploads
         self._network = network
         self._reconnect_interval_seconds = 0.0
 
@@ -140,6 +161,11 @@ class Node:
     @property
     def is_usable(self) -> bool:
         return self.failure is None and (self.is_configured or self._network.direct_access != "failing")
+
+    @property
+    def has_connection_failed(self) -> bool:
+        """Whether a connection has failed since the node last responded."""
+        return self._reconnect_interval_seconds > 0
 
     def start_connection(self) -> None:
         """Connect unless a connection is opening or open."""

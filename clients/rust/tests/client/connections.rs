@@ -1,6 +1,7 @@
 //! Silent nodes, stream limits and HTTP/1.1.
 
 use std::net::SocketAddr;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
@@ -10,8 +11,8 @@ use pindb_client::{
 };
 
 use crate::scripted_node::{
-    Reply, STREAM_LIMIT, connect, create_client, reserve_closed_port, start_http1_node, start_node,
-    wait_until,
+    Reply, STREAM_LIMIT, ScriptedNode, connect, create_client, reserve_closed_port, start_http1_node,
+    start_node, wait_until,
 };
 
 #[tokio::test]
@@ -186,4 +187,53 @@ async fn a_copy_of_a_feed_request_replaces_the_previous_copy() {
     let config = ClientConfig::new([&node.url], "token");
     let client = Client::new(ClientConfig { attempt_timeout: Duration::from_millis(100), ..config }).unwrap();
     assert!(client.read_changes(&ChangeQuery::default()).await.unwrap().has_more);
+}
+
+#[tokio::test]
+async fn a_large_body_is_copied_once_its_node_fails_a_handshake() {
+    let check_owner = async |owner: Arc<ScriptedNode>| {
+        let standby = start_node(&[Reply::Success]).await;
+        owner.set_route(&owner.url, &standby.url);
+        let config =
+            ClientConfig { timeout: Duration::from_hours(1), ..ClientConfig::new([&owner.url], "token") };
+        let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
+        entity.call::<u32>("connect", ()).await.unwrap();
+        owner.is_paused.send_replace(true);
+        // The upload time is 122 s.
+        let call = entity.call::<u32>("upload", ["x".repeat(4_000_000)]);
+        assert_eq!(tokio::time::timeout(Duration::from_secs(40), call).await.unwrap().unwrap(), 7);
+    };
+    let (node, http1_node) = tokio::join!(start_node(&[Reply::Success]), start_http1_node(&[Reply::Success]));
+    tokio::join!(check_owner(node), check_owner(http1_node));
+}
+
+#[tokio::test]
+async fn no_copy_is_sent_during_the_upload_time_of_concurrent_bodies() {
+    let node = start_node(&[Reply::None]).await;
+    let config = ClientConfig { timeout: Duration::from_hours(1), ..ClientConfig::new([&node.url], "token") };
+    let client = Client::new(ClientConfig { attempt_timeout: Duration::from_secs(1), ..config }).unwrap();
+    let calls = join_all((0..80).map(async |index| {
+        client.get_entity("Flight", &index.to_string())?.call::<u32>("upload", ["x".repeat(40_000)]).await
+    }));
+    let wait_for_copies = async {
+        wait_until(|| node.count_requests() >= 80).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    };
+    tokio::select! {
+        _ = calls => panic!("the calls have ended"),
+        () = wait_for_copies => assert_eq!(node.count_requests(), 80),
+    }
+}
+
+#[tokio::test]
+async fn a_streamed_request_fails_when_its_host_stays_silent() {
+    let node = start_node(&[Reply::None]).await;
+    let config =
+        ClientConfig { timeout: Duration::from_secs(2), ..create_client(&node.url).get_config().clone() };
+    let client = Client::new(config).unwrap();
+    node.is_paused.send_replace(true);
+    let response =
+        client.send_until_accepted(|| Ok::<_, Error>(client.build_request(http::Method::POST, "/")));
+    let error = tokio::time::timeout(Duration::from_secs(30), response).await.unwrap().unwrap_err();
+    assert_eq!((error.kind, error.outcome), (ErrorKind::Timeout, Outcome::Unknown));
 }
