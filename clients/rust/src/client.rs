@@ -13,7 +13,7 @@ use crate::node::{format_url, parse_url, uses_tls};
 use crate::request::Request;
 use crate::retries::{Retries, RetryBudget};
 use crate::routes::Routes;
-use crate::{Entity, Error};
+use crate::{Entity, Error, Outcome};
 
 #[derive(Clone)]
 pub struct ClientConfig {
@@ -171,10 +171,11 @@ impl Client {
             self.probe_configured_nodes().await;
             let (http, request) = build_request()?.build_split();
             let request = request.map_err(Error::from)?;
-            let url = request.url().to_string();
+            let (url, is_read_only) = (request.url().to_string(), request.method().is_safe());
             let response = self.send_request(RequestBuilder::from_parts(http, request));
             let error = match self.monitor_transfer(&url, response).await? {
                 Ok(response) => return Ok(response),
+                Err(error) if is_read_only => Error { outcome: Outcome::NotApplied, ..error },
                 Err(error) => error,
             };
             let retry_time = retries.schedule_retry(&error, true).ok_or(error)?;

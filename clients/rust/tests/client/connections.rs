@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -236,4 +236,22 @@ async fn a_streamed_request_fails_when_its_host_stays_silent() {
         client.send_until_accepted(|| Ok::<_, Error>(client.build_request(http::Method::POST, "/")));
     let error = tokio::time::timeout(Duration::from_secs(30), response).await.unwrap().unwrap_err();
     assert_eq!((error.kind, error.outcome), (ErrorKind::Timeout, Outcome::Unknown));
+}
+
+#[tokio::test]
+async fn a_streamed_read_is_repeated_after_an_unknown_outcome() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let client = create_client(&format!("http://{}", listener.local_addr().unwrap()));
+    let is_repeated = Arc::new(AtomicBool::new(false));
+    let respond = async move || match is_repeated.swap(true, Ordering::Relaxed) {
+        true => http::StatusCode::OK,
+        false => http::StatusCode::BAD_GATEWAY,
+    };
+    tokio::spawn(
+        axum::serve(listener, axum::Router::new().route("/", axum::routing::get(respond))).into_future(),
+    );
+    client
+        .send_until_accepted(|| Ok::<_, Error>(client.build_request(http::Method::GET, "/")))
+        .await
+        .unwrap();
 }
