@@ -87,11 +87,15 @@ async fn a_node_without_the_directory_does_not_describe_the_cluster() {
     let arguments = ["--nodes", "4", "--sites", "1", "--set=cluster.node_timeout_ms=60000"];
     let cluster = TestCluster::start_with_source(APPLICATION, &arguments).await;
     let (_, body) = send_request(cluster.build_request("node-1", Method::GET, "/v1/nodes")).await;
-    let [coordinator_id, member_id] = [true, false].map(|is_coordinator| {
-        let mut nodes = body["nodes"].as_array().unwrap().iter();
-        nodes.find(|node| node["is_coordinator"] == is_coordinator).unwrap()["id"].as_str().unwrap()
-    });
-    cluster.send_signal(coordinator_id, Signal::STOP);
+    let mut nodes = body["nodes"].as_array().unwrap().iter();
+    let member_id = nodes.find(|node| node["is_coordinator"] == false).unwrap()["id"].as_str().unwrap();
+    // Any running node would replace the paused coordinator during a slow restart, and supply the directory.
+    let signal_other_nodes = |signal| {
+        for node in cluster.file.nodes.iter().filter(|node| node.id != member_id) {
+            cluster.send_signal(&node.id, signal);
+        }
+    };
+    signal_other_nodes(Signal::STOP);
     cluster.stop_process(member_id, Signal::KILL).await;
     cluster.start_process(member_id);
     wait_until("the node serves its routes", async || {
@@ -105,7 +109,7 @@ async fn a_node_without_the_directory_does_not_describe_the_cluster() {
         let (status, body) = send_request(request).await;
         assert_eq!(status, 503, "{body}");
     }
-    cluster.send_signal(coordinator_id, Signal::CONT);
+    signal_other_nodes(Signal::CONT);
     let body = wait_until("the node has joined", async || {
         let (status, body) = send_request(cluster.build_request(member_id, Method::GET, "/v1/nodes")).await;
         (status == 200).then_some(body)
