@@ -36,6 +36,8 @@ pub(crate) struct Handler {
     /// 0 until a request has succeeded.
     mean_duration_us: AtomicU64,
     detector: Mutex<OverloadDetector>,
+    /// For requests that wait for the CPU time to begin a restore. Their backlog must not get other requests refused.
+    activation_detector: Mutex<OverloadDetector>,
 }
 
 impl Handler {
@@ -55,11 +57,21 @@ impl Handler {
 
     /// Returns whether the handler is overloaded.
     pub fn record_late_request(&self, now: Instant, timeout: Duration, has_expired: bool) -> bool {
-        let backlog = Backlog {
+        self.detector.lock().record_late_request(now.into(), self.get_backlog(), timeout, has_expired)
+    }
+
+    /// Records a late request whose restore has not begun, and returns whether the backlog has kept growing meanwhile.
+    pub fn record_late_activation(&self, now: Instant, timeout: Duration) -> bool {
+        let mut detector = self.activation_detector.lock();
+        detector.record_late_request(now.into(), self.get_backlog(), timeout, false)
+            || detector.get_overloaded_rate(now.into()).is_some()
+    }
+
+    fn get_backlog(&self) -> Backlog {
+        Backlog {
             request_count: self.request_count.load(Relaxed),
             started_count: self.started_count.load(Relaxed),
-        };
-        self.detector.lock().record_late_request(now.into(), backlog, timeout, has_expired)
+        }
     }
 
     pub fn has_expired_requests(&self, now: Instant, timeout: Duration) -> bool {

@@ -21,6 +21,11 @@ const QUEUE_TIME_DIVISOR: u32 = 4;
 const MIN_LATE_DURATION: Duration = Duration::from_millis(10);
 /// Refusing a call from an entity wastes its caller's work, so it may wait this many times as long as a client's.
 const NESTED_CALL_FACTOR: u32 = 4;
+/// In a growing backlog, a request may wait for its timeout divided by this before its restore begins. The rest is for the
+/// restore and its turn.
+const ACTIVATION_TIME_DIVISOR: u32 = 2;
+/// A request whose restore has not begun is examined at least this often within its timeout.
+const ACTIVATION_CHECK_COUNT: u32 = 8;
 /// How long an operator's request lets the entity's other work go on.
 const INTERRUPTION_DELAY: Duration = Duration::from_secs(1);
 
@@ -172,21 +177,28 @@ impl Slot {
                 return result;
             }
             let (now, entry) = (Instant::now(), response.get_backlog_entry());
-            // The backlog of first calls grows after any failover, so only expired requests show that it is an overload.
+            let age = now - arrival_time;
+            let is_late =
+                !entry.is_finished() && age >= late_duration && !self.was_paused_since(now - late_duration);
+            let is_activation_late = is_late && self.is_awaiting_activation();
+            // The backlog of first calls grows after any failover. Until requests have expired, its growth therefore refuses
+            // only those that are running out of time.
+            let is_activation_overdue = is_activation_late
+                && entry.handler.record_late_activation(now, timeout)
+                && age >= timeout / ACTIVATION_TIME_DIVISOR;
             let is_activation_overloaded = || {
-                (now >= deadline || entry.handler.has_expired_requests(now, timeout))
-                    && self.is_awaiting_activation()
+                is_activation_late && (now >= deadline || entry.handler.has_expired_requests(now, timeout))
             };
-            let is_overloaded = !entry.is_finished()
-                && now - arrival_time >= late_duration
+            let is_overloaded = is_late
                 && (!self.has_waited_for_data_since(now - late_duration) || is_activation_overloaded())
-                && !self.was_paused_since(now - late_duration)
                 && entry.handler.record_late_request(now, timeout, now >= deadline);
             match policy {
                 _ if now >= deadline => return Err(response.abandon(CallError::deadline_exceeded())),
                 LatePolicy::Interrupt if entry.is_queued() => self.interrupt_for_operator(),
                 LatePolicy::Refuse | LatePolicy::RefuseNestedCall
-                    if is_overloaded && entry.is_queued() && response.try_abandon() =>
+                    if (is_overloaded || is_activation_overdue)
+                        && entry.is_queued()
+                        && response.try_abandon() =>
                 {
                     host.metrics.refused_requests.increment(1);
                     let message =
@@ -195,7 +207,8 @@ impl Slot {
                 }
                 _ => {}
             }
-            check_time = now + (now - arrival_time);
+            check_time =
+                now + if is_activation_late { age.min(timeout / ACTIVATION_CHECK_COUNT) } else { age };
         }
     }
 }

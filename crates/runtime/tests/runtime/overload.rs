@@ -98,7 +98,6 @@ async fn first_calls_to_archived_entities_are_refused_once_others_have_expired()
 }
 
 #[tokio::test]
-#[should_panic(expected = "calls expired instead of being refused")]
 async fn a_growing_backlog_of_first_calls_is_refused_before_any_expires() {
     let (host, _is_occupied) = start_occupied_host().await;
     let errors = join_all((0..40).map(async |index| {
@@ -110,4 +109,40 @@ async fn a_growing_backlog_of_first_calls_is_refused_before_any_expires() {
         !errors.concat().contains(&ErrorCode::DeadlineExceeded),
         "calls expired instead of being refused"
     );
+}
+
+#[tokio::test]
+async fn a_growing_backlog_of_first_calls_with_time_left_is_served() {
+    let (host, is_occupied) = start_occupied_host().await;
+    tokio::time::pause();
+    let calls = join_all((0..40).map(async |index| {
+        tokio::time::sleep(Duration::from_millis(100 * index)).await;
+        send_calls(&host, 120_000).await
+    }));
+    let release_thread = async {
+        tokio::time::sleep(Duration::from_secs(30)).await;
+        tokio::time::resume();
+        drop(is_occupied);
+    };
+    assert_eq!(tokio::join!(calls, release_thread).0.concat(), []);
+}
+
+#[tokio::test]
+#[should_panic(expected = "calls expired instead of being refused")]
+async fn first_calls_are_refused_by_an_event_loop_that_only_admits_requests() {
+    let (host, _is_occupied) = start_occupied_host().await;
+    tokio::time::pause();
+    let mut calls = Vec::new();
+    for _ in 0..100 {
+        let mut batch = Box::pin(futures::future::maybe_done(send_calls(&host, 2000)));
+        _ = futures::poll!(&mut batch);
+        calls.push(batch);
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    // The backlog had been growing for 5 s when this batch arrived.
+    let last_batch = calls.last_mut().unwrap();
+    last_batch.as_mut().await;
+    let errors = last_batch.as_mut().take_output().unwrap();
+    assert!(!errors.contains(&ErrorCode::DeadlineExceeded), "calls expired instead of being refused");
 }
