@@ -989,7 +989,7 @@ components:
       name: Pindb-Outcome
       in: header
       schema: { type: string, enum: [key, request], default: key }
-      description: Whether the outcome of a 401, 503 or 504 also covers earlier requests with the same idempotency key.
+      description: Whether the outcome of a 503 or 504 also covers earlier requests with the same idempotency key.
     ReadOnly:
       name: Pindb-Read-Only
       in: header

@@ -288,23 +288,6 @@ async fn a_keyed_restore_that_its_owner_refuses_is_unknown() {
 }
 
 #[tokio::test]
-async fn a_keyed_call_with_an_invalid_token_is_unknown() {
-    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
-    let url = format!("{}/v1/entities/Notebook/a/call/addNote", cluster.file.create_client_config().urls[0]);
-    let create_call = || reqwest::Client::new().post(&url).bearer_auth("revoked").json(&["a"]);
-    let create_keyed_call = || create_call().header("idempotency-key", "key");
-    let (status, body) = send_request(create_keyed_call()).await;
-    assert!(status == 401 && body["error"]["outcome"] == "unknown", "{body}");
-    for request in [
-        create_call(),
-        create_keyed_call().header("pindb-outcome", "request"),
-        create_keyed_call().header("pindb-read-only", "true"),
-    ] {
-        expect_refusal(request, 401, "unauthorized").await;
-    }
-}
-
-#[tokio::test]
 async fn a_keyed_replacement_without_an_owner_is_unknown() {
     let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
     for node in cluster.file.nodes.iter().filter(|node| node.id != "node-2") {

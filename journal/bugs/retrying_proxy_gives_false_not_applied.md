@@ -8,4 +8,4 @@
   keyed 503 or 504 is `unknown`. A copy that gets 401 or 429 before its key's lookup still says `not_applied`. Distrusting those
   would make every refusal behind every load balancer `unknown`, so that part stays open, and the manual forbids such a proxy.
 - **Test:** `only_a_request_to_an_advertised_url_asks_for_the_outcome_of_one_request` and its counterparts in TypeScript and Python;
-  the open part [was fixed later](repeating_proxy_gets_false_refusal.md).
+  the open part has the case `repeating_proxy_gets_false_refusal`.

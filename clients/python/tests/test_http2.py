@@ -417,19 +417,3 @@ async def test_a_follower_requests_small_pages_after_a_timeout() -> None:
         for _ in range(3):
             await anext(pages)
     assert [json.loads(call.body)["limit"] for call in node.calls] == [3, 1, 2, 3]
-
-
-@pytest.mark.parametrize(("is_advertised", "expected"), [(False, "unknown"), (True, "not_applied")])
-@run_in_event_loop
-async def test_a_keyed_429_is_unknown_unless_a_route_names_the_url(
-    is_advertised: bool, expected: str
-) -> None:
-    async with start_node(refuse_with(429, retry_after_ms=1_000_000)) as node, node.create_client() as client:
-        if is_advertised:
-            node.route_table = {"urls": [node.url], "partitions": [["0" * 16, 0, None]]}
-        while not node.calls or ("pindb-outcome" in node.calls[-1].headers) != is_advertised:
-            with pytest.raises(PindbError) as raised:
-                await client.get_entity("Flight", "a").call("hold")
-        assert raised.value.outcome == expected
-        with pytest.raises(PindbError, match="outcome: not_applied"):
-            await client.get_entity("Flight", "a").read("get")

@@ -10,7 +10,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::{Response, StatusCode};
+use http::Response;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
@@ -294,13 +294,6 @@ impl<'a> Delivery<'a> {
         let result = result.and_then(|response| {
             if let Some(entity) = self.routed_entity {
                 entity.check_route(&attempt.node, &response);
-            }
-            // A proxy may have repeated the request, and a 429 precedes the key's lookup.
-            if response.status() == StatusCode::TOO_MANY_REQUESTS
-                && !attempt.node.is_advertised.load(Relaxed)
-                && self.request.get_idempotency_key().is_some()
-            {
-                self.retries.outcome = Outcome::Unknown;
             }
             match response.status().is_success() {
                 true => Ok(response.into_body()),

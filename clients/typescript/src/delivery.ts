@@ -182,9 +182,6 @@ export class Delivery {
       if (this.#table)
         this.#transport.discovery.checkRoute(this.#table, this.#request.target, attempt.node, result);
       bodyOrError = result.status >= 200 && result.status < 300 ? result.body : decodeError(result);
-      // A proxy may have repeated the request, and a 429 precedes the key's lookup.
-      if (result.status === 429 && this.#request.idempotencyKey && !attempt.node.isAdvertised)
-        this.#isOutcomeUnknown = true;
     }
     if (typeof bodyOrError !== "string" && bodyOrError.isTransient) {
       if (suggestsIsolation(bodyOrError)) attempt.node.replaceConnection(attempt);

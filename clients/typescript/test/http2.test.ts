@@ -357,15 +357,3 @@ test("a follower requests small pages after a timeout", async (context) => {
   for (let index = 0; index < 3; index++) await pages.next();
   assert.deepEqual(limits, [3, 1, 2, 3]);
 });
-
-test("a keyed 429 is unknown unless a route names the URL", async (context) => {
-  const node = await startNode(context, refuseWith(429, { retry_after_ms: 1e6 }));
-  const proxiedEntity = createClient(node, { useDirectRouting: false }).getEntity("Flight", "a");
-  await assert.rejects(proxiedEntity.call("hold"), { outcome: "unknown" });
-  await assert.rejects(proxiedEntity.read("get"), { outcome: "not_applied" });
-  node.routeTable = { urls: [node.url], partitions: [["0".repeat(16), 0, null]] };
-  const entity = createClient(node).getEntity("Flight", "a");
-  while (!node.calls.at(-1)?.["pindb-outcome"]) await assert.rejects(entity.call("hold"));
-  await assert.rejects(entity.call("hold"), { outcome: "not_applied" });
-  await assert.rejects(entity.callWithOptions("hold", [], { idempotencyKey: "a" }), { outcome: "unknown" });
-});

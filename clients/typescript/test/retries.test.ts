@@ -82,17 +82,16 @@ test("the outcome covers all attempts", async (context) => {
 });
 
 test("no error resolves an earlier request with the caller's key", async (context) => {
-  for (const [status, code, generatedKeyOutcome] of [
+  for (const [status, code, outcome] of [
     [429, "overloaded", "unknown"],
-    [422, "application_error", "not_applied"],
+    [422, "application_error", "unknown"],
   ] as const) {
     const body = JSON.stringify({
       error: { code, message: "", outcome: "not_applied", retry_after_ms: 1e6 },
     });
     const { entity } = await startNode(context, (response) => response.writeHead(status).end(body));
-    const options = { idempotencyKey: "a" };
-    await assert.rejects(entity.callWithOptions("hold", [], options), { code, outcome: "unknown" });
-    await assert.rejects(entity.call("hold"), { code, outcome: generatedKeyOutcome });
+    await assert.rejects(entity.callWithOptions("hold", [], { idempotencyKey: "a" }), { code, outcome });
+    await assert.rejects(entity.call("hold"), { code, outcome: "not_applied" });
   }
 });
 

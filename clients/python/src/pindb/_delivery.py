@@ -231,11 +231,7 @@ class _Delivery:
             self._transport.discovery.check_route(self._table, self._request.target, node, response)
         if response.status < 300:
             return response.body
-        error = decode_error(response.status, response.headers, response.body)
-        # A proxy may have repeated the request, and a 429 precedes the key's lookup.
-        if response.status == 429 and self._request.idempotency_key and not node.is_advertised:
-            error.outcome = "unknown"
-        return error
+        return decode_error(response.status, response.headers, response.body)
 
     def _handle_failure(self, node: Node, error: PindbError) -> None:
         now, route = time.monotonic(), self._find_route()

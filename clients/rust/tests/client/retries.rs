@@ -154,24 +154,3 @@ async fn a_follower_requests_small_pages_after_a_timeout() {
         assert_eq!(follower.read_page().await.unwrap().cursor, expected_limit);
     }
 }
-
-#[tokio::test]
-async fn a_keyed_429_is_unknown_unless_a_route_names_the_url() {
-    for (is_advertised, idempotency, expected) in [
-        (false, Idempotency::GeneratedKey, Outcome::Unknown),
-        (false, Idempotency::None, Outcome::NotApplied),
-        (true, Idempotency::GeneratedKey, Outcome::NotApplied),
-    ] {
-        let node = start_node(&[Reply::Success]).await;
-        let entity = connect(&node.url);
-        if is_advertised {
-            node.set_route(&node.url, &node.url);
-            while !node.requests.lock().iter().any(|head| head.headers.contains_key("pindb-outcome")) {
-                entity.call::<u32>("connect", ()).await.unwrap();
-            }
-        }
-        *node.replies.lock() = vec![Reply::Error(429, "not_applied"), Reply::Error(422, "not_applied")];
-        let error = entity.call_with_options::<u32>("hold", (), &idempotency.into()).await.unwrap_err();
-        assert_eq!((error.kind, error.outcome), (ErrorKind::Application, expected));
-    }
-}

@@ -40,21 +40,8 @@ impl Caller {
                 "the request needs the header `Authorization: Bearer <token>`",
             ));
         };
-        node.tokens.verify_token(token.trim(), &*node.context.environment).map(Self).map_err(|mut error| {
-            // An earlier request with the key may have committed while the token was valid.
-            if matches!(covers_earlier_requests(headers), Ok(true)) {
-                error.outcome = Outcome::Unknown;
-            }
-            error.into()
-        })
+        Ok(Self(node.tokens.verify_token(token.trim(), &*node.context.environment)?))
     }
-}
-
-/// Whether the outcome of the request with `headers` also covers the earlier requests with its idempotency key.
-pub(super) fn covers_earlier_requests(headers: &HeaderMap) -> ApiResult<bool> {
-    Ok(headers.contains_key("idempotency-key")
-        && !parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?
-        && parse_choice(headers, "pindb-outcome", [("key", true), ("request", false)])?)
 }
 
 /// A browser cannot set a WebSocket's headers, so it offers the subprotocol `bearer.<token>` instead.

@@ -8,7 +8,7 @@ use pindb_runtime::{CallError, ErrorCode};
 use tokio::time::{Instant, timeout};
 
 use super::error::ApiResult;
-use super::extractors::{Caller, covers_earlier_requests, parse_timeout_ms};
+use super::extractors::{Caller, parse_choice, parse_timeout_ms};
 use crate::node::Node;
 
 const MAX_WAIT: Duration = Duration::from_secs(10);
@@ -51,8 +51,10 @@ pub(crate) fn subtract_waiting_time(
 
 fn refuse_request<T>(headers: &HeaderMap) -> ApiResult<T> {
     // An earlier request with the key may have committed.
-    let create_error =
-        if covers_earlier_requests(headers)? { CallError::unknown } else { CallError::not_applied };
+    let is_outcome_unknown = headers.contains_key("idempotency-key")
+        && !parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?
+        && parse_choice(headers, "pindb-outcome", [("key", true), ("request", false)])?;
+    let create_error = if is_outcome_unknown { CallError::unknown } else { CallError::not_applied };
     Err(create_error(ErrorCode::Unavailable, "the node is starting").into())
 }
 
