@@ -254,6 +254,8 @@ pub(crate) fn reset_schema(session: &Session, migrations: &[String]) -> Result<(
         .prepare_internal(LIST_OBJECTS)?
         .query_map([], |row| row.try_into())?
         .collect::<Result<_, _>>()?;
+    // This precedes the drops, so that it does not read the pages that they free and zero.
+    session.erase_free_pages()?;
     session.run_with_default_settings(|| {
         session
             .execute_batch("PRAGMA foreign_keys = OFF; PRAGMA user_version = 0; PRAGMA application_id = 0")?;

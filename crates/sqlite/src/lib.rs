@@ -23,6 +23,9 @@ unsafe extern "C" {
     /// Has the effect of `BEGIN`.
     pub fn sqlite3_begin_deferred(connection: *mut sqlite3) -> c_int;
 
+    /// Zeroes the unused bytes of the pages on the freelist. A transaction must be open.
+    pub fn sqlite3_erase_free_pages(connection: *mut sqlite3) -> c_int;
+
     /// Sets the results of `changes()` and `total_changes()`.
     pub fn sqlite3_set_changes(connection: *mut sqlite3, changes: i64, total_changes: i64);
 

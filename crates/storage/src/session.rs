@@ -350,6 +350,14 @@ impl Session {
         Ok(())
     }
 
+    /// Zeroes free pages that an earlier version has stored with content. This reads every free page.
+    pub fn erase_free_pages(&self) -> Result<()> {
+        if self.count_pages("PRAGMA freelist_count")? == 0 {
+            return Ok(());
+        }
+        self.get_usable_connection()?.erase_free_pages()
+    }
+
     fn count_pages(&self, pragma: &str) -> rusqlite::Result<u32> {
         self.prepare_internal(pragma)?.query_row([], |row| row.get(0))
     }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE};
+use rusqlite::config::DbConfig;
 
 use crate::Database;
 use crate::cache::{Cache, convert_to_bytes};
@@ -16,7 +17,7 @@ use crate::error::{Result, StorageError};
 use crate::layout::{PAGE_COUNT_OFFSET, SQLITE_MAGIC, read_header_field};
 use crate::sqlite::{
     HeapLimit, INSTRUCTIONS_PER_INTERRUPT_CHECK, MainFile, TemporaryFile, VfsConnection, VirtualFile,
-    install_math_functions, quote_identifier,
+    erase_free_pages, install_math_functions, quote_identifier,
 };
 
 /// The file format's write and read versions: 1 for a rollback journal, 2 for a write-ahead log.
@@ -87,6 +88,7 @@ impl Import {
             return Err(StorageError::InvalidImport(message.into()));
         }
         if page_bytes == PAGE_BYTES as u64 && has_entity_format(&header, size_bytes) {
+            commit_free_page_erasure(&source.sqlite).map_err(|error| explain_error(error.into()))?;
             return extract_database(&source);
         }
         let mut destination = VfsConnection::open(&self.cache, TemporaryFile::new(&self.cache))?;
@@ -96,6 +98,16 @@ impl Import {
             .map_err(|error| explain_error(destination.get_files().explain_error(error)))?;
         extract_database(&destination)
     }
+}
+
+/// `integrity_check` must have shown that no page on the freelist is in use.
+fn commit_free_page_erasure(connection: &rusqlite::Connection) -> rusqlite::Result<()> {
+    // A temporary file has no journal, and defensive mode refuses to turn it off. No SQL of the file runs from here on.
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, false)?;
+    connection.query_row("PRAGMA journal_mode = OFF", [], |_| Ok(()))?;
+    connection.execute_batch("BEGIN")?;
+    erase_free_pages(connection)?;
+    connection.execute_batch("COMMIT")
 }
 
 fn has_entity_format(header: &Page, size_bytes: u64) -> bool {

@@ -37,7 +37,8 @@ use super::settings::{Setting, Settings};
 use super::statement::{CompiledStatement, StatementCache};
 use super::{
     BlobLocation, ChangeCounters, HeapLimit, MainFile, SqlPermissions, Statement, TemporaryFile,
-    VfsConnection, create_sql_error, find_internal_name, split_first_statement, tokenize_sql,
+    VfsConnection, create_sql_error, erase_free_pages, find_internal_name, split_first_statement,
+    tokenize_sql,
 };
 use crate::cache::Cache;
 use crate::database::DatabaseVersion;
@@ -363,6 +364,11 @@ impl EntityConnection {
     pub fn write_blob(&self, location: BlobLocation<'_>, bytes: &[u8]) -> rusqlite::Result<()> {
         self.has_run_uncounted_write.set(true);
         write_blob(&self.inner.sqlite, location, bytes)
+    }
+
+    pub fn erase_free_pages(&self) -> Result<()> {
+        self.has_run_uncounted_write.set(true);
+        erase_free_pages(&self.inner.sqlite).map_err(|error| self.inner.get_files().explain_error(error))
     }
 
     pub fn read_blob(

@@ -1,6 +1,7 @@
 //! Deleted rows leave the database's pages, and no export contains them.
 
-use pindb_protocol::PAGE_BYTES;
+use pindb_protocol::page_delta::compute_page_checksum;
+use pindb_protocol::{EntityMetadata, PAGE_BYTES};
 use proptest::prelude::*;
 use rusqlite::Connection;
 
@@ -12,14 +13,18 @@ pub fn count_matches(image: &[u8], pattern: impl AsRef<[u8]>) -> usize {
     image.windows(pattern.as_ref().len()).filter(|window| *window == pattern.as_ref()).count()
 }
 
-/// Runs `sql` in plain SQLite, without `secure_delete`, and imports the file.
-fn import_sql(sql: &str) -> TestEntity {
-    let (mut source, storage) = (Connection::open_in_memory().unwrap(), create_storage(64 << 20));
+/// Runs `sql` in plain SQLite, without `secure_delete`, and installs the file unchanged, as an earlier version stored it.
+pub fn install_plain_database(sql: &str) -> TestEntity {
+    let mut source = Connection::open_in_memory().unwrap();
     source.execute_batch(sql).unwrap();
-    let mut import = storage.begin_import();
-    import.write(&source.serialize(rusqlite::MAIN_DB).unwrap()).unwrap();
-    let entity = TestEntity { database: import.finish(|| false).unwrap(), ..TestEntity::new(&storage) };
-    *entity.replica.image.lock() = entity.export();
+    let image = source.serialize(rusqlite::MAIN_DB).unwrap().to_vec();
+    let pages = image.as_chunks::<PAGE_BYTES>().0;
+    let checksum = (0..).zip(pages).fold(0, |sum, (index, page)| sum ^ compute_page_checksum(index, page));
+    let mut entity = TestEntity::new(&create_storage(64 << 20));
+    *entity.replica.metadata.lock() =
+        EntityMetadata { page_count: pages.len() as u32, checksum, ..EntityMetadata::default() };
+    *entity.replica.image.lock() = image;
+    entity.restore(false);
     entity
 }
 
@@ -58,7 +63,7 @@ proptest! {
             let value = format_repetition(if is_deleted { MARKER } else { "live-value" }, count);
             sql += &format!("INSERT INTO items VALUES ({value} || {index}); {}", if index % 50 == 49 { &delete } else { "" });
         }
-        let entity = import_sql(&(sql + &delete));
+        let entity = install_plain_database(&(sql + &delete));
         let original = entity.export();
         let image = read_export(&entity, "DELETE FROM items WHERE rowid % 3 = abs(random()) % 3");
         prop_assert_eq!(count_matches(&image, MARKER), 0);
@@ -106,7 +111,7 @@ fn an_export_has_no_deleted_terms_coordinates_or_index_samples() {
             }
             false => "",
         };
-        let imported_entity = import_sql(&(sql + remnant_sql));
+        let imported_entity = install_plain_database(&(sql + remnant_sql));
         for (entity, is_erased) in [(imported_entity, false), (written_entity, definition.contains("USING"))]
         {
             assert_eq!(count_matches(&entity.export(), pattern) == 0, is_erased, "{definition}");
@@ -208,7 +213,7 @@ fn an_export_has_no_delete_marker_of_an_index_with_one_segment() {
         ("fts4", "DELETE FROM search WHERE rowid = 2".to_owned()),
     ] {
         // The row was never indexed, so its markers form the only segment.
-        let entity = import_sql(&format!(
+        let entity = install_plain_database(&format!(
             "CREATE TABLE notes (body); INSERT INTO notes VALUES ('live'), ('{MARKER}');
              CREATE VIRTUAL TABLE search USING {module}(body, content=notes, prefix='2,3');
              INSERT INTO search (rowid, body) VALUES (7, ''), (8, '');

@@ -3,6 +3,7 @@
 mod cache;
 mod differential;
 mod erasure;
+mod free_pages;
 mod full_text_erasure;
 mod full_text_search;
 mod guard;
