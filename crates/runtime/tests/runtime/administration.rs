@@ -372,6 +372,29 @@ async fn stored_results_are_in_no_export_and_delete_all_erases_them() {
     }
 }
 
+#[tokio::test]
+async fn delete_all_erases_free_pages_of_an_earlier_version() {
+    let host = start_host();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let (image, mut file) =
+        (read_archived_image(&host).await, rusqlite::Connection::open_in_memory().unwrap());
+    file.deserialize_read_exact(rusqlite::MAIN_DB, &image[..], image.len(), false).unwrap();
+    file.execute_batch(
+        "CREATE TABLE old AS SELECT replace(hex(zeroblob(50000)), '00', 'mar' || 'ker'); DROP TABLE old",
+    )
+    .unwrap();
+    let image = file.serialize(rusqlite::MAIN_DB).unwrap().to_vec();
+    let mut restored = host.source.restore_entity(&create_key("a")).await.unwrap();
+    restored.metadata.page_count = (image.len() / pindb_protocol::PAGE_BYTES) as u32;
+    restored.metadata.checksum = pindb_protocol::page_delta::compute_image_checksum(&image);
+    restored.pages = pindb_protocol::RestoredPages::Complete(image.into());
+    host.runtime.restore_database(&create_key("a"), restored, ImportOptions::default()).await.unwrap();
+    for is_stored in [true, false] {
+        assert_eq!(read_archived_image(&host).await.windows(6).any(|window| window == b"marker"), is_stored);
+        call_counter(&host, "deleteAll", json!([])).await.unwrap();
+    }
+}
+
 async fn read_archived_image(host: &TestHost) -> Bytes {
     host.archive_log();
     match host.source.restore_entity(&create_key("a")).await.unwrap().pages {
