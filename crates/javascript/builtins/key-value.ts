@@ -51,7 +51,22 @@ export class KeyValueStorage {
     return cursor !== undefined && cursor.rowsWritten > 0;
   }
 
-  list(listOptions?: ListOptions): Iterable<Entry> {
+  /** Reads each entry when the iteration reaches it, so a loop sees its own changes of later keys. */
+  list(options?: ListOptions): Iterable<Entry> {
+    const readEntries = this.#openRange(options);
+    return Iterator.from<Entry>({
+      next: (): IteratorResult<Entry, undefined> => {
+        const [value] = readEntries(1);
+        return value === undefined ? { done: true, value } : { done: false, value };
+      },
+    });
+  }
+
+  listEntries(options?: ListOptions): Entry[] {
+    return this.#openRange(options)(Infinity);
+  }
+
+  #openRange(listOptions?: ListOptions): (maxCount: number) => Entry[] {
     const options = convertToOptions(listOptions);
     const [start, startAfter, end, prefix] = [
       options.start,
@@ -66,11 +81,19 @@ export class KeyValueStorage {
       throw new TypeError(`list() takes a limit from 1 to 2^31 - 1, not ${limit}`);
     // SQLite uses one bound on each side for an index range. No UTF-8 text has the byte 0xFF.
     const range = `key >= max(?1, ?2, ifnull(?3, '')) AND key IS NOT ?3 AND key < min(?1 || x'ff', ifnull(?4, x'ff'))`;
-    const bindings = [prefix ?? "", start ?? "", startAfter, end, limit ?? -1];
-    return this.#selectEntries(
-      `${range} ORDER BY key ${options.reverse ? "DESC" : "ASC"} LIMIT ?5`,
-      bindings,
-    ).values();
+    const isReversed = Boolean(options.reverse);
+    const clauses = `${range} ORDER BY key ${isReversed ? "DESC" : "ASC"} LIMIT ?5`;
+    let remainingCount = limit ?? 2 ** 31;
+    let lastKey = isReversed ? end : startAfter;
+    return (maxCount) => {
+      if (remainingCount === 0) return [];
+      const bounds = isReversed ? [startAfter, lastKey] : [lastKey, end];
+      const bindings = [prefix ?? "", start ?? "", ...bounds, Math.min(maxCount, remainingCount)];
+      const entries = this.#selectEntries(clauses, bindings);
+      remainingCount = entries.length === 0 ? 0 : remainingCount - entries.length;
+      lastKey = entries.at(-1)?.[0];
+      return entries;
+    };
   }
 
   #selectEntries(clauses: string, bindings: unknown[]): Entry[] {

@@ -99,7 +99,7 @@ export class EntityStorage {
   }
 
   list(options?: ListOptions): Promise<Map<string, unknown>> {
-    return Promise.resolve(new Map(this.kv.list(options)));
+    return Promise.resolve(new Map(this.kv.listEntries(options)));
   }
 
   async deleteAll(): Promise<void> {

@@ -2,6 +2,7 @@
 
 mod analysis;
 mod constructors;
+mod initializers;
 mod interop;
 mod manifest;
 mod namespaces;

@@ -14,6 +14,7 @@ use oxc::transformer::{TransformOptions, Transformer};
 use super::BundleError;
 use super::analysis::{Import, ImportKind, ModuleAnalysis};
 use super::constructors::move_assignments_after_super;
+use super::initializers::{add_placeholders, remove_placeholders};
 use super::namespaces::qualify_members;
 use crate::nesting::{check_bracket_depth, check_tree_depth, run_on_stack_for_source};
 use crate::{BundleModule, ModuleFormat};
@@ -22,7 +23,10 @@ use crate::{BundleModule, ModuleFormat};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum ClassFields {
     Define,
+    /// Private fields are assigned in the constructor only if a public one is.
     Assign,
+    /// The target precedes ES2022, so private fields are always assigned in the constructor too.
+    AssignAll,
 }
 
 /// Returns the module for the file `name` with the contents `text`, and its unresolved imports.
@@ -131,11 +135,17 @@ pub(crate) fn strip_types(
     let semantic = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
     check_diagnostics(name, text, &semantic.diagnostics)?;
     let scoping = semantic.semantic.into_scoping();
+    if class_fields == ClassFields::AssignAll {
+        add_placeholders(&allocator, &mut program);
+    }
     let mut options = TransformOptions::default();
-    options.assumptions.set_public_class_fields = class_fields == ClassFields::Assign;
-    options.typescript.remove_class_fields_without_initializer = class_fields == ClassFields::Assign;
+    options.assumptions.set_public_class_fields = class_fields != ClassFields::Define;
+    options.typescript.remove_class_fields_without_initializer = class_fields != ClassFields::Define;
     let transformer = Transformer::new(&allocator, Path::new(name), &options);
     check_diagnostics(name, text, &transformer.build_with_scoping(scoping, &mut program).diagnostics)?;
+    if class_fields == ClassFields::AssignAll {
+        remove_placeholders(&mut program);
+    }
     move_assignments_after_super(&allocator, &mut program);
 
     let options = CodegenOptions { source_map_path: Some(name.into()), ..CodegenOptions::default() };

@@ -32,8 +32,12 @@ pub(super) fn read_class_fields(
     add_compiler_options(&resolver, &config_path, 0, &mut options, input_paths)?;
     let edition = (options.get("target").and_then(Value::as_str))
         .and_then(|target| target.to_lowercase().strip_prefix("es")?.parse::<u32>().ok());
-    let uses_define = get_explicit_setting(&options).unwrap_or(edition.is_none_or(|edition| edition >= 2022));
-    Ok(if uses_define { ClassFields::Define } else { ClassFields::Assign })
+    let has_native_fields = edition.is_none_or(|edition| edition >= 2022);
+    Ok(match (get_explicit_setting(&options).unwrap_or(has_native_fields), has_native_fields) {
+        (true, _) => ClassFields::Define,
+        (false, true) => ClassFields::Assign,
+        (false, false) => ClassFields::AssignAll,
+    })
 }
 
 fn get_explicit_setting(options: &Map<String, Value>) -> Option<bool> {

@@ -88,3 +88,22 @@ async fn entity_call_in_a_failed_transaction_is_sent_only_by_a_durable_object() 
     assert_eq!(call_method(&start_durable_object(members), "a", "run").await.unwrap(), "sent");
     assert_eq!(call_method(&start_class(members), "a", "run").await.unwrap(), "not_applied");
 }
+
+#[tokio::test]
+async fn key_value_iteration_sees_changes_of_later_keys() {
+    let host = start_durable_object(
+        r"run() {
+           const { kv } = this.ctx.storage, entries = [];
+           for (const reverse of [false, true]) {
+             for (const key of 'abcde') kv.put(key, 1);
+             for (const entry of kv.list({ reverse, limit: 2 })) {
+               entries.push(entry.join(''));
+               kv.delete('b'), kv.delete('d'), kv.put('c', 5);
+             }
+           }
+           for (const key of ['', '\0', 'a\0b', '\ud800', '\uffff', '\u{10000}']) kv.put(key, 1);
+           return [...entries, ...[false, true].map((reverse) => kv.list({ reverse, limit: 99 }).toArray().length)];
+         }",
+    );
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!(["a1", "c5", "e1", "c5", 9, 9]));
+}

@@ -260,6 +260,26 @@ async fn class_fields_follow_tsconfig() {
 }
 
 #[tokio::test]
+async fn private_fields_follow_parameter_properties_before_es2022() {
+    let source = "class Fare { #fee = this.rate; constructor(private rate: number) {} getFee() { return this.#fee; } }
+        class Derived extends Object {
+          #fee = this.rate;
+          constructor(readonly rate: number) { if (rate > 0) { super(); } }
+          getFee() { return this.#fee; }
+        }
+        export const compute = () => [new Fare(3), new Derived(4)].flatMap((fare) => [fare.getFee(), ...Object.keys(fare)]);";
+    for (target, expected) in
+        [("ES2020", json!([3, "rate", 4, "rate"])), ("ES2022", json!([null, "rate", null, "rate"]))]
+    {
+        let config = json!({"compilerOptions": {"target": target, "useDefineForClassFields": false}});
+        assert_eq!(
+            compute_value(&[("a.ts", source), ("tsconfig.json", &config.to_string())]).await,
+            expected
+        );
+    }
+}
+
+#[tokio::test]
 async fn namespace_names_do_not_hide_values() {
     let source = "const Seat = 5;
         namespace Api { export namespace Seat { export type Id = string; } export const price = Seat; }
