@@ -3,8 +3,7 @@
 use std::io::Write;
 
 use anyhow::Context;
-use pindb_client::CallResponse;
-use serde_json::value::{RawValue, to_raw_value};
+use pindb_client::{CallResponse, RawJson};
 
 use crate::connection::{ConnectionOptions, EntityOptions};
 
@@ -25,9 +24,9 @@ pub struct Arguments {
 }
 
 /// Keeps JSON as it was typed, so that no number is rounded.
-pub fn parse_argument(text: &str) -> anyhow::Result<Box<RawValue>> {
+pub fn parse_argument(text: &str) -> anyhow::Result<RawJson> {
     match serde_json::from_str(text) {
-        Err(_) if !text.starts_with(['{', '[', '"']) => Ok(to_raw_value(text)?),
+        Err(_) if !text.starts_with(['{', '[', '"']) => Ok(serde_json::from_value(text.into())?),
         result => result.with_context(|| format!("the argument {text} is not valid JSON")),
     }
 }
@@ -37,7 +36,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         arguments.arguments.iter().map(|text| parse_argument(text)).collect::<anyhow::Result<Vec<_>>>()?;
     let entity =
         arguments.connection.connect()?.get_entity(&arguments.entity.class, &arguments.entity.name)?;
-    let response: CallResponse<Box<RawValue>> = entity
+    let response: CallResponse<RawJson> = entity
         .call_with_options(&arguments.method, values, &arguments.entity.build_request_options())
         .await?;
     let output = if arguments.json { serde_json::to_string(&response)? } else { response.result.to_string() };
@@ -55,6 +54,8 @@ mod tests {
         {
             assert_eq!(parse_argument(text).unwrap().get(), expected);
         }
+        let json = r#"{"$serde_json::private::RawValue": "1"}"#;
+        assert_eq!(parse_argument(json).unwrap().get(), json);
         assert!(parse_argument("{seat: 1}").is_err());
     }
 }

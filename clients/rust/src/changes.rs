@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 use tokio::task::JoinSet;
 
-use crate::{Client, Error, ErrorKind, Method};
+use crate::{Client, Error, ErrorKind, Method, RawJson};
 
 pub(crate) const CHANGES_PATH: &str = "/v1/changes";
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -55,7 +54,7 @@ pub struct Change {
     pub sequence: u64,
     pub commit_time_ms: u64,
     /// The JSON of each value that the transaction passed to `ctx.emit()`.
-    pub events: Vec<Box<RawValue>>,
+    pub events: Vec<RawJson>,
 }
 
 #[derive(Clone, Debug, Deserialize)]

@@ -76,7 +76,7 @@ struct ErrorBody {
     code: String,
     message: String,
     outcome: Outcome,
-    exception: Option<Box<serde_json::value::RawValue>>,
+    exception: Option<crate::RawJson>,
     retry_after_ms: Option<u64>,
 }
 
@@ -109,7 +109,7 @@ impl Error {
         match serde_json::from_slice(body) {
             Ok(ErrorResponse { error }) => Self {
                 // An exception that `Value` cannot hold, such as a deeply nested one, must not hide the error.
-                exception: error.exception.and_then(|json| serde_json::from_str(json.get()).ok()),
+                exception: error.exception.and_then(|json| json.to_value().ok().map(Box::new)),
                 retry_after: error.retry_after_ms.map(Duration::from_millis),
                 ..Self::new(kind, &error.code, error.message, error.outcome)
             },

@@ -11,6 +11,7 @@
 //! # }
 //! ```
 
+mod certificates;
 mod changes;
 mod client;
 mod cluster_file;
@@ -21,6 +22,7 @@ mod error;
 mod name_resolver;
 mod network;
 mod node;
+mod raw_json;
 mod readiness;
 mod request;
 mod retries;
@@ -32,10 +34,13 @@ mod sql;
 mod stream_queue;
 mod uploads;
 
+#[doc(hidden)]
+pub use certificates::{DirectTrustVerifier, parse_certificates, strip_byte_order_marks};
 pub use changes::{Change, ChangeFollower, ChangeKind, ChangePage, ChangeQuery, ChangeStart};
 pub use client::{Client, ClientConfig, Idempotency, RequestOptions};
 pub use cluster_file::{ClusterFile, ClusterFileError, NodeProcess, ObjectStoreProcess};
 pub use entity::{CallResponse, Entity, Location, encode_path_segment, format_entity_path};
 pub use error::{Error, ErrorKind, Outcome};
+pub use raw_json::RawJson;
 pub use reqwest::Method;
 pub use sql::{SqlResponse, SqlValue, Statement, StatementResult};

@@ -6,8 +6,7 @@ use std::time::Duration;
 use http::HeaderValue;
 use http::header::AUTHORIZATION;
 use parking_lot::Mutex;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use rustls::client::WebPkiServerVerifier;
 use rustls_platform_verifier::BuilderVerifierExt;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -15,7 +14,7 @@ use tokio_rustls::TlsConnector;
 
 use crate::name_resolver::NameResolver;
 use crate::uploads::Uploads;
-use crate::{ClientConfig, Error};
+use crate::{ClientConfig, DirectTrustVerifier, Error, parse_certificates};
 
 /// The interval between connections to nodes from the routes while none is reachable. It bounds the sockets that a
 /// client behind a firewall keeps waiting.
@@ -48,21 +47,24 @@ fn build_tls_config(
     has_tls_url: bool,
 ) -> Result<rustls::ClientConfig, Box<dyn std::error::Error>> {
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let builder =
-        rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions()?;
+    let builder = rustls::ClientConfig::builder_with_provider(provider.clone())
+        .with_safe_default_protocol_versions()?;
     let mut roots = rustls::RootCertStore::empty();
-    if let Some(pem) = &config.ca_certificate_pem {
-        for certificate in CertificateDer::pem_slice_iter(pem) {
-            roots.add(certificate?)?;
+    let builder = match &config.ca_certificate_pem {
+        Some(pem) => {
+            let trusted_certificates = parse_certificates(pem)?;
+            trusted_certificates.iter().try_for_each(|certificate| roots.add(certificate.clone()))?;
+            if roots.is_empty() {
+                return Err("the CA certificate contains no PEM certificate".into());
+            }
+            let chain_verifier =
+                WebPkiServerVerifier::builder_with_provider(roots.into(), provider).build()?;
+            let verifier = DirectTrustVerifier { chain_verifier, trusted_certificates };
+            builder.dangerous().with_custom_certificate_verifier(Arc::new(verifier))
         }
-        if roots.is_empty() {
-            return Err("the CA certificate contains no PEM certificate".into());
-        }
-    }
-    // A cluster without TLS must also work on a machine without a system certificate store.
-    let builder = match has_tls_url && roots.is_empty() {
-        true => builder.with_platform_verifier()?,
-        false => builder.with_root_certificates(roots),
+        None if has_tls_url => builder.with_platform_verifier()?,
+        // A cluster without TLS must also work on a machine without a system certificate store.
+        None => builder.with_root_certificates(roots),
     };
     let mut tls_config = builder.with_no_client_auth();
     tls_config.alpn_protocols.extend(config.use_http2.then(|| b"h2".into()));

@@ -15,10 +15,11 @@ use bytes::Bytes;
 use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper_util::rt::{TokioIo, TokioTimer};
+use pindb_client::{parse_certificates, strip_byte_order_marks};
 use pindb_flow_control::MemoryBudget;
 use pindb_runtime::CallError;
 use pindb_transport::{ClusterAuthority, IssuedCertificate};
-use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
@@ -74,6 +75,11 @@ pub struct HttpServer {
     anonymous_memory: Arc<MemoryBudget>,
 }
 
+pub(crate) fn read_certificate_file(path: &std::path::Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
+    let certificates = std::fs::read(path).map_err(pem::Error::Io).and_then(|pem| parse_certificates(&pem));
+    certificates.context("cannot read security.certificate_file")
+}
+
 pub fn create_tls_acceptor(
     config: &SecurityConfig,
     authority: &ClusterAuthority,
@@ -81,10 +87,10 @@ pub fn create_tls_acceptor(
 ) -> anyhow::Result<TlsAcceptor> {
     let certificate = match (&config.certificate_file, &config.private_key_file) {
         (Some(certificate_file), Some(private_key_file)) => IssuedCertificate {
-            chain: CertificateDer::pem_file_iter(certificate_file)
-                .and_then(Iterator::collect)
-                .context("cannot read security.certificate_file")?,
-            private_key: PrivateKeyDer::from_pem_file(private_key_file)
+            chain: read_certificate_file(certificate_file)?,
+            private_key: std::fs::read(private_key_file)
+                .map_err(pem::Error::Io)
+                .and_then(|pem| PrivateKeyDer::from_pem_slice(&strip_byte_order_marks(&pem)))
                 .context("cannot read security.private_key_file")?,
         },
         _ => {

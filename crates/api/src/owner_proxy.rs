@@ -5,7 +5,6 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Poll;
 
-use anyhow::Context;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, Version, header};
@@ -18,6 +17,7 @@ use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::client::legacy::connect::dns::Name;
 use hyper_util::client::legacy::{Client, Error as ClientError};
 use hyper_util::rt::{TokioExecutor, TokioIo};
+use pindb_client::DirectTrustVerifier;
 use pindb_executor::CLUSTER_RESOLVER;
 use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode, Outcome};
@@ -28,7 +28,7 @@ use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::Verifier;
 
 use self::response_body::forward_chunks;
-use crate::http_server::MeteredStream;
+use crate::http_server::{MeteredStream, read_certificate_file};
 use crate::routes::ApiError;
 use crate::web_socket_codec::DRAIN_TIMEOUT;
 use crate::{Node, SecurityConfig};
@@ -75,11 +75,10 @@ fn create_tls_config(config: &SecurityConfig, authority: &ClusterAuthority) -> a
         cluster_certificates.into_iter().try_for_each(|certificate| roots.add(certificate))?;
         return Ok(builder.with_root_certificates(roots).with_no_client_auth());
     };
-    let mut certificates: Vec<_> = CertificateDer::pem_file_iter(path)
-        .and_then(Iterator::collect)
-        .context("cannot read security.certificate_file")?;
+    let mut certificates = read_certificate_file(path)?;
     certificates.extend(cluster_certificates);
-    let verifier = Arc::new(Verifier::new_with_extra_roots(certificates, provider)?);
+    let chain_verifier = Arc::new(Verifier::new_with_extra_roots(certificates.clone(), provider)?);
+    let verifier = Arc::new(DirectTrustVerifier { chain_verifier, trusted_certificates: certificates });
     Ok(builder.dangerous().with_custom_certificate_verifier(verifier).with_no_client_auth())
 }
 

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use pindb_client::RawJson;
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// An application's JavaScript modules and its `env`. It is stored and sent as JSON.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,8 +18,16 @@ pub struct Bundle {
     #[serde(default)]
     pub bindings: BTreeMap<String, String>,
     /// Values in `env`. A node adds the secrets just before it loads the bundle.
-    #[serde(default)]
+    #[serde(default, deserialize_with = "deserialize_variables")]
     pub variables: BTreeMap<String, serde_json::Value>,
+}
+
+fn deserialize_variables<'de, D: Deserializer<'de>>(
+    deserializer: D,
+) -> Result<BTreeMap<String, serde_json::Value>, D::Error> {
+    (BTreeMap::<String, RawJson>::deserialize(deserializer)?.into_iter())
+        .map(|(name, json)| Ok((name, json.to_value().map_err(D::Error::custom)?)))
+        .collect()
 }
 
 impl Bundle {
@@ -43,4 +53,18 @@ pub enum ModuleFormat {
     #[default]
     Module,
     CommonJs,
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::Bundle;
+
+    #[test]
+    fn variables_keep_the_reserved_key_of_serde_json() {
+        let value = json!({"$serde_json::private::RawValue": "[1]"});
+        let json = json!({"format_version": 1, "main": "a.js", "modules": {}, "variables": {"A": value}});
+        assert_eq!(serde_json::from_str::<Bundle>(&json.to_string()).unwrap().variables["A"], value);
+    }
 }

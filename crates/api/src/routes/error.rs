@@ -5,10 +5,10 @@ use std::sync::Arc;
 use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use pindb_client::RawJson;
 use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use crate::request_log::LoggedError;
 
@@ -55,14 +55,13 @@ impl IntoResponse for ApiError {
             #[serde(skip_serializing_if = "Option::is_none")]
             retry_after_ms: Option<u64>,
             #[serde(skip_serializing_if = "Option::is_none")]
-            exception: Option<&'a RawValue>,
+            exception: Option<RawJson>,
             #[serde(flatten)]
             owner: Option<OwnerLocation>,
         }
         #[derive(Deserialize)]
-        struct Exception<'a> {
-            #[serde(borrow)]
-            fields: &'a RawValue,
+        struct Exception {
+            fields: RawJson,
         }
         let CallError { code, outcome, retry_after_ms, .. } = self.error;
         let message = self.error.get_description();
