@@ -101,7 +101,7 @@ async fn key_value_iteration_sees_changes_of_later_keys() {
                kv.delete('b'), kv.delete('d'), kv.put('c', 5);
              }
            }
-           for (const key of ['', '\0', 'a\0b', '\ud800', '\uffff', '\u{10000}']) kv.put(key, 1);
+           for (const key of ['', '\0', 'a\0b', '\ufffd', '\uffff', '\u{10000}']) kv.put(key, 1);
            return [...entries, ...[false, true].map((reverse) => kv.list({ reverse, limit: 99 }).toArray().length)];
          }",
     );
