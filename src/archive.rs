@@ -116,28 +116,36 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         }
         Command::Export(arguments) => export::export_entity(&archive, &partitions, arguments).await,
         Command::ExportAll { arguments, wait } => {
-            // A full export must work when the cluster is gone. An incremental one would omit unarchived writes for good.
-            let is_full = arguments.since.is_none();
             // The archived commits are exported even if later ones are missing.
-            let wait_result = wait_for_acknowledged_writes(&archive, &config, &wait, is_full).await;
+            let wait_result = wait_for_acknowledged_writes(&archive, &config, &wait).await;
             export::export_bucket(&archive, partitions, arguments).await?;
-            require_all_manifests(&archive).await.and(wait_result)
+            require_all_manifests(&archive).await?;
+            if !wait_result? {
+                eprintln!(
+                    "warning: a later export's --since must be the start of the last export without a warning"
+                );
+            }
+            Ok(())
         }
     }
 }
 
+/// Returns whether every acknowledged write is known to be archived.
 pub async fn wait_for_acknowledged_writes(
     archive: &Archive,
     config: &NodeConfig,
     arguments: &WaitArguments,
-    accepts_unreachable_cluster: bool,
-) -> anyhow::Result<()> {
-    if !arguments.archived_only && !wait_until_archived(archive, config, accepts_unreachable_cluster).await? {
+) -> anyhow::Result<bool> {
+    if arguments.archived_only {
+        return Ok(false);
+    }
+    let is_archived = wait_until_archived(archive, config).await?;
+    if !is_archived {
         eprintln!(
             "warning: not every host answered, so the result lacks any writes that they have not archived"
         );
     }
-    Ok(())
+    Ok(is_archived)
 }
 
 /// Runs after a command, so that the entities of the intact partitions can still be read.

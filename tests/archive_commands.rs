@@ -132,12 +132,11 @@ async fn an_export_that_cannot_ask_the_hosts_waits_for_a_segment_interval() {
     let start_time = Instant::now();
     let output = export_all(&cluster, &config_path).await;
     assert!(start_time.elapsed() >= Duration::from_secs(15));
-    assert!(output.stderr.contains("not every host answered"), "{}", output.stderr);
-    output.expect_success();
+    output.expect_failure("have not confirmed");
 }
 
 #[tokio::test]
-async fn an_incremental_export_that_cannot_ask_the_hosts_fails() {
+async fn an_incremental_export_that_cannot_ask_the_hosts_succeeds_only_if_they_have_stopped() {
     let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
     let mut config: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
     config.retain(|section, _| section == "object_store");
@@ -158,27 +157,31 @@ async fn an_incremental_export_that_cannot_ask_the_hosts_fails() {
         }
     };
     tokio::select! {
-        output = export_changes("running") => output.expect_failure("no node answered"),
+        output = export_changes("running") => output.expect_failure("the cluster is running"),
         () = insert_notes => {}
     }
     cluster.destroy_nodes(&NODE_IDS).await;
-    export_changes("stopped").await.expect_failure("no node answered");
+    let output = export_changes("stopped").await;
+    assert!(output.stderr.contains("the last export without a warning"), "{}", output.stderr);
+    output.expect_success();
     let catalog =
         std::fs::read_to_string(cluster.get_data_directory().join("stopped/entities.jsonl")).unwrap();
     assert_eq!(catalog.lines().count(), 1);
 }
 
 #[tokio::test]
-async fn a_backup_of_silent_nodes_needs_archived_only() {
+async fn a_backup_fails_with_paused_nodes_and_warns_without_nodes() {
     let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
     execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
     NODE_IDS.iter().for_each(|node_id| cluster.send_signal(node_id, Signal::STOP));
     let back_up =
         async |options| run_copy_command(&cluster, &config_path, ["backup", "backup"], options).await;
-    back_up(&[]).await.expect_failure("no node answered");
+    back_up(&[]).await.expect_failure("have not confirmed");
+    export_all(&cluster, &config_path).await.expect_failure("accepts connections");
     cluster.destroy_nodes(&NODE_IDS).await;
-    back_up(&[]).await.expect_failure("no node answered");
-    back_up(&["--archived-only"]).await.expect_success();
+    let output = back_up(&[]).await;
+    assert!(output.stderr.contains("not every host answered"), "{}", output.stderr);
+    output.expect_success();
 }
 
 #[tokio::test]

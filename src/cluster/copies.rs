@@ -115,7 +115,7 @@ pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
     );
     let (source, copy) = (open_archive(&config.object_store)?, open_archive(&copy_store)?);
     arguments.source.configure_archive(&source);
-    wait_for_acknowledged_writes(&source, &config, &arguments.wait, false).await?;
+    wait_for_acknowledged_writes(&source, &config, &arguments.wait).await?;
     let (accepts_damaged_history, progress) =
         (arguments.copy.accept_damaged_history, Spinner(ProgressBar::new_spinner()));
     let report = back_up_bucket(&source, &config, &copy, accepts_damaged_history, &progress).await?;

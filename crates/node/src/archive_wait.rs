@@ -14,7 +14,8 @@ use futures::{StreamExt, stream};
 use pindb_api::{ArchiveLag, query_archive_lag, query_sampled_archive_lags};
 use pindb_archive::{Archive, ArchiveError};
 use pindb_cluster::{
-    read_boot_version, read_coordinator_addresses, read_latest_log_id, read_registered_boot_id,
+    list_registered_nodes, read_boot_version, read_coordinator_addresses, read_latest_log_id,
+    read_registered_address, read_registered_boot_id,
 };
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_protocol::partition_manifest::Ownership;
@@ -26,6 +27,7 @@ use crate::NodeConfig;
 use crate::backup::is_copied_bucket;
 use crate::bucket_probe::start_probe_network;
 use crate::identity::read_identity;
+use crate::listener_probe::find_listening_address;
 
 /// Each query reaches every host, so only the first coordinators that accept a connection are polled.
 const MAX_COORDINATOR_COUNT: usize = 5;
@@ -39,13 +41,9 @@ const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Waits until the present commits are archived, and fails unless each log's host confirms that in time or the log is
 /// closed. It writes nothing to the bucket.
 ///
-/// Returns false instead of failing if `archive` is another tool's copy, or if `accepts_unreachable_cluster` and no node
-/// has answered.
-pub async fn wait_until_archived(
-    archive: &Archive,
-    config: &NodeConfig,
-    accepts_unreachable_cluster: bool,
-) -> anyhow::Result<bool> {
+/// Returns false instead of failing if `archive` is another tool's copy, or if there is no evidence of a node: none
+/// answers, changes a log's manifest or accepts a connection at its peer address.
+pub async fn wait_until_archived(archive: &Archive, config: &NodeConfig) -> anyhow::Result<bool> {
     let start_time = Instant::now();
     if read_identity(archive).await.ok().flatten().is_some_and(|identity| identity.copy_state.is_some()) {
         return Ok(true);
@@ -54,9 +52,10 @@ pub async fn wait_until_archived(
     let ages = log_ids.into_iter().map(|id| (id, None)).collect();
     let mut logs = PendingLogs { archive, start_time, ages, has_reached_node: false };
     logs.remove_closed_logs(&[]).await;
+    let initial_manifests = logs.list_manifests();
     let segment_interval = Duration::from_millis(config.log.segment_interval_ms);
     // A running cluster also gives no reply during an election, behind a firewall, or with another secret. Its healthy
-    // hosts archive their commits before this deadline.
+    // hosts archive their commits before this deadline, which changes their manifests.
     let reply_timeout = segment_interval + FIRST_REPLY_TIMEOUT;
     logs.repeat_polls(reply_timeout, segment_interval + UPLOAD_TIMEOUT, async |logs, timeout| {
         let tasks = TaskScope::new();
@@ -77,26 +76,40 @@ pub async fn wait_until_archived(
         return Ok(true);
     }
     // The nodes that a copy names run on the original bucket.
-    if accepts_unreachable_cluster && (is_confirmed || !logs.has_reached_node)
-        || is_copied_bucket(archive, config).await
-    {
+    if is_copied_bucket(archive, config).await {
         return Ok(false);
     }
+    let evidence = if logs.has_reached_node || logs.list_manifests() != initial_manifests {
+        "the cluster is running".to_owned()
+    } else {
+        let addresses =
+            read_peer_addresses(archive).await.context("cannot read the nodes' peer addresses")?;
+        let Some(address) = find_listening_address(addresses).await else { return Ok(false) };
+        format!("the peer address {address} accepts connections")
+    };
     if let Some(error) = damage {
         return Err(error).context("the archive is damaged, so a partition's host is unknown");
     }
     let hosts =
         Vec::from_iter(logs.list_manifests().iter().map(|log| log.writer.node_id.to_string())).join(", ");
-    ensure!(
-        !logs.has_reached_node,
-        "the cluster is running, but the hosts [{hosts}] have not confirmed that their acknowledged writes are \
-         archived; check `pindb recovery list`, or add --archived-only to omit unarchived writes"
-    );
     bail!(
-        "no node answered, and the open logs of the hosts [{hosts}] may have acknowledged writes that are not archived; \
-         start the nodes, check the cluster secret and the access to their peer ports, or add --archived-only to omit \
-         unarchived writes"
+        "{evidence}, but the hosts [{hosts}] have not confirmed that their acknowledged writes are archived; check \
+         `pindb recovery list`, paused nodes, the cluster secret and the access to the nodes' peer ports, or add \
+         --archived-only to omit unarchived writes"
     )
+}
+
+/// Below protocol version 3, the bucket has only the addresses of coordinators.
+async fn read_peer_addresses(archive: &Archive) -> Result<BTreeSet<String>, ArchiveError> {
+    let node_ids = list_registered_nodes(archive).await?;
+    let reads = stream::iter(&node_ids).map(|node_id| read_registered_address(archive, node_id));
+    let addresses = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
+    let coordinators = read_coordinator_addresses(archive, usize::MAX).await?;
+    Ok(addresses
+        .into_iter()
+        .flatten()
+        .chain(coordinators.into_iter().map(|(_, peer)| peer.address))
+        .collect())
 }
 
 /// A damaged or incomplete bucket must not prevent an export, but any other error could hide a running host.

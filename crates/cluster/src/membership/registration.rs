@@ -69,7 +69,7 @@ pub fn format_registration_path(node_id: &NodeId) -> String {
 }
 
 /// Includes the nodes that were removed.
-pub(crate) async fn list_registered_nodes(archive: &Archive) -> Result<Vec<NodeId>, ArchiveError> {
+pub async fn list_registered_nodes(archive: &Archive) -> Result<Vec<NodeId>, ArchiveError> {
     let paths = archive.list_paths(NODE_DIRECTORY).await?;
     Ok(paths.iter().filter_map(|path| path.rsplit('/').next()).map(NodeId::from).collect())
 }
