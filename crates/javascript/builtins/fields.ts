@@ -180,9 +180,19 @@ export function restoreFields(session: Session): boolean {
   if (Number.isNaN(finalHash) || !host.restoreObjectGraph(snapshot.graph, turnHandlers)) return false;
   const isRestored = hashFields(session) === snapshot.hash;
   if (!isRestored) host.restoreObjectGraph(finalSnapshot, []);
-  else if (snapshot.clearedTimers) {
-    for (const timer of snapshot.clearedTimers.splice(0)) loadModule("timers").restartTimer(timer);
-    session.cancellationCount = snapshot.cancellationCount;
-  }
+  else restartClearedTimers(session);
   return isRestored;
+}
+
+/** Whether the turn has cleared the timer of a handler that had not run in it. */
+export function hasClearedTimers({ turnSnapshot }: Session): boolean {
+  return (turnSnapshot?.clearedTimers?.length ?? 0) > 0;
+}
+
+/** The turn must be reversible. */
+export function restartClearedTimers(session: Session): void {
+  const { clearedTimers, cancellationCount } = session.turnSnapshot as FieldSnapshot;
+  if (clearedTimers === undefined) return;
+  for (const timer of clearedTimers.splice(0)) loadModule("timers").restartTimer(timer);
+  session.cancellationCount = cancellationCount;
 }

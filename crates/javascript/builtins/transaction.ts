@@ -93,9 +93,12 @@ export function recordResumption(savepoint: Savepoint, context: Context): void {
   if (context.savepointId < savepoint.id) (savepoint.resumedHandlers ??= new Set()).add(context.handler);
 }
 
-/** Resolves when no other job can run, so that a savepoint that spans jobs includes only the jobs that it causes. */
-export function waitForEmptyJobQueue(): Promise<void> {
-  return new Promise((resume) => emptyQueueWaiters.push({ context: getContext(), resume }));
+/**
+ * Resolves when no other job can run, so that a savepoint that spans jobs includes only the jobs that it causes.
+ * `waiterIndex` is the number of earlier waiters that resume first.
+ */
+export function waitForEmptyJobQueue(waiterIndex = emptyQueueWaiters.length): Promise<void> {
+  return new Promise((resume) => emptyQueueWaiters.splice(waiterIndex, 0, { context: getContext(), resume }));
 }
 
 /** Whether a handler of the same instance, other than `handler`, has code left to run in this turn. */

@@ -19,12 +19,14 @@ import {
   clearFailedWrites,
   computeTurnDelta,
   failedWriteCount,
+  hasClearedTimers,
   hasNoRemainingChange,
   isTurnReversible,
   removeResolveFunction,
+  restartClearedTimers,
   restoreFields,
 } from "./fields.ts";
-import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
+import { deferBlockedOperations, isContextBlocked, resumeTransactionsIfStalled } from "./gate.ts";
 import {
   cancelRefusedTurn,
   endFailureTracking,
@@ -123,7 +125,10 @@ function runJobs(session: Session): void {
         discardJob();
       }
     }
-  } while (resumeEmptyQueueWaiter() || (openSavepoints.length === 0 && enqueuePostponedJobs(session)));
+  } while (
+    resumeEmptyQueueWaiter() ||
+    (openSavepoints.length === 0 && (enqueuePostponedJobs(session) || resumeTransactionsIfStalled(session)))
+  );
 }
 
 /** Discards the jobs of `session` that an aborted turn has left in the queue, and keeps those of other sessions. */
@@ -217,9 +222,15 @@ function revertFields(
   turnDelta: number,
   isTransient = false,
 ): boolean {
-  if (hasNoRemainingChange(handlers, turnDelta)) return true;
-  if (handlers.length > 1 && removeResolveFunction(session, handlers)) return true;
-  if (!isTransient && !hasWorkOutsideTurn(session)) return false;
+  if (
+    hasNoRemainingChange(handlers, turnDelta) ||
+    (handlers.length > 1 && removeResolveFunction(session, handlers))
+  ) {
+    if (hasClearedTimers(session) && isTurnReversible(session, turnDelta) && canRestoreFields(failures))
+      restartClearedTimers(session);
+    return true;
+  }
+  if (!isTransient && !hasWorkOutsideTurn(session) && !hasClearedTimers(session)) return false;
   if (!isTurnReversible(session, turnDelta) || !canRestoreFields(failures) || !restoreFields(session))
     return false;
   for (const handler of turnHandlers) handler.isCancelled = true;

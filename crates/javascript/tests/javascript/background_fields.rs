@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use pindb_protocol::AppendRefusal;
 use pindb_runtime::testing::TestHost;
 use serde_json::json;
 
@@ -56,5 +57,35 @@ async fn first_use_of_the_key_value_table_is_no_failed_write() {
             call_method(&host, "a", "sendSignal").await.unwrap();
         });
         waited.expect(statement);
+    }
+}
+
+#[tokio::test]
+async fn rollback_restarts_a_cleared_timer_without_other_changes_or_work() {
+    for change in ["", "this.timerId = undefined"] {
+        for failure in ["this.append(1); throw new Error()", "this.sql.exec('INSERT INTO')", "this.append(1)"]
+        {
+            let host = start_class(&format!(
+                "startTimer() {{
+                   this.timerId = setTimeout(() => this.readLog().includes(2) ? this.append('flushed') : this.startTimer(), 5);
+                 }}
+                 waitForever() {{ return scheduler.wait(1e6); }}
+                 run() {{ clearTimeout(this.timerId); {change}; {failure}; }}"
+            ));
+            host.run_sql("Test", "a", "INSERT INTO log VALUES (0)").await.unwrap();
+            call_method(&host, "a", "startTimer").await.unwrap();
+            let mut waiting_call = Box::pin(call_method(&host, "a", "waitForever"));
+            if failure == "this.append(1)" {
+                // Only another call keeps an instance alive after a refusal of the log.
+                assert!(futures::poll!(&mut waiting_call).is_pending());
+                call_method(&host, "a", "readLog").await.unwrap();
+                host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
+            }
+            call_method(&host, "a", "run").await.unwrap_err();
+            host.log.set_refusal(None);
+            host.run_sql("Test", "a", "INSERT INTO log VALUES (2)").await.unwrap();
+            let result = tokio::time::timeout(Duration::from_secs(60), wait_for_row(&host)).await;
+            assert!(result.is_ok(), "the timer did not fire after `{change}; {failure}`");
+        }
     }
 }
