@@ -26,6 +26,22 @@ export class Account extends Entity {
     await this.env.Account.getByName(recipient).add(1);
   }
 
+  async lendUnit(borrower) {
+    this.add(-1);
+    await this.env.Account.getByName(borrower).repayWhenFunded(this.ctx.id.name);
+  }
+
+  async repayWhenFunded(lender) {
+    while (this.getBalance() === 0) await scheduler.wait(20);
+    await this.env.Account.getByName(lender).add(1);
+  }
+
+  failWithStaleFields() {
+    this.balance = this.add(1000);
+    Object.freeze(this);
+    throw new Error("failure");
+  }
+
   startAlarm() {
     this.ctx.storage.setAlarm(Date.now());
   }
@@ -152,4 +168,24 @@ async fn a_runaway_entity_is_rolled_back_and_causes_no_failover() {
         assert_eq!(account.call::<i64>("add", json!([1])).await.unwrap(), expected);
     }
     assert_eq!(account.get_location().await.unwrap().owner, owner);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn instance_with_stale_fields_accepts_a_callback_from_another_node() {
+    let cluster = start_cluster().await;
+    let (owner, _) = locate_account(&cluster, "a").await;
+    let mut borrower = String::from("b");
+    while locate_account(&cluster, &borrower).await.0 == owner {
+        borrower.push('b');
+    }
+    let loan = call_once(&cluster, &owner, "a/call/lendUnit", json!([borrower]), "loan");
+    let ((status, body), ()) = tokio::join!(loan, async {
+        wait_until("the debit is committed", async || (get_balance(&cluster, "a").await == -1).then_some(()))
+            .await;
+        let (_, body) = call_once(&cluster, &owner, "a/call/failWithStaleFields", json!([]), "failure").await;
+        assert_eq!(body["error"]["code"], "application_error", "{body}");
+        cluster.get_entity("Account", &borrower).call::<i64>("add", json!([1])).await.unwrap();
+    });
+    assert_eq!(status, 200, "{body}");
+    assert_eq!(get_balance(&cluster, "a").await, 0);
 }
