@@ -27,8 +27,7 @@ pub struct ImportOptions {
     pub applied_migration_count: Option<u32>,
     /// Sets or deletes the alarm. By default the entity keeps its alarm.
     pub alarm_change: Option<Option<u64>>,
-    /// Keeps the file's idempotency keys, and the results in the replaced database.
-    /// It is only for a file from the same entity's own archive.
+    /// Keeps the file's idempotency keys. It is only for a file from the same entity's own archive.
     pub keeps_idempotency_keys: bool,
     /// Resumes an uploaded file's unfinished durable calls. If it has any, the alarm is by default the file's.
     pub resumes_durable_calls: bool,

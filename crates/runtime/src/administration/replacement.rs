@@ -88,10 +88,9 @@ fn transfer_keys(
     slot: &Arc<Slot>,
     stored: &StoredEntity,
     source: &mut StoredEntity,
-    keeps_results: bool,
 ) -> Result<(), CallError> {
     let class = slot.get_host().find_class(slot.key.class())?;
-    match copy_keys(stored, &mut Store::open(slot, source, &class, Duration::MAX, None)?, keeps_results) {
+    match copy_keys(stored, &mut Store::open(slot, source, &class, Duration::MAX, None)?) {
         // A replacement must also repair a damaged database.
         Err(error)
             if stored.database.is_damaged()
@@ -142,7 +141,7 @@ fn open_replacement(
     // An upload's size has been checked, and a past commit stays restorable, however many keys are added to either.
     source.remove_size_limit();
     let mut source = StoredEntity::new(source, Default::default());
-    transfer_keys(slot, stored, &mut source, options.keeps_idempotency_keys)?;
+    transfer_keys(slot, stored, &mut source)?;
     let snapshot = create_source_snapshot(slot, source.database, stored, options.fingerprint)?;
     let summary = create_summary(stored, snapshot.get_size_bytes());
     let session = slot.get_host().storage.open(&stored.database)?;

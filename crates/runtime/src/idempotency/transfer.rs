@@ -1,5 +1,5 @@
-//! Keeps an entity's keys when its database is replaced or deleted, so that no retry is applied a second time. A result
-//! can quote rows of the old database, so only a restore keeps it.
+//! Keeps an entity's keys when its database is replaced or deleted, so that no retry is applied a second time. The
+//! results describe the old database, so they are erased.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,7 +10,7 @@ use pindb_storage::{Database, Session};
 use super::erasure::PENDING_ERASURE;
 use super::key_store::{create_deletion_marker, run_in_transaction};
 use super::lost_keys::LOST_KEYS;
-use super::{Bucket, ERASED, Progress, ResultRow, UnstoredResults};
+use super::{ERASED, Progress, ResultRow, UnstoredResults};
 use crate::CallError;
 use crate::durable::list_call_fingerprints;
 use crate::host::Host;
@@ -26,25 +26,22 @@ pub(super) enum KeyOrder {
     NewestFirst,
 }
 
-/// Visits the stored rows until `visit_row` returns false, and returns whether it has visited all. The results of the
-/// rows before `first_result_id` are erased, except `null`.
+/// Visits the stored rows until `visit_row` returns false, and returns whether it has visited all.
 pub(super) fn visit_rows(
     session: &Session,
     order: KeyOrder,
-    first_result_id: i64,
+    keeps_results: bool,
     mut visit_row: impl FnMut(ResultRow) -> Result<bool, CallError>,
 ) -> Result<bool, CallError> {
-    // `length` reads no overflow page.
-    const HAS_RESULT: &str = "id >= ?1 OR iif(length(body) = 4, body = CAST('null' AS BLOB), false)";
+    let result_columns = if keeps_results { "status, body".into() } else { format!("{ERASED}, x''") };
     let direction = match order {
         KeyOrder::OldestFirst => "ASC",
         KeyOrder::NewestFirst => "DESC",
     };
     let sql = format!(
-        "SELECT sequence, key_hash, key_check, request_hash, time, iif({HAS_RESULT}, status, {ERASED}), \
-         iif({HAS_RESULT}, body, x'') FROM _pindb_results ORDER BY id {direction}"
+        "SELECT sequence, key_hash, key_check, request_hash, time, {result_columns} FROM _pindb_results ORDER BY id {direction}"
     );
-    for row in session.prepare_internal(&sql)?.query_map([first_result_id], ResultRow::decode)? {
+    for row in session.prepare_internal(&sql)?.query_map([], ResultRow::decode)? {
         let row = row?;
         if row.fingerprint != PENDING_ERASURE && !visit_row(row)? {
             return Ok(false);
@@ -60,23 +57,16 @@ fn visit_keys(
     database: &Database,
     sequence: Sequence,
     order: KeyOrder,
-    keeps_results: bool,
     mut visit_row: impl FnMut(ResultRow) -> Result<bool, CallError>,
 ) -> Result<bool, CallError> {
     let visit_all = |session: &Session| {
         let now_ms = host.environment.get_wall_time_ms();
         let mut durable_rows = (list_call_fingerprints(session)?.into_iter())
             .map(|fingerprint| ResultRow::new(fingerprint, Progress::Started, sequence, now_ms));
-        let first_result_id = if keeps_results {
-            let bucket = Bucket::read(session, PENDING_ERASURE.key_hash as u32)?;
-            PENDING_ERASURE.find_row_id_in(session, &bucket)?.unwrap_or(0)
-        } else {
-            i64::MAX
-        };
         if let KeyOrder::NewestFirst = order {
             durable_rows.try_for_each(|row| visit_row(row).map(drop))?;
         }
-        let is_complete = visit_rows(session, order, first_result_id, &mut visit_row)?;
+        let is_complete = visit_rows(session, order, false, &mut visit_row)?;
         durable_rows.try_for_each(|row| visit_row(row).map(drop))?;
         Ok(is_complete)
     };
@@ -84,13 +74,8 @@ fn visit_keys(
 }
 
 /// Adds the keys of `old` that the replacement in `store` lacks. The key of a durable call that the replacement
-/// resumes is left out, because that call has yet to store its result. With `keeps_results`, a result is erased only if
-/// it would take the replacement past `host.max_database_mib`.
-pub(crate) fn copy_keys(
-    old: &StoredEntity,
-    store: &mut Store<'_>,
-    keeps_results: bool,
-) -> Result<(), CallError> {
+/// resumes is left out, because that call has yet to store its result.
+pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(), CallError> {
     let (slot, mut uncommitted_bytes) = (store.slot, 0_usize);
     let host = slot.get_host();
     let resumed_key_hashes: BTreeSet<_> =
@@ -98,7 +83,7 @@ pub(crate) fn copy_keys(
     // An import or a restore is how an operator repairs a damaged entity, so it ends the refusal of unknown keys.
     LOST_KEYS.delete_row(store)?;
     store.commit_without_log()?;
-    let mut copy_row = |mut row: ResultRow| {
+    let mut copy_row = |row: ResultRow| {
         if uncommitted_bytes + row.get_byte_count() > BYTES_PER_TRANSACTION {
             store.commit_without_log()?;
             uncommitted_bytes = 0;
@@ -108,24 +93,13 @@ pub(crate) fn copy_keys(
             && row.fingerprint.find_row_id(store)?.is_none()
         {
             uncommitted_bytes += row.get_byte_count();
-            let size_bytes = store.stored.database.get_size_bytes() + uncommitted_bytes as u64;
-            if size_bytes > host.config.max_database_mib << 20 {
-                row.erase_result();
-            }
             row.insert_into(&store.session, store.transaction.key_bucket.take())?;
         }
         Ok(())
     };
     if old.read_existence(slot)? {
         let visit_row = |row| copy_row(row).map(|()| true);
-        visit_keys(
-            host,
-            &old.database,
-            old.metadata.sequence,
-            KeyOrder::OldestFirst,
-            keeps_results,
-            visit_row,
-        )?;
+        visit_keys(host, &old.database, old.metadata.sequence, KeyOrder::OldestFirst, visit_row)?;
     } else {
         old.unstored_results
             .iter()
@@ -144,7 +118,7 @@ impl StoredEntity {
     pub fn keep_deleted_keys(&mut self, slot: &Slot, deleted_database: &Database) -> Result<bool, CallError> {
         let (host, mut rows) = (slot.get_host(), Vec::new());
         let result =
-            visit_keys(host, deleted_database, self.metadata.sequence, KeyOrder::NewestFirst, false, |row| {
+            visit_keys(host, deleted_database, self.metadata.sequence, KeyOrder::NewestFirst, |row| {
                 rows.push(row.without_result());
                 Ok(rows.len() < UnstoredResults::MAX_ROW_COUNT)
             });
@@ -167,7 +141,7 @@ impl StoredEntity {
             rows.push(row.without_result());
             Ok(true)
         };
-        let result = visit_keys(host, deleted_database, sequence, KeyOrder::OldestFirst, false, store_row);
+        let result = visit_keys(host, deleted_database, sequence, KeyOrder::OldestFirst, store_row);
         let now_ms = host.environment.get_wall_time_ms();
         rows.push(ResultRow::new(create_deletion_marker(sequence), Progress::Started, sequence, now_ms));
         if let Err(error) = result.and_then(|_| slot.write_key_store(&rows)) {

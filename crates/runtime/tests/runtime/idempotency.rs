@@ -180,23 +180,24 @@ async fn a_replacement_keeps_the_keys_of_the_old_database() {
         let options = ImportOptions { keeps_idempotency_keys, ..Default::default() };
         host.runtime.restore_database(&key, restored, options).await.unwrap();
         assert_eq!(add("earlier").await.is_ok(), keeps_idempotency_keys);
-        match add("later").await {
-            result if keeps_idempotency_keys => assert_eq!(result.unwrap(), 2),
-            result => drop(assert_error(result, ErrorCode::CallInterrupted, Outcome::Unknown)),
-        }
+        assert_error(add("later").await, ErrorCode::CallInterrupted, Outcome::Unknown);
         assert_eq!(get_value(&host, "Counter", "a").await, 1);
     }
 }
 
 #[tokio::test]
-async fn the_result_null_outlasts_any_replacement() {
-    let (host, request) = (start_host(), with_key(create_call("setAlarm", json!([3_600_000])), "key"));
-    let expected = host.runtime.execute(request.clone()).await.unwrap();
-    host.archive_log();
-    let restored =
-        pindb_protocol::PartitionSource::restore_entity(&*host.source, &request.key).await.unwrap();
-    host.runtime.restore_database(&request.key, restored, Default::default()).await.unwrap();
-    assert_eq!(host.runtime.execute(request).await.unwrap(), expected);
+async fn a_replacement_erases_the_result_null_of_a_call_that_it_undoes() {
+    for keeps_idempotency_keys in [false, true] {
+        let (host, request) = (start_host(), with_key(create_call("setAlarm", json!([3_600_000])), "key"));
+        call_counter(&host, "add", json!([1])).await.unwrap();
+        host.archive_log();
+        let restored =
+            pindb_protocol::PartitionSource::restore_entity(&*host.source, &request.key).await.unwrap();
+        host.runtime.execute(request.clone()).await.unwrap();
+        let options = ImportOptions { keeps_idempotency_keys, ..Default::default() };
+        host.runtime.restore_database(&request.key, restored, options).await.unwrap();
+        assert_error(host.runtime.execute(request).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+    }
 }
 
 #[tokio::test]
