@@ -483,6 +483,41 @@ async fn two_calls_that_cancel_each_other_both_finish() {
 }
 
 #[tokio::test]
+async fn two_calls_that_have_cancelled_each_other_can_wait_for_each_other() {
+    let host = start_host(
+        "const countEntries = (name) => this.readLog().filter((entry) => entry === name).length;
+         this.append('run');
+         if (countEntries('run') <= 4) {
+             try { this.ctx.storage.transactionSync(() => { this.wake?.(); throw new Error(); }); } catch {}
+         }
+         await Promise.race([new Promise((wake) => this.wake = wake), scheduler.wait(300)]);
+         await this.step('ready', () => this.append('ready'));
+         while (countEntries('ready') < 2) await scheduler.wait(2);
+         this.append('done');",
+    );
+    let _calls = [(); 2].map(|()| {
+        let runtime = host.runtime.clone();
+        let request = pindb_runtime::testing::create_call_request("Test", "a", "run", &json!([]));
+        tokio::spawn(async move { runtime.execute(request).await })
+    });
+    let wait_for_entries = async |name: &str, expected_count: usize| {
+        let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+        while call_method(&host, "a", "readLog").await.unwrap_or_default().to_string().matches(name).count()
+            < expected_count
+        {
+            assert!(
+                tokio::time::Instant::now() < deadline,
+                "the log lacks {expected_count} entries {name:?}"
+            );
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    wait_for_entries("ready", 1).await;
+    host.environment.set_wall_clock_offset_ms(11_000);
+    wait_for_entries("done", 2).await;
+}
+
+#[tokio::test]
 async fn a_read_that_ends_in_the_commit_of_a_durable_call_keeps_its_sequence() {
     let host = start_host(
         "this.wake(); await scheduler.wait(1); } wait() { return new Promise((wake) => this.wake = wake);",

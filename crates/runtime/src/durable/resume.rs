@@ -70,12 +70,22 @@ impl EntityState {
             .extend(exempt_calls.filter_map(|(_, call)| Some(call.durable_run.as_ref()?.id)));
     }
 
-    /// Returns when `call` is due. While it waits for another run, that is the time of the next check.
-    fn get_resume_time_ms(&self, slot: &Slot, call: &SuspendedCall, now_ms: u64) -> u64 {
+    /// Whether `call` and a running call have each cancelled another durable call.
+    fn has_conflicting_run(&self, call: &SuspendedCall) -> bool {
         let calls = self.instance.iter().flat_map(|instance| instance.activity.calls.values());
         let mut runs = calls.filter_map(|call| call.durable_run.as_ref());
-        if call.has_cancelled_call && runs.any(|run| run.has_cancelled_call) {
-            return call.resume_time_ms.max(now_ms + slot.get_host().config.alarm_retry_delay_ms.max(1));
+        call.has_cancelled_call && runs.any(|run| run.has_cancelled_call)
+    }
+
+    /// Returns when `call` is due. While it waits for another run, that is the time of the next check. That run may
+    /// itself wait for `call`, so the wait has a timeout, which doubles until any finite run fits into it.
+    fn get_resume_time_ms(&self, slot: &Slot, call: &SuspendedCall, now_ms: u64) -> u64 {
+        const FIRST_TIMEOUT_MS: u64 = 10_000;
+        let timeout_ms = FIRST_TIMEOUT_MS.saturating_mul(2_u64.saturating_pow(call.timeout_count));
+        let deadline_ms = call.suspension_time_ms.max(call.resume_time_ms).saturating_add(timeout_ms);
+        if self.has_conflicting_run(call) {
+            let check_time_ms = now_ms + slot.get_host().config.alarm_retry_delay_ms.max(1);
+            return check_time_ms.clamp(call.resume_time_ms, deadline_ms);
         }
         call.resume_time_ms
     }
@@ -186,6 +196,7 @@ impl EntityState {
                 id: call.id,
                 is_resumed: true,
                 has_cancelled_call: call.has_cancelled_call,
+                timeout_count: call.timeout_count + u32::from(self.has_conflicting_run(&call)),
                 ..DurableRun::default()
             })),
             ..PendingCall::default()

@@ -142,6 +142,8 @@ impl ActiveTurn<'_> {
                 fingerprint: call.fingerprint,
                 resume_time_ms,
                 has_cancelled_call: run.has_cancelled_call,
+                timeout_count: run.timeout_count,
+                suspension_time_ms: self.store.slot.get_host().environment.get_wall_time_ms(),
             });
             self.store.slot.partition.alarms.schedule_no_later_than(&self.store.slot.key, resume_time_ms);
             return Ok(true);
