@@ -351,6 +351,10 @@ impl EntityState {
                     self.get_stored().may_lack_key_store =
                         self.handle_unread_keys(slot, &error, false, time_ms);
                 }
+                // After a deletion, there may be no job to start the next step.
+                if !self.get_stored().may_lack_key_store {
+                    self.restore_keys(slot);
+                }
             }
             Restore::Prefetched(copy, _permit) if self.stored.is_none() => _ = self.install_copy(slot, copy),
             // The prefetch may have overtaken this restore, and `is_restoring` may now stand for a read of deleted keys.

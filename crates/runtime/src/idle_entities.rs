@@ -174,6 +174,9 @@ impl EntityState {
             return 0;
         }
         self.get_stored().start_page_release(slot);
+        if let Some(key_store) = &mut *slot.key_store.lock() {
+            key_store.start_page_release(slot);
+        }
         counted_bytes
     }
 

@@ -21,21 +21,33 @@ const ARCHIVE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const MAX_ARCHIVE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const FAILURE_BACKOFF: Duration = Duration::from_secs(1);
 
+pub(crate) type PageRelease = Box<AbortOnDropHandle<Option<()>>>;
+
 impl StoredEntity {
-    /// While the cache is nearly full, starts to free the pages that have been written so far, once they are archived.
     pub fn start_page_release(&mut self, slot: &Slot) {
-        let storage = &slot.get_host().storage;
-        if storage.get_excess_bytes() == 0
-            || self.page_release.as_ref().is_some_and(|task| !task.is_finished())
-            || self.database.get_cached_bytes() <= if storage.has_shortage() { 0 } else { MIN_CACHED_BYTES }
-        {
-            return;
-        }
-        self.database.mark_written_pages();
-        let (partition, database) = (slot.partition.clone(), self.database.clone());
-        let release = release_pages(partition, slot.key.clone(), database, self.metadata.sequence);
-        self.page_release = Some(Box::new(AbortOnDropHandle::new(slot.partition.tasks.spawn(release))));
+        start_page_release(slot, &slot.key, &self.database, self.metadata.sequence, &mut self.page_release);
     }
+}
+
+/// While the cache is nearly full, starts `task` to free the pages that have been written up to `sequence`, once they are
+/// archived. `key` is that of the entity or of its key store.
+pub(crate) fn start_page_release(
+    slot: &Slot,
+    key: &EntityKey,
+    database: &Database,
+    sequence: Sequence,
+    task: &mut Option<PageRelease>,
+) {
+    let storage = &slot.get_host().storage;
+    if storage.get_excess_bytes() == 0
+        || task.as_ref().is_some_and(|task| !task.is_finished())
+        || database.get_cached_bytes() <= if storage.has_shortage() { 0 } else { MIN_CACHED_BYTES }
+    {
+        return;
+    }
+    database.mark_written_pages();
+    let release = release_pages(slot.partition.clone(), key.clone(), database.clone(), sequence);
+    *task = Some(Box::new(AbortOnDropHandle::new(slot.partition.tasks.spawn(release))));
 }
 
 /// `sequence` is the commit whose pages are marked in `database`.

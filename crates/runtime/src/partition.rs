@@ -18,6 +18,7 @@ use crate::alarms::AlarmQueue;
 use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::drain::Drain;
 use crate::host::Host;
+use crate::idempotency::store_read_results;
 use crate::retained_databases::RetainedSlots;
 use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
@@ -48,6 +49,8 @@ pub(crate) struct Partition {
     pub load: Mutex<PartitionLoad>,
     /// The rolling checksums of databases for which `may_have_staged_pages` was found to be a false positive.
     pub unstaged_checksums: Mutex<BTreeSet<u64>>,
+    /// The slots that have kept results of reads in memory, because the cluster's version had no key stores.
+    pub slots_with_read_results: Mutex<Vec<Weak<Slot>>>,
     /// Cancelled when the partition closes.
     pub tasks: TaskScope,
     pub drain: Arc<Drain>,
@@ -79,6 +82,7 @@ impl Partition {
             restore_permits: Semaphore::new(MAX_RESTORES_DURING_PREFETCH),
             load: Mutex::new(load),
             unstaged_checksums: Mutex::default(),
+            slots_with_read_results: Mutex::default(),
             drain: Arc::default(),
             retained_slots: Mutex::default(),
             is_read_only: AtomicBool::new(false),
@@ -117,6 +121,10 @@ impl Partition {
     pub async fn close_after_draining(self: &Arc<Self>) -> Result<(), LogEnded> {
         let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
         self.drain.wait_for_work(drain_timeout).await;
+        if self.slots_with_read_results.try_lock().is_none_or(|slots| !slots.is_empty()) {
+            let partition = self.clone();
+            self.host.tasks.run_blocking(move || store_read_results(&partition)).await;
+        }
         self.close();
         self.unconfirmed_commits.wait().await;
         if self.is_discarded.load(Ordering::SeqCst) { Err(LogEnded) } else { Ok(()) }

@@ -8,7 +8,6 @@ use pindb_protocol::commit_events::prepend_events;
 use pindb_protocol::{EntityKey, EntityMetadata, LogRecord, ProtocolVersion, Sequence};
 use pindb_storage::{Database, PreparedCommit, Session};
 use tokio::time::Instant;
-use tokio_util::task::AbortOnDropHandle;
 
 use crate::application::Class;
 use crate::durable::RESUME_MARKER;
@@ -16,6 +15,7 @@ use crate::gate::{Output, OutputGate};
 use crate::idempotency::{Bucket, ResultRow, UnstoredResults, insert_unstored_results};
 use crate::initial_database::InitialDatabase;
 use crate::large_buffer::defer_large_release;
+use crate::page_release::PageRelease;
 use crate::panic_guard::abort_on_panic;
 use crate::repeated_failures::RepeatedFailures;
 use crate::slot::Slot;
@@ -93,7 +93,7 @@ pub(crate) struct StoredEntity {
     /// False once the database is known to have no results that `deleteAll()` has yet to erase.
     pub may_have_pending_erasure: bool,
     /// The task of the latest `start_page_release`.
-    pub page_release: Option<Box<AbortOnDropHandle<Option<()>>>>,
+    pub page_release: Option<PageRelease>,
     pub repeated_failures: Option<Box<RepeatedFailures>>,
 }
 
@@ -341,6 +341,9 @@ impl<'a> Store<'a> {
         }
         if self.slot.get_host().can_write_key_stores() {
             return claim().and_then(|()| self.slot.write_key_store(&unstored_rows));
+        }
+        if !self.stored.unstored_results.as_ref().is_some_and(|results| results.has_read_results()) {
+            self.slot.partition.slots_with_read_results.lock().push(Arc::downgrade(self.slot));
         }
         self.stored.keep_results(self.slot.get_host(), unstored_rows);
         Ok(())

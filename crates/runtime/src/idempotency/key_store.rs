@@ -5,10 +5,12 @@
 //!
 //! It is written only while the entity's confirmed commit has no database. The commit that creates the entity copies a
 //! store of up to `MAX_MERGED_PAGES`, which is then redundant. A larger one answers lookups until it expires.
+//! The log does not order the entity's commits with the store's, so that commit also copies the unconfirmed keys.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use hashlink::LinkedHashMap;
 use pindb_protocol::{EntityKey, EntityMetadata, ProtocolVersion, RestoredEntity, Sequence};
 use pindb_storage::{Database, PreparedCommit, Session};
 use xxhash_rust::xxh3::xxh3_128;
@@ -17,11 +19,15 @@ use super::transfer::{KeyOrder, visit_rows};
 use super::{Bucket, Fingerprint, ResultRow, create_table, expiry};
 use crate::CallError;
 use crate::host::Host;
+use crate::page_release::{PageRelease, start_page_release};
 use crate::panic_guard::abort_on_panic;
 use crate::partition::Partition;
 use crate::slot::Slot;
 
-const MAX_MERGED_PAGES: u32 = 2048;
+/// A quarter of the lowest `log.max_commit_mib` and `host.max_database_mib`, which the copy counts towards.
+const MAX_MERGED_PAGES: u32 = 64;
+/// The copy of an unconfirmed row with a larger result has the status `STARTED` and no result.
+const MAX_COPIED_BODY_BYTES: usize = 1024;
 
 /// A row with this key follows the keys of the last database that was deleted up to the entity's `sequence`.
 pub(super) fn create_deletion_marker(sequence: Sequence) -> Fingerprint {
@@ -29,11 +35,30 @@ pub(super) fn create_deletion_marker(sequence: Sequence) -> Fingerprint {
     Fingerprint::from_hashes(xxh3_128(&[&[0xff], &sequence.0.to_le_bytes()[..]].concat()), 0)
 }
 
+struct UnconfirmedCommit {
+    previous_metadata: EntityMetadata,
+    /// The written rows, without results above `MAX_COPIED_BODY_BYTES`.
+    rows: Vec<ResultRow>,
+}
+
+impl UnconfirmedCommit {
+    fn new(previous_metadata: EntityMetadata, rows: &[ResultRow]) -> Self {
+        let copy_row = |row: &ResultRow| match row.body.len() {
+            ..=MAX_COPIED_BODY_BYTES => row.clone(),
+            _ => row.to_started_row(),
+        };
+        Self { previous_metadata, rows: rows.iter().map(copy_row).collect() }
+    }
+}
+
 pub(crate) struct KeyStore {
     key: EntityKey,
     database: Database,
     /// The state after the latest commit, confirmed or not.
     metadata: EntityMetadata,
+    /// The oldest first. They may have been confirmed since the latest `remove_confirmed_commits`.
+    unconfirmed_commits: Vec<UnconfirmedCommit>,
+    page_release: Option<PageRelease>,
 }
 
 impl Host {
@@ -62,11 +87,24 @@ pub(super) fn run_in_transaction<T>(
 }
 
 impl KeyStore {
+    fn new(key: EntityKey, database: Database, metadata: EntityMetadata) -> Self {
+        Self { key, database, metadata, unconfirmed_commits: Vec::new(), page_release: None }
+    }
+
+    fn remove_confirmed_commits(&mut self, slot: &Slot) {
+        let confirmed_sequence = slot.gate.lock().get_confirmed_key_store_sequence();
+        self.unconfirmed_commits.retain(|commit| commit.previous_metadata.sequence >= confirmed_sequence);
+    }
+
+    pub fn start_page_release(&mut self, slot: &Slot) {
+        start_page_release(slot, &self.key, &self.database, self.metadata.sequence, &mut self.page_release);
+    }
+
     /// Continues the archived sequence. The caller must clear the store before it uses the database.
     fn create_without_pages(slot: &Slot) -> Self {
         let key = slot.key.to_key_store();
         let metadata = slot.partition.owned.source.get_metadata(&key).unwrap_or_default();
-        Self { key, database: slot.get_host().storage.create_empty(), metadata }
+        Self::new(key, slot.get_host().storage.create_empty(), metadata)
     }
 
     fn append_commit(&mut self, slot: &Arc<Slot>, commit: PreparedCommit) -> Result<(), CallError> {
@@ -81,7 +119,7 @@ impl KeyStore {
                 slot,
                 PreparedCommit { deltas: Default::default(), page_count: 0, checksum: 0 },
             )?;
-            self.database = slot.get_host().storage.create_empty();
+            *self = Self::new(self.key.clone(), slot.get_host().storage.create_empty(), self.metadata);
         }
         Ok(())
     }
@@ -97,8 +135,7 @@ impl Slot {
 
     pub fn install_key_store(&self, restored: RestoredEntity) -> Result<(), CallError> {
         let database = self.get_host().storage.install(&restored)?;
-        *self.key_store.lock() =
-            Some(Box::new(KeyStore { key: restored.key, database, metadata: restored.metadata }));
+        *self.key_store.lock() = Some(Box::new(KeyStore::new(restored.key, database, restored.metadata)));
         Ok(())
     }
 
@@ -143,13 +180,28 @@ impl Slot {
         &self,
         mut visit_row: impl FnMut(ResultRow) -> Result<(), CallError>,
     ) -> Result<(), CallError> {
-        let store = self.key_store.lock();
-        let store =
-            store.as_ref().filter(|store| (1..=MAX_MERGED_PAGES).contains(&store.metadata.page_count));
-        let Some(store) = store else { return Ok(()) };
-        let visit_key = |row| visit_row(row).map(|()| true);
-        let visit_all = |session: &Session| visit_rows(session, KeyOrder::OldestFirst, 0, visit_key);
-        run_in_transaction(self.get_host(), &store.database, visit_all).map(drop)
+        let mut store = self.key_store.lock();
+        let Some(store) = store.as_mut().filter(|store| store.metadata.page_count > 0) else { return Ok(()) };
+        let is_merged = |metadata: &EntityMetadata| (1..=MAX_MERGED_PAGES).contains(&metadata.page_count);
+        store.remove_confirmed_commits(self);
+        let commits = if is_merged(&store.metadata) { &[][..] } else { &store.unconfirmed_commits };
+        let unconfirmed_rows: LinkedHashMap<_, _> = commits
+            .iter()
+            .flat_map(|commit| &commit.rows)
+            .map(|row| (row.fingerprint.key_hash, row))
+            .collect();
+        // A failover can leave the state before any unconfirmed commit, and lookups ignore a state of the merged size.
+        if is_merged(&store.metadata) || commits.iter().any(|commit| is_merged(&commit.previous_metadata)) {
+            let visit_key = |row: ResultRow| {
+                if !unconfirmed_rows.contains_key(&row.fingerprint.key_hash) {
+                    visit_row(row)?;
+                }
+                Ok(true)
+            };
+            let visit_all = |session: &Session| visit_rows(session, KeyOrder::OldestFirst, true, visit_key);
+            run_in_transaction(self.get_host(), &store.database, visit_all)?;
+        }
+        unconfirmed_rows.values().try_for_each(|row| visit_row((*row).clone()))
     }
 
     fn clear_key_store(self: &Arc<Self>, store: &mut Option<Box<KeyStore>>) -> Result<(), CallError> {
@@ -171,6 +223,8 @@ impl Slot {
         }
         let store = store.as_mut().expect("a cleared key store is cached");
         store.database.remove_size_limit();
+        store.remove_confirmed_commits(self);
+        store.start_page_release(self);
         let (session, commit) = run_in_transaction(host, &store.database, |session| {
             if store.metadata.page_count == 0 {
                 create_table(session)?;
@@ -192,13 +246,34 @@ impl Slot {
             Ok(session.prepare_commit()?)
         })?;
         let Some(commit) = commit else { return Ok(()) };
+        let previous_metadata = store.metadata;
         abort_on_panic(|| {
             store
                 .append_commit(self, commit)
                 .inspect(|()| session.publish())
                 .inspect_err(|_| session.discard())
-        })
+        })?;
+        store.unconfirmed_commits.push(UnconfirmedCommit::new(previous_metadata, rows));
+        Ok(())
     }
+}
+
+/// Moves the results that `slot` has kept in memory to its key store, and returns whether none remains.
+fn store_slot_read_results(slot: &Arc<Slot>) -> bool {
+    let state = slot.state.try_lock().filter(|state| !state.is_restoring && state.exclusive_work.is_none());
+    let Some(mut state) = state else { return false };
+    let stored = state.stored.as_mut().filter(|stored| !stored.metadata.exists());
+    let Some(results) = stored.and_then(|stored| stored.unstored_results.as_mut()) else { return true };
+    slot.find_uncached_key_store(false).is_none()
+        && results.move_read_results(|rows| slot.write_key_store(rows)).is_ok()
+}
+
+/// Once the cluster's version has key stores, commits the results that were kept in memory until then. The next call
+/// repeats what a busy entity or a refusal of the log has prevented.
+pub(crate) fn store_read_results(partition: &Partition) {
+    let can_write = partition.host.can_write_key_stores();
+    (partition.slots_with_read_results.lock())
+        .retain(|slot| slot.upgrade().is_some_and(|slot| !(can_write && store_slot_read_results(&slot))));
 }
 
 /// Deletes the pages of the archived key stores that have expired or that their entity has copied. The partition's next

@@ -23,7 +23,7 @@ pub(crate) use erasure::{begin_erasure, finish_erasure};
 pub(crate) use first_format::convert_first_format;
 pub(crate) use flags::{StoredFlag, read_flag, write_flag};
 pub(crate) use key_index::Bucket;
-pub(crate) use key_store::{KeyStore, clear_unneeded_key_stores};
+pub(crate) use key_store::{KeyStore, clear_unneeded_key_stores, store_read_results};
 use pindb_protocol::ProtocolVersion;
 use pindb_storage::Session;
 pub(crate) use request_hash::{combine_hashes, hash_json_value};
@@ -184,6 +184,13 @@ impl Fingerprint {
         let row_id = if store.stored.exists() { self.find_row_id(store)? } else { None };
         let Some(row_id) = row_id else { return self.find_row_outside_database(store.slot, store.stored) };
         let mut row = ResultRow::read(&store.session, row_id)?;
+        // The entity's first commit may have copied a key without its result.
+        if row.is_started()
+            && let Some(key_store_row) = store.slot.find_key_store_row(self, true)?
+            && !key_store_row.body.is_empty()
+        {
+            row = key_store_row;
+        }
         if erasure::is_erasure_pending(store, row_id)? {
             row.erase_result();
         }

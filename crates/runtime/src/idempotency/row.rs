@@ -89,6 +89,14 @@ impl ResultRow {
         Self { status: ERASED, body: Bytes::new(), ..self }
     }
 
+    pub(super) fn to_started_row(&self) -> Self {
+        Self { status: STARTED, body: Bytes::new(), ..self.clone() }
+    }
+
+    pub(super) fn is_started(&self) -> bool {
+        self.status == STARTED
+    }
+
     /// The result `null` holds no data, and stays.
     pub(super) fn erase_result(&mut self) {
         if !matches!(&*self.body, b"" | b"null") {

@@ -51,6 +51,23 @@ impl UnstoredResults {
         self.deleted_rows.values().chain(self.rows.values())
     }
 
+    pub fn has_read_results(&self) -> bool {
+        !self.rows.is_empty()
+    }
+
+    /// Removes the results of reads, each once `write_rows` has stored it.
+    pub fn move_read_results<E>(
+        &mut self,
+        write_rows: impl Fn(&[ResultRow]) -> Result<(), E>,
+    ) -> Result<(), E> {
+        while let Some((_, row)) = self.rows.front() {
+            write_rows(std::slice::from_ref(row))?;
+            self.byte_count -= row.get_byte_count();
+            self.rows.pop_front();
+        }
+        Ok(())
+    }
+
     pub fn is_full(&self) -> bool {
         self.byte_count >= MAX_TOTAL_BYTES
     }

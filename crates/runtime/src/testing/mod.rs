@@ -40,6 +40,7 @@ pub struct TestHost {
     pub source: Arc<MemorySource>,
     pub environment: Arc<SystemEnvironment>,
     pub memory: Arc<MemoryBudget>,
+    pub cluster_version: Arc<parking_lot::Mutex<pindb_protocol::ProtocolVersion>>,
     epoch: Epoch,
     start_log: fn() -> Arc<MemoryLog>,
     pub cache_directory: TempDir,
@@ -85,12 +86,14 @@ impl TestHost {
         let cache_directory = TempDir::new().expect("cannot create the cache directory");
         let environment = Arc::new(SystemEnvironment::default());
         let memory = MemoryBudget::new(256 << 20);
+        let cluster_version = Arc::new(parking_lot::Mutex::new(pindb_protocol::ProtocolVersion::CURRENT));
+        let shared_version = cluster_version.clone();
         let runtime = Runtime::start_with_environment(
             config,
             cache_directory.path(),
             environment.clone(),
             tasks,
-            || pindb_protocol::ProtocolVersion::CURRENT,
+            move || *shared_version.lock(),
             scheduler,
             memory.clone(),
         )
@@ -98,8 +101,17 @@ impl TestHost {
         runtime.set_application(application);
         runtime.set_router(Arc::new(LocalRouter(Arc::downgrade(&runtime))));
         let (log, source) = (start_log(), Arc::default());
-        let mut host =
-            Self { runtime, log, source, environment, memory, epoch: Epoch(0), start_log, cache_directory };
+        let mut host = Self {
+            runtime,
+            log,
+            source,
+            environment,
+            memory,
+            cluster_version,
+            epoch: Epoch(0),
+            start_log,
+            cache_directory,
+        };
         host.open_partition();
         host
     }

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use pindb_protocol::{AppendRefusal, PartitionSource};
+use pindb_executor::Environment;
+use pindb_protocol::{
+    AppendRefusal, LogRecord, PartitionHost, PartitionSource, ProtocolVersion, decode_versioned,
+};
 
 use crate::fixtures::*;
 
@@ -38,7 +41,7 @@ async fn count_pages_after_scan(host: &TestHost) -> u32 {
 
 #[tokio::test(start_paused = true)]
 async fn the_results_of_reads_of_a_new_name_survive_failovers_at_any_size() {
-    for (byte_count, is_merged) in [(8, true), (300_000, true), (2_000_000, false)] {
+    for (byte_count, is_merged) in [(8, true), (30_000, true), (300_000, false), (2_000_000, false)] {
         let mut host = start_simulated_host(HostConfig::default());
         let requests = [0, 1, 2].map(|index| create_keyed_read(index, byte_count));
         let expected = execute_all(&host, &requests).await;
@@ -205,4 +208,112 @@ async fn a_failover_right_after_a_deletion_keeps_the_keys_with_a_short_retention
     host.fail_over();
     host.source.delete_history();
     host.runtime.execute(create_keyed_read(0, 8)).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_first_commit_that_is_confirmed_before_the_key_store_has_its_keys() {
+    for (confirmed_byte_count, is_commit_lost) in [(8, true), (5_000_000, true), (8, false)] {
+        let mut host = start_simulated_host(create_lease_config());
+        let confirmed_requests = [create_keyed_read(0, confirmed_byte_count)];
+        let expected = execute_all(&host, &confirmed_requests).await;
+        host.log.set_paused(true);
+        let request = create_keyed_read(1, 5_000_000);
+        let first_attempt = spawn_request(&host, request.clone());
+        run_until_idle().await;
+        let _write = spawn_request(&host, create_call("add", json!([1])));
+        run_until_idle().await;
+        host.log.confirm_last();
+        host.log.set_paused(is_commit_lost);
+        run_until_idle().await;
+        host.fail_over();
+        assert_eq!(get_value(&host, "Counter", "a").await, 1);
+        match host.runtime.execute(request).await {
+            retry if is_commit_lost => {
+                assert_eq!(retry.err().map(|error| error.code), Some(ErrorCode::CallInterrupted))
+            }
+            retry => assert!(retry.unwrap() == first_attempt.await.unwrap().unwrap()),
+        }
+        assert!(execute_all(&host, &confirmed_requests).await == expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_store_above_the_database_limit_does_not_fail_the_first_write() {
+    let host = start_simulated_host(HostConfig { max_database_mib: 1, ..Default::default() });
+    let requests = Vec::from_iter((0..20).map(|index| create_keyed_read(index, 50_000)));
+    let expected = execute_all(&host, &requests).await;
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    assert!(execute_all(&host, &requests).await == expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_stores_its_keys_in_an_uncached_key_store() {
+    let mut host = start_simulated_host(HostConfig::default());
+    let write = with_key(create_call("add", json!([1])), "write");
+    host.source.set_retention(Duration::from_secs(60));
+    execute_all(&host, &[create_keyed_read(0, 8), write.clone()]).await;
+    host.fail_over();
+    delete_entity(&host).await;
+    host.fail_over();
+    host.source.delete_history();
+    assert_error(host.execute_json(write).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_results_of_reads_during_an_upgrade_go_to_the_key_store_after_it() {
+    for is_planned_move in [false, true] {
+        let mut host = start_simulated_host(HostConfig::default());
+        let requests = [0, 1].map(|index| create_keyed_read(index, 8));
+        *host.cluster_version.lock() = ProtocolVersion::V2;
+        let expected = execute_all(&host, &requests).await;
+        tokio::time::sleep(SCAN_DURATION).await;
+        assert!(host.log.take_confirmed_records().is_empty());
+        *host.cluster_version.lock() = ProtocolVersion::V3;
+        if is_planned_move {
+            host.runtime.close_partition(TEST_PARTITION).await.unwrap();
+        } else {
+            tokio::time::sleep(SCAN_DURATION).await;
+        }
+        host.fail_over();
+        assert_eq!(execute_all(&host, &requests).await, expected);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the retry has run again")]
+async fn a_move_during_an_upgrade_keeps_the_results_of_reads() {
+    let (mut host, requests) = (start_simulated_host(HostConfig::default()), [create_keyed_read(0, 8)]);
+    *host.cluster_version.lock() = ProtocolVersion::V2;
+    let expected = execute_all(&host, &requests).await;
+    host.runtime.close_partition(TEST_PARTITION).await.unwrap();
+    host.fail_over();
+    assert_eq!(execute_all(&host, &requests).await, expected, "the retry has run again");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the index still has the key store")]
+async fn an_expired_key_store_leaves_no_index_entry() {
+    let host = start_simulated_host(HostConfig::default());
+    host.runtime.execute(create_keyed_read(0, 8)).await.unwrap();
+    host.environment.set_wall_clock_offset_ms(1000 * HOUR_MS);
+    host.archive_log();
+    tokio::time::sleep(SCAN_DURATION).await;
+    host.archive_log();
+    let metadata = host.source.get_metadata(&create_key("a").to_key_store());
+    assert_eq!(metadata, None, "the index still has the key store");
+}
+
+/// The fixture has the key store's records after the keyed call `add(1)`, a deletion with a short retention and a keyed
+/// read. A fixture is never changed.
+#[tokio::test(start_paused = true)]
+async fn retries_find_their_keys_in_a_key_store_of_version_0_4_0() {
+    let records: Vec<LogRecord> = decode_versioned(1, include_bytes!("../fixtures/key-store-0.4.0")).unwrap();
+    let host = start_simulated_host(HostConfig::default());
+    let offset_ms = records[0].metadata.commit_time_ms as i64 - host.environment.get_wall_time_ms() as i64;
+    host.environment.set_wall_clock_offset_ms(offset_ms + HOUR_MS);
+    records.iter().for_each(|record| host.source.apply_record(record));
+    let response = host.runtime.execute(create_keyed_read(0, 8)).await.unwrap();
+    assert!(String::from_utf8_lossy(&response.body).contains("E48B62FF94873C07"), "{response:?}");
+    let write = with_key(create_call("add", json!([1])), "write");
+    assert_error(host.execute_json(write).await, ErrorCode::CallInterrupted, Outcome::Unknown);
 }

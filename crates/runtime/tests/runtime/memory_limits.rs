@@ -175,3 +175,19 @@ async fn column_names_count_toward_the_response_limit() {
     let request = Request::new(create_key("a"), Operation::SqlStream(Arc::new(request)));
     assert_refused(host.runtime.execute(request).await, ErrorCode::TooLarge);
 }
+
+#[tokio::test]
+async fn key_store_in_use_frees_its_archived_pages() {
+    let host = start_small_host();
+    let statements = json!([{ "sql": "SELECT hex(randomblob(500000))" }]);
+    let create_read =
+        |index: usize| with_key(create_sql_request("Counter", "a", &statements), &index.to_string());
+    let expected = host.runtime.execute(create_read(0)).await.unwrap();
+    // The latest commit is never archived, so the key store cannot be dropped.
+    for index in 1..FILE_COUNT {
+        let records = host.log.take_confirmed_records();
+        wait_until(async || host.runtime.execute(create_read(index)).await.is_ok()).await;
+        records.iter().for_each(|record| host.source.apply_record(record));
+    }
+    assert!(host.runtime.execute(create_read(0)).await.unwrap() == expected);
+}
