@@ -16,7 +16,7 @@ The options were compared by reasoning, and only the last was built.
 
 - The log orders only the records of one key. So the output gate also waits for the key store's sequence, and an entity runs nothing between a deletion and its
   confirmation. Otherwise a stored result could reflect a deletion that a failover undoes.
-- The commit that creates the entity copies a store of up to 8 MiB, and the partition's next scan clears it. A failover of ordinary entities therefore needs no second restore.
+- The commit that creates the entity copies a store of up to [256 KiB](bugs/key_store_blocks_first_write.md), and the partition's next scan clears it. Of a larger one, it copies [the unconfirmed keys](bugs/first_commit_overtakes_large_key_store.md). A failover of ordinary entities therefore needs no second restore.
 - A deleted entity's keys stay in its history for their lifetime under the default retention, so a deletion normally writes no key store.
 - The store replaces the host-wide copy of read results and its transfer in a planned move.
 

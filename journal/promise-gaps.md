@@ -29,7 +29,7 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
   for their whole lifetime. The command's help and the API's pages now name the lifetime. Without conditions the promise is impossible:
   an arbitrary key can be told from a new one only while it is stored, and keys that never expire would make a bounded database grow without
   limit. A result can hold deleted rows, so returning it after a deletion contradicts erasure. The same holds for an import.
-  A restore [keeps results](bugs/retry_does_not_get_first_result.md) (`retry_does_not_get_first_result`).
+  After a restore, a result [would report an undone write](bugs/restore_keeps_undone_result.md) (`retry_does_not_get_first_result`).
 - **GP10, calls finish in moves and deploys.** Moves, deploys and shutdowns now also wait for WebSocket handlers and `waitUntil`. The waits
   stay at 5 s and 20 s, which docs/placement.md and docs/deployment.md now name. A shutdown needs a bound, since its supervisor kills the process.
   A move or deploy could wait until each running call's deadline, which is at most an hour. That was not tried: calls that are held back during

@@ -3,8 +3,8 @@
 Input: a keyed call is resent after its entity was replaced by its own export. Another is resent after
 `host.idempotency_lifetime_seconds` and later keyed calls. The control resends a call at once.
 Expected: each retry gets the first result.
-Got: a second write after the lifetime. After the import, any result but `null` gives `call_interrupted`.
-Cause: an import, a deletion and `deleteAll()` erase stored results, and keys expire to bound their size.
+Got: `call_interrupted` after the import, and a second write after the lifetime.
+Cause: a replacement, a deletion and `deleteAll()` erase stored results, and keys expire to bound their size.
 """
 
 import time

@@ -1,0 +1,8 @@
+# The first commit was confirmed before the key store's
+
+- **Found by:** a model that tested key stores and the fixes of durable calls, and had not written them.
+- **Symptom:** A keyed call on a new name returned 20 MB and wrote in `waitUntil`. After a failover, its retry wrote again.
+- **Cause:** The first commit did not copy a large key store, and the log orders only the records of one key.
+- **Fix:** That commit copies the keys of the store's unconfirmed commits, and all other rows if a failover could leave a store of the copied size.
+  A result above 1 KiB stays in the key store alone, so its retry gets `call_interrupted` if that commit is lost.
+- **Test:** `a_first_commit_that_is_confirmed_before_the_key_store_has_its_keys`.
