@@ -175,7 +175,7 @@ impl EntityState {
         }
         self.get_stored().start_page_release(slot);
         if let Some(key_store) = &mut *slot.key_store.lock() {
-            key_store.start_page_release(slot);
+            key_store.release_memory(slot);
         }
         counted_bytes
     }

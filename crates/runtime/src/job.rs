@@ -50,6 +50,7 @@ pub(crate) enum Job {
     Restored(Box<Restore>),
     ContinueReplacement,
     FinishDeletion,
+    FinishBlockingCommit,
     CheckTimeouts,
 }
 
@@ -62,6 +63,7 @@ impl Job {
             | Self::Restored(_)
             | Self::ContinueReplacement
             | Self::FinishDeletion
+            | Self::FinishBlockingCommit
             | Self::CheckTimeouts => false,
         }
     }

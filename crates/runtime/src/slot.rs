@@ -70,6 +70,8 @@ pub(crate) struct Slot {
     pub gate: Mutex<OutputGate>,
     /// Locked only while `state` is. `None` implies that the archive has the key store's latest commit.
     pub key_store: Mutex<Option<Box<KeyStore>>>,
+    /// The key store's unconfirmed commits with a result that the entity's first commit would not copy. Jobs wait for them.
+    pub blocking_commit_count: AtomicUsize,
     /// The memory of the entity's unanswered requests.
     pub request_bytes: AtomicUsize,
     /// The sum of the entity's `TransferMemory`.
@@ -92,6 +94,7 @@ impl Slot {
             state: Mutex::default(),
             gate: Mutex::default(),
             key_store: Mutex::default(),
+            blocking_commit_count: AtomicUsize::new(0),
             request_bytes: AtomicUsize::new(0),
             transfer_bytes: AtomicUsize::new(0),
             latest_slice_id: AtomicU64::new(0),

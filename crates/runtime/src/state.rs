@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::task::Poll;
 
 use tokio::time::Instant;
@@ -91,9 +92,14 @@ impl EntityState {
 
     fn can_run(&self, slot: &Slot, job: &Job) -> bool {
         match job {
-            Job::Restored(_) | Job::ContinueReplacement | Job::FinishDeletion | Job::CheckTimeouts => true,
+            Job::Restored(_)
+            | Job::ContinueReplacement
+            | Job::FinishDeletion
+            | Job::FinishBlockingCommit
+            | Job::CheckTimeouts => true,
             _ if self.exclusive_work.is_some() => self.continues_transaction(job),
             _ if self.is_restoring || self.cancellation_deadline.is_some() => false,
+            _ if slot.blocking_commit_count.load(Ordering::SeqCst) > 0 => false,
             _ if job.get_interruption().is_some() => true,
             _ => self.instance.as_ref().is_none_or(|instance| {
                 instance.accepts(slot, job) && !self.has_predecessor_for_new_instance(slot, instance, job)
@@ -267,6 +273,7 @@ impl EntityState {
             }
             Job::ContinueReplacement => self.continue_replacement(slot),
             Job::FinishDeletion => self.finish_deletion(slot),
+            Job::FinishBlockingCommit => _ = slot.blocking_commit_count.fetch_sub(1, Ordering::SeqCst),
             Job::CheckTimeouts => {
                 self.cancellation_deadline.take_if(|deadline| *deadline <= Instant::now());
                 self.exclusive_work.take_if(|work| matches!(work, ExclusiveWork::SqlTransaction(open) if open.expiry_time <= Instant::now()));
@@ -303,6 +310,7 @@ impl EntityState {
             | Job::ContinueStream(..)
             | Job::ContinueReplacement
             | Job::FinishDeletion
+            | Job::FinishBlockingCommit
             | Job::CheckTimeouts => false,
         }
     }

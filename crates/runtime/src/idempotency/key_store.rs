@@ -8,6 +8,7 @@
 //! The log does not order the entity's commits with the store's, so that commit also copies the unconfirmed keys.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
@@ -18,7 +19,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::transfer::{KeyOrder, visit_rows};
 use super::{Bucket, Fingerprint, ResultRow, create_table, expiry};
 use crate::CallError;
+use crate::gate::Output;
 use crate::host::Host;
+use crate::job::Job;
 use crate::page_release::{PageRelease, start_page_release};
 use crate::panic_guard::abort_on_panic;
 use crate::partition::Partition;
@@ -26,8 +29,8 @@ use crate::slot::Slot;
 
 /// A quarter of the lowest `log.max_commit_mib` and `host.max_database_mib`, which the copy counts towards.
 const MAX_MERGED_PAGES: u32 = 64;
-/// The copy of an unconfirmed row with a larger result has the status `STARTED` and no result.
-const MAX_COPIED_BODY_BYTES: usize = 1024;
+/// Later jobs wait for the commit of a larger result. A first commit in the same job copies only its key, as `STARTED`.
+const MAX_COPIED_BODY_BYTES: usize = 64 << 10;
 
 /// A row with this key follows the keys of the last database that was deleted up to the entity's `sequence`.
 pub(super) fn create_deletion_marker(sequence: Sequence) -> Fingerprint {
@@ -96,7 +99,9 @@ impl KeyStore {
         self.unconfirmed_commits.retain(|commit| commit.previous_metadata.sequence >= confirmed_sequence);
     }
 
-    pub fn start_page_release(&mut self, slot: &Slot) {
+    /// Frees the rows of confirmed commits, and starts to free the archived pages.
+    pub fn release_memory(&mut self, slot: &Slot) {
+        self.remove_confirmed_commits(slot);
         start_page_release(slot, &self.key, &self.database, self.metadata.sequence, &mut self.page_release);
     }
 
@@ -214,6 +219,16 @@ impl Slot {
         Ok(())
     }
 
+    fn defer_jobs_until_confirmation(self: &Arc<Self>) {
+        let (slot, drain_token) = (self.clone(), self.partition.drain.track_work());
+        self.blocking_commit_count.fetch_add(1, Ordering::SeqCst);
+        let resume_jobs = async move {
+            slot.enqueue(Job::FinishBlockingCommit);
+            drop(drain_token);
+        };
+        self.send_output(Sequence::default(), true, Output::Task(Box::pin(resume_jobs)));
+    }
+
     /// Commits `rows`, which replace those with the same keys. The entity's later outputs wait for that commit.
     pub fn write_key_store(self: &Arc<Self>, rows: &[ResultRow]) -> Result<(), CallError> {
         let (host, mut store) = (self.get_host(), self.key_store.lock());
@@ -223,8 +238,7 @@ impl Slot {
         }
         let store = store.as_mut().expect("a cleared key store is cached");
         store.database.remove_size_limit();
-        store.remove_confirmed_commits(self);
-        store.start_page_release(self);
+        store.release_memory(self);
         let (session, commit) = run_in_transaction(host, &store.database, |session| {
             if store.metadata.page_count == 0 {
                 create_table(session)?;
@@ -254,6 +268,9 @@ impl Slot {
                 .inspect_err(|_| session.discard())
         })?;
         store.unconfirmed_commits.push(UnconfirmedCommit::new(previous_metadata, rows));
+        if rows.iter().any(|row| row.body.len() > MAX_COPIED_BODY_BYTES) {
+            self.defer_jobs_until_confirmation();
+        }
         Ok(())
     }
 }

@@ -212,29 +212,37 @@ async fn a_failover_right_after_a_deletion_keeps_the_keys_with_a_short_retention
 
 #[tokio::test(start_paused = true)]
 async fn a_first_commit_that_is_confirmed_before_the_key_store_has_its_keys() {
-    for (confirmed_byte_count, is_commit_lost) in [(8, true), (5_000_000, true), (8, false)] {
+    // The unconfirmed commit takes the smaller store past the size that a first commit copies.
+    for confirmed_byte_count in [110_000, 5_000_000] {
         let mut host = start_simulated_host(create_lease_config());
         let confirmed_requests = [create_keyed_read(0, confirmed_byte_count)];
         let expected = execute_all(&host, &confirmed_requests).await;
         host.log.set_paused(true);
-        let request = create_keyed_read(1, 5_000_000);
-        let first_attempt = spawn_request(&host, request.clone());
+        let request = create_keyed_read(1, 30_000);
+        let _first_attempt = spawn_request(&host, request.clone());
         run_until_idle().await;
         let _write = spawn_request(&host, create_call("add", json!([1])));
         run_until_idle().await;
         host.log.confirm_last();
-        host.log.set_paused(is_commit_lost);
-        run_until_idle().await;
         host.fail_over();
         assert_eq!(get_value(&host, "Counter", "a").await, 1);
-        match host.runtime.execute(request).await {
-            retry if is_commit_lost => {
-                assert_eq!(retry.err().map(|error| error.code), Some(ErrorCode::CallInterrupted))
-            }
-            retry => assert!(retry.unwrap() == first_attempt.await.unwrap().unwrap()),
-        }
+        // A second run would follow the write, and have a later sequence.
+        assert_eq!(host.runtime.execute(request).await.unwrap().sequence.0, 0);
         assert!(execute_all(&host, &confirmed_requests).await == expected);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_write_waits_for_the_commit_of_a_large_result() {
+    let host = start_simulated_host(create_lease_config());
+    host.log.set_paused(true);
+    let _read = spawn_request(&host, create_keyed_read(0, 5_000_000));
+    run_until_idle().await;
+    let write = spawn_request(&host, create_call("add", json!([1])));
+    run_until_idle().await;
+    assert_eq!(host.log.get_unconfirmed_count(), 1);
+    host.log.set_paused(false);
+    assert_eq!(write.await.unwrap().unwrap().sequence.0, 1);
 }
 
 #[tokio::test(start_paused = true)]
