@@ -111,6 +111,34 @@ only the disk can reveal the rollback, so it is as strict.
 Its last slow calls are now sent after the timely ones, with the same counts, durations and expected value. Another model judged the test
 wrong, and proposed that form.
 
+## Changes after 7e6366f
+
+A model that had not written them read each change up to 2e6f7207. It ran the 25 deleted or renamed cases once on a release build of 16c2fa0d, and did
+not run the other tests. The last three verdicts are from another model that had not written those tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `the_results_of_reads_of_a_new_name_outlive_their_partition` | Deleted, with the transfer that it tested | **Weaker during a rolling upgrade.** `the_results_of_reads_of_a_new_name_survive_failovers_at_any_size` is stricter once key stores can be written. Before that, a move loses the results, which the expected failure `a_move_during_an_upgrade_keeps_the_results_of_reads` shows. |
+| `costs_stay_bounded_after_hours_of_segments` | The limit of 2.0 PUTs per 1,000 writes excludes replicas, which must be exactly one per manifest version. | As strict for the earlier requests, but **weaker for the total**, which [rose from 2.08 to 2.96](bugs/damaged_manifest_is_unrecoverable.md). |
+| `reading_a_name_that_was_never_written_stores_nothing` | Renamed. It expects three records of key stores instead of an empty log. | Weaker by design: a keyed read now costs a commit, without which its key cannot survive a failover. The count is exact, and no entity may be created. |
+| `a_read_only_call_does_not_store_the_keys_of_other_reads` | Now `an_entity_call_after_a_keyed_read_creates_no_entity`, with sequence 0 instead of 1 | Stricter: it checks the retry after a failover, where it had only inferred that the key was stored. |
+| `a_node_without_the_directory_does_not_describe_the_cluster` | It pauses all other nodes, not only the coordinator. | As strict, with the same assertions and timeouts. The former test was wrong, since a new coordinator could supply the directory. It no longer covers a node that reaches peers but lacks the directory. |
+| `an_export_that_cannot_ask_the_hosts_waits_for_a_segment_interval` | It expects a failure instead of a warning. | Stricter. |
+| `a_drop_after_the_end_of_a_stream_without_foreign_keys_keeps_child_rows` | Its streams share a client, and the drop after a script is refused too. | Stricter for that client. The refusal no longer applies to another token or library, which has not set the pragma. |
+| `names_that_a_url_would_change_are_refused` | Renamed. The names `.` and `..` must be encoded. | As strict: it asserts the exact paths, and an empty name and such classes are refused. |
+| `damage_to_any_object_is_reported`, `owner_saves_a_copy_that_replaces_a_damaged_manifest`, `later_owner_saves_its_own_copy_of_a_damaged_manifest` | They delete the replicas first. | As strict: that gives the former bucket, and the assertions are unchanged. The first also reads with damaged replicas. |
+| The tests of exports in erasure.rs | They install a file of plain SQLite instead of importing it, and the R-tree's remnant is written by hand. | As strict for exports, and stricter for an R-tree that pindb has written. They no longer pass through an import. |
+| `a_slow_log_refuses_large_commits_that_it_cannot_confirm_in_time`, `a_growing_backlog_of_first_calls_is_refused_before_any_expires`, `a_large_write_after_a_deletion_commits` | No longer expected failures, with the same bodies | Stricter. |
+| `two_calls_that_cancel_each_other_both_finish`, `a_damaged_segment_expires_with_the_later_ones`, `random_transactions_give_the_index_of_plain_sqlite` | Their bodies are shared with new inputs. | Stricter: the former inputs and seeds remain. |
+| The simulation | It can store replicas and damage manifests. | As strict: the former seeds draw the same faults. They run without replicas, which only the 30 new seeds have. |
+| The cases `backup_omits_writes_of_silent_nodes` and `write_is_acknowledged_within_one_site` | Renamed, and narrowed to what is open | Allowed: both former versions pass. |
+| The cases `copies_starve_concurrent_uploads`, `damaged_manifest_is_unrecoverable`, `export_of_restored_database_is_refused`, `failover_forgets_key_of_read`, `first_format_version_is_refused`, `four_node_site_confirms_own_wrong_clock`, `indirect_job_is_not_applied_and_runs_twice`, `irreversible_change_fails_waiting_calls`, `isolated_site_reports_relay_drained`, `large_body_waits_for_paused_node`, `listing_shows_alarm_time_zero`, `long_durable_calls_cancel_each_other`, `long_poll_keeps_failing_batch`, `long_poll_keeps_invalidated_cache`, `long_poll_keeps_stale_id_counter`, `lost_pragma_still_deletes_child_rows`, `reads_create_entity_after_keyed_read`, `restarting_owner_fails_unkeyed_calls`, `rtree_keeps_deleted_entry` and `stale_instance_blocks_callback` | Deleted | Allowed: each passes unchanged, and each fix has a test. |
+| The cases `dot_name_fails_migrate` and `interrupted_init_blocks_rerun` | Deleted | Allowed: both pass unchanged, and have a test. That of the first checks only the client's path, and does not run `pindb migrate`. |
+| The case `missing_segment_is_reported_as_bug` | Deleted | **Weaker.** It still fails unchanged, because it required another code and the fix adds a reason instead. Its replacement is a unit test of the error's conversion, so no test deletes a segment and expects `damaged_data` from a node. |
+| `failover_keeps_the_key_of_a_call_whose_function_another_entity_has_run` | It opens a SQL transaction first. | As strict: `BEGIN` makes the remaining race deterministic. |
+| `later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_calls` | A cleared timer counts as a reversible change. | Stricter. |
+| `instance_with_stale_fields_accepts_the_callback_of_its_entity_call`, in stale_callbacks.rs | Restored | Stricter than the test that was judged weaker above, but it has only one host. |
+
 ## Earlier changes
 
 | Commit | Verdict |
