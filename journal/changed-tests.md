@@ -139,6 +139,8 @@ not run the other tests. The last three verdicts are from another model that had
 | `later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_calls` | A cleared timer counts as a reversible change. | Stricter. |
 | `instance_with_stale_fields_accepts_the_callback_of_its_entity_call`, in stale_callbacks.rs | Restored | Stricter than the test that was judged weaker above, but it has only one host. |
 
+`instance_with_stale_fields_accepts_a_callback_from_another_node`, in tests/entity_runtime.rs, now covers that callback across nodes.
+
 ## Earlier changes
 
 | Commit | Verdict |
