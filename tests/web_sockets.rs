@@ -143,13 +143,40 @@ async fn replies_that_await_an_alarm_precede_the_close_frame_of_a_forwarding_nod
         .await;
 }
 
+#[tokio::test]
+async fn replies_that_await_the_timer_of_a_later_call_precede_the_close_frame_of_a_forwarding_node() {
+    let import = r#"{ DurableObject as Entity } from "cloudflare:workers""#;
+    let source = APPLICATION
+        .replace(r#"{ Entity } from "pindb:runtime""#, import)
+        .replace("scheduler.wait(3000)", "new Promise((resolve) => { this.resolve = resolve; })")
+        .replace(
+            "  fetch(request) {",
+            "  fetch(request) {\n if (this.resolve) setTimeout(this.resolve, 6000);",
+        );
+    let cluster = TestCluster::start_with_source(&source, &["--nodes", "6"]).await;
+    let (owner, forwarder) = find_owner_and_forwarder(&cluster).await;
+    let socket = start_message_handler(&cluster, forwarder).await;
+    assert_eq!(request_upgrade(&cluster, &owner, 403).await.status(), 403);
+    assert_replies_precede_close(&cluster, forwarder, socket).await;
+}
+
 async fn check_replies_at_forwarder_shutdown(cluster: TestCluster) {
     let (_, forwarder) = find_owner_and_forwarder(&cluster).await;
-    let mut socket = request_upgrade(&cluster, forwarder, 101).await.upgrade().await.unwrap();
+    let socket = start_message_handler(&cluster, forwarder).await;
+    assert_replies_precede_close(&cluster, forwarder, socket).await;
+}
+
+async fn start_message_handler(cluster: &TestCluster, forwarder: &str) -> Upgraded {
+    let mut socket = request_upgrade(cluster, forwarder, 101).await.upgrade().await.unwrap();
     socket.write_all(b"\x81\x81\0\0\0\x004").await.unwrap();
     let mut frame = [0; 3];
     socket.read_exact(&mut frame).await.unwrap();
     assert_eq!(&frame, b"\x81\x01s");
+    socket
+}
+
+async fn assert_replies_precede_close(cluster: &TestCluster, forwarder: &str, mut socket: Upgraded) {
+    let mut frame = [0; 3];
     cluster.send_signal(forwarder, Signal::TERM);
     for _ in 0..2000 {
         socket.read_exact(&mut frame).await.unwrap();

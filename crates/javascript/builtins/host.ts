@@ -80,7 +80,7 @@ export interface Host {
   retireInstance(): void;
   reportStaleFields(): void;
   reportRestoredFields(callIds: number[]): void;
-  setBackgroundWork(isRunning: boolean): void;
+  setBackgroundWork(firstCallId: number | undefined): void;
   abort(message: string, exceptionJson?: string): void;
 
   // sql.rs

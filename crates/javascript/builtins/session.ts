@@ -56,6 +56,8 @@ export interface Session {
   postponedJobs?: [context: Context, job: () => void][];
   /** The pending promises of handlers whose events are answered already, and those passed to `waitUntil`. */
   backgroundWork?: BackgroundWork[];
+  /** The index of the first unfinished entry of `backgroundWork`, as of the latest turn. */
+  firstBackgroundIndex?: number;
   /** The length past which `backgroundWork` drops all finished entries. */
   backgroundSweepCount?: number;
   /** The handlers that have `createdFunctions`, by call id. */
@@ -150,7 +152,7 @@ export function addBackgroundWork(result: unknown): void {
   const { handler } = getContext();
   // A constructor's handler has no `callId`. Its work may be an endless loop, and the next instance starts it again.
   if (session.instance === undefined || handler.callId === undefined) return;
-  if (session.backgroundWork === undefined) host.setBackgroundWork(true);
+  if (session.backgroundWork === undefined) host.setBackgroundWork(handler.callId);
   (session.backgroundWork ??= []).push([result, handler]);
 }
 
@@ -158,19 +160,27 @@ function isUnfinished([promise, handler]: BackgroundWork): boolean {
   return !handler.isCancelled && host.isPending(promise);
 }
 
-/** Stops at the newest unfinished entry, so that a turn does not visit them all. */
+/** Stops at the oldest and the newest unfinished entry, so that a turn does not visit them all. */
 export function removeFinishedBackgroundWork(session: Session): void {
   const work = session.backgroundWork ?? [];
   const index = work.findLastIndex(isUnfinished);
+  if (index < 0) {
+    session.backgroundWork = undefined;
+    session.firstBackgroundIndex = 0;
+    return host.setBackgroundWork(undefined);
+  }
   work.length = index + 1;
+  const previousFirstIndex = session.firstBackgroundIndex ?? 0;
+  let firstIndex = Math.min(previousFirstIndex, index);
+  while (!isUnfinished(work[firstIndex] as BackgroundWork)) firstIndex++;
+  session.firstBackgroundIndex = firstIndex;
+  if (firstIndex !== previousFirstIndex) host.setBackgroundWork(work[firstIndex]?.[1].callId);
   // An entry that stays behind a newer one is removed by a full pass, whose cost the additions amortize.
   if (work.length > (session.backgroundSweepCount ?? MIN_BACKGROUND_SWEEP_COUNT)) {
     session.backgroundWork = work.filter(isUnfinished);
+    session.firstBackgroundIndex = 0;
     session.backgroundSweepCount = MIN_BACKGROUND_SWEEP_COUNT + 2 * session.backgroundWork.length;
   }
-  if (index >= 0) return;
-  session.backgroundWork = undefined;
-  host.setBackgroundWork(false);
 }
 
 export function watchOperation(operationId: number, operation: Operation): void {

@@ -339,7 +339,10 @@ impl EntityState {
     fn finish_turn(&mut self, slot: &Arc<Slot>, result: Result<(), CallError>) {
         let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return };
         // A handler that was cancelled, or that waits for a later event, cannot finish by itself.
-        activity.track_background_work(slot, activity.has_background_work && !activity.operations.is_empty());
+        activity.track_background_work(
+            slot,
+            activity.first_background_call_id.is_some() && !activity.operations.is_empty(),
+        );
         if let Err(error) = result {
             self.reset_after_turn(slot, &error);
         } else if activity.is_blocked_without_operation() {

@@ -156,7 +156,7 @@ pub(crate) struct Activity {
     /// Whether [`Entity::poll_reserve`] has returned `Pending`, and the instance has not been woken since.
     pub is_waiting_for_reservation: bool,
     /// See [`crate::Turn::set_background_work`].
-    pub has_background_work: bool,
+    pub first_background_call_id: Option<CallId>,
     background_drain_token: Option<TaskTrackerToken>,
 }
 
@@ -179,7 +179,8 @@ impl Activity {
         let Job::Request(request) = job else { return false };
         request.callers.iter().any(|caller| {
             Some(caller.instance_id) == self.caller_id
-                && (self.has_background_work || self.calls.contains_key(&CallId(caller.call_id)))
+                && (self.first_background_call_id.is_some()
+                    || self.calls.contains_key(&CallId(caller.call_id)))
         })
     }
 

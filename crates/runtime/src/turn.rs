@@ -812,10 +812,10 @@ impl Turn for ActiveTurn<'_> {
         self.activity.operations.clear();
     }
 
-    fn set_background_work(&mut self, is_running: bool) {
-        self.activity.has_background_work = is_running;
+    fn set_background_work(&mut self, first_call_id: Option<CallId>) {
+        self.activity.first_background_call_id = first_call_id;
         // A move must also wait for this turn's commit, so only `finish_turn` ends the tracking.
-        if is_running {
+        if first_call_id.is_some() {
             self.activity.track_background_work(self.store.slot, true);
         }
     }

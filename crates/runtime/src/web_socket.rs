@@ -348,22 +348,23 @@ impl EntityState {
     }
 
     /// Whether an event with a `CallId` below `call_id_bound` may have background work that continues before `deadline`.
-    /// Alarms and the events of other sockets count too, because a handler can await their promises. Work without any
-    /// operation awaits a later event.
+    /// An unfinished handler always counts, because any later event can settle the promise that it awaits. Work that it
+    /// passes to `waitUntil` may follow that of a later event, and is inferred from the alarm and the operations.
     fn has_background_work_from(&mut self, slot: &Slot, call_id_bound: u64, deadline: Instant) -> bool {
         let deadline_ms =
             slot.get_host().environment.get_wall_time_ms() + (deadline - Instant::now()).as_millis() as u64;
         let has_due_alarm =
             self.get_stored().metadata.alarm_time_ms.is_some_and(|time_ms| time_ms < deadline_ms);
         let Some(Instance { activity, .. }) = self.instance.as_deref() else { return false };
-        activity.has_background_work
-            && (has_due_alarm
-                || activity.running_alarm.is_some()
-                || activity.operations.is_empty()
-                || activity.operations.values().any(|operation| {
-                    operation.origin_call_id.is_none_or(|call_id| call_id.0 < call_id_bound)
-                        && operation.due_time.is_none_or(|time| time < deadline)
-                }))
+        let Some(first_call_id) = activity.first_background_call_id else { return false };
+        first_call_id.0 < call_id_bound
+            || has_due_alarm
+            || activity.running_alarm.is_some()
+            || activity.operations.is_empty()
+            || activity.operations.values().any(|operation| {
+                operation.origin_call_id.is_none_or(|call_id| call_id.0 < call_id_bound)
+                    && operation.due_time.is_none_or(|time| time < deadline)
+            })
     }
 }
 

@@ -52,8 +52,8 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     })?;
     host.define("endConstructor", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_constructor()))?;
     host.define("endInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.end_instance()))?;
-    host.define("setBackgroundWork", |ctx: Ctx<'js>, is_running: bool| {
-        use_turn(&ctx, |turn| turn.set_background_work(is_running))
+    host.define("setBackgroundWork", |ctx: Ctx<'js>, first_call_id: Option<u64>| {
+        use_turn(&ctx, |turn| turn.set_background_work(first_call_id.map(CallId)))
     })?;
     host.define("retireInstance", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.retire_instance()))?;
     host.define("reportStaleFields", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.report_stale_fields()))?;

@@ -84,7 +84,7 @@ impl ScriptEntity {
                         "run",
                         "[]".into(),
                     )?;
-                    turn.set_background_work(true);
+                    turn.set_background_work(Some(call_id));
                 }
                 "recurse" => {
                     awaited_id = Some(turn.call_entity(
