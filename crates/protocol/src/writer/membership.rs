@@ -35,6 +35,8 @@ enum Phase {
 pub(super) struct Membership {
     pub recorded: Ensemble,
     candidate: Option<(Ensemble, Phase)>,
+    /// The highest durable index of any member when the candidate was proposed.
+    proposal_index: BatchIndex,
     last_generation: Generation,
     /// The members of both ensembles.
     pub members: Vec<Member>,
@@ -52,6 +54,7 @@ impl Membership {
             last_generation: recorded.generation,
             recorded,
             candidate: None,
+            proposal_index: BatchIndex(0),
             boot_ids: Arc::default(),
             exclusions: Vec::new(),
         };
@@ -109,15 +112,26 @@ impl Membership {
         remote_index.filter(|_| is_required).map_or(index, |remote_index| remote_index.min(index))
     }
 
-    /// The index that must be archived before the candidate drops the last one or two remote members for their silence.
-    /// A recovery ignores former members, so the batches that they hold would otherwise depend on the writer's site.
+    /// The index that must be archived before a candidate with a quorum in the writer's site drops remote members.
+    /// A recovery ignores former members, so a batch that no remote member of the candidate holds would depend on that site.
+    ///
+    /// A responsive member counts only up to `proposal_index`, since the archive would never catch up with it under load.
     pub fn get_required_archive_index(&self, commit_index: BatchIndex) -> BatchIndex {
-        let iterate_remote_members = || self.members.iter().filter(|member| member.is_remote);
-        let is_required = self.candidate.is_some()
-            && iterate_remote_members().count() < WRITE_QUORUM
-            && iterate_remote_members().all(|member| !member.is_candidate && !member.is_responsive());
-        let remote_indexes = iterate_remote_members().map(|member| member.durable_index);
-        if is_required { remote_indexes.max().unwrap_or_default().min(commit_index) } else { BatchIndex(0) }
+        if !self.get_candidate_value(|member| !member.is_remote) {
+            return BatchIndex(0);
+        }
+        let (mut retained_index, mut dropped_index) = (BatchIndex(0), BatchIndex(0));
+        for member in self.members.iter().filter(|member| member.is_remote) {
+            let index = member.durable_index.min(commit_index);
+            if member.is_candidate {
+                retained_index = retained_index.max(index);
+            } else if member.is_responsive() {
+                dropped_index = dropped_index.max(index.min(self.proposal_index));
+            } else {
+                dropped_index = dropped_index.max(index);
+            }
+        }
+        if dropped_index > retained_index { dropped_index } else { BatchIndex(0) }
     }
 
     pub fn is_recording(&self) -> bool {
@@ -188,6 +202,8 @@ impl Membership {
                     self.members.push(Member::new(instance.clone(), archived_index, config));
                 }
             }
+            self.proposal_index =
+                self.members.iter().map(|member| member.durable_index).max().unwrap_or_default();
             self.last_generation = ensemble.generation;
             self.candidate = Some((ensemble, Phase::CatchingUp));
         }
