@@ -26,5 +26,9 @@
   the writer's site confirm as before.
 - **Still open:** The third row. Of five relays in two sites, three share a site, and the owner can be there. It cannot tell a cut link from the
   failure of the other two relays, through which writes must continue. So no rule that acknowledges on relays alone closes the gap.
+  Writes also do not wait for remote relays that are reachable but slow. A model that had not written the fix saw that once, with 1.5 s per fsync.
 - **Left to try:** In that state, acknowledge a write only once it is archived. Every write would take two puts for as long as the other site is down.
 - **Test:** crates/protocol/tests/log/remote_members.rs. The case `writes_continue_within_one_site` is an expected failure.
+- **Replaced test:** That model found that the case also failed with its fault removed: it required an acknowledged write to be archived at once.
+  Its version replaces the case. It destroys the site, recovers in the other one, and has a control without the cut link (testing/cases/site_loss.py).
+  The same model found [a gap in the archive step](stopped_remote_relays_lose_earlier_write.md).

@@ -2,8 +2,8 @@
 
 import re
 import signal
-import sys
 import time
+from functools import partial
 
 from harness import start_cluster, wait_until
 
@@ -39,8 +39,12 @@ def list_lost_values(fault: str, remote_count: int = 2) -> list[str]:
                 if node_id not in cluster.list_exited_nodes():
                     cluster.kill_node(node_id)
                 cluster.restart_node(node_id)
+
+        def remove_node(node_id: str) -> bool:
+            return cluster.send_request("DELETE", f"/v1/nodes/{node_id}", target="node-5").status == 200
+
         for node_id in LOCAL_IDS:
-            wait_until(lambda: cluster.send_request("DELETE", f"/v1/nodes/{node_id}", target="node-5").status == 200, "a removal", 40)
+            wait_until(partial(remove_node, node_id), "a removal", 40)
 
         def accept_losses() -> bool:
             response = cluster.send_request("GET", "/v1/recoveries", target="node-5")
@@ -51,7 +55,3 @@ def list_lost_values(fault: str, remote_count: int = 2) -> list[str]:
 
         wait_until(accept_losses, "the recoveries", 40)
         return ["before", "after"][cluster.get_archived_sequence() :]
-
-
-if __name__ == "__main__":
-    print(sys.argv[1:], "lost:", list_lost_values(sys.argv[1], int(sys.argv[2])))

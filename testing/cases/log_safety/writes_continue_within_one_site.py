@@ -1,6 +1,6 @@
-"""An acknowledged write must survive the loss of a site. This replaces the case of the same name, which fails without its fault too.
+"""An acknowledged write must survive the loss of a site.
 
-Kind: loss (known). The link between two sites is cut, a write is acknowledged, and the owner's site is destroyed.
+Input: the link between two sites is cut, a write is acknowledged, and the owner's site is destroyed.
 Cause: the owner drops the two silent relays. The control has no cut, and loses nothing.
 """
 
