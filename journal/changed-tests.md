@@ -113,7 +113,7 @@ wrong, and proposed that form.
 
 ## Changes after 7e6366f
 
-A model that had not written them read each change up to 2e6f7207. It ran the 25 deleted or renamed cases once on a release build of 16c2fa0d, and did
+A model that had not written them read each change up to f264d230. It ran 25 of the 26 deleted or renamed cases once on a release build of 16c2fa0d, and did
 not run the other tests. The last three verdicts are from another model that had not written those tests.
 
 | Test | Change | Verdict |
@@ -134,6 +134,8 @@ not run the other tests. The last three verdicts are from another model that had
 | The cases `backup_omits_writes_of_silent_nodes` and `write_is_acknowledged_within_one_site` | Renamed, and narrowed to what is open | Allowed: both former versions pass. |
 | The cases `copies_starve_concurrent_uploads`, `damaged_manifest_is_unrecoverable`, `export_of_restored_database_is_refused`, `failover_forgets_key_of_read`, `first_format_version_is_refused`, `four_node_site_confirms_own_wrong_clock`, `indirect_job_is_not_applied_and_runs_twice`, `irreversible_change_fails_waiting_calls`, `isolated_site_reports_relay_drained`, `large_body_waits_for_paused_node`, `listing_shows_alarm_time_zero`, `long_durable_calls_cancel_each_other`, `long_poll_keeps_failing_batch`, `long_poll_keeps_invalidated_cache`, `long_poll_keeps_stale_id_counter`, `lost_pragma_still_deletes_child_rows`, `reads_create_entity_after_keyed_read`, `restarting_owner_fails_unkeyed_calls`, `rtree_keeps_deleted_entry` and `stale_instance_blocks_callback` | Deleted | Allowed: each passes unchanged, and each fix has a test. |
 | The cases `dot_name_fails_migrate` and `interrupted_init_blocks_rerun` | Deleted | Allowed: both pass unchanged, and have a test. That of the first checks only the client's path, and does not run `pindb migrate`. |
+| The case `writes_continue_within_one_site` | It destroys the site and recovers the entity, and has a control. | Stricter. It no longer fails the object store; `the_other_site_recovers_every_write_of_an_isolated_site` tests that. |
+| The case `shutdown_drops_debounced_reply` | Deleted | Not run, because the build preceded its fix. `replies_that_await_the_timer_of_a_later_call_precede_the_close_frame_of_a_forwarding_node` replaces it, and the tests that share its helpers are as strict. |
 | The case `missing_segment_is_reported_as_bug` | Deleted | **Weaker.** It still fails unchanged, because it required another code and the fix adds a reason instead. Its replacement is a unit test of the error's conversion, so no test deletes a segment and expects `damaged_data` from a node. |
 | `failover_keeps_the_key_of_a_call_whose_function_another_entity_has_run` | It opens a SQL transaction first. | As strict: `BEGIN` makes the remaining race deterministic. |
 | `later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_calls` | A cleared timer counts as a reversible change. | Stricter. |
