@@ -5,4 +5,4 @@
 - **Cause:** The API had one code for both.
 - **Fix:** Such an error also has `"reason": "damaged_data"`, as has that of a damaged entity. The code stays, because 0.3.0 documents it for the feed. Between nodes the reason is a
   suffix of the message, so no message format changes.
-- **Test:** `an_internal_error_tells_damaged_data_from_a_bug`. It replaces the case, which required another code and so contradicted the manual of 0.3.0.
+- **Test:** `an_internal_error_tells_damaged_data_from_a_bug`. The case `missing_segment_is_reported_as_bug` requires another code, and stays an expected failure.
