@@ -136,7 +136,7 @@ not run the other tests. The last three verdicts are from another model that had
 | The cases `dot_name_fails_migrate` and `interrupted_init_blocks_rerun` | Deleted | Allowed: both pass unchanged, and have a test. That of the first checks only the client's path, and does not run `pindb migrate`. |
 | The case `writes_continue_within_one_site` | It destroys the site and recovers the entity, and has a control. | Stricter. It no longer fails the object store; `the_other_site_recovers_every_write_of_an_isolated_site` tests that. |
 | The case `shutdown_drops_debounced_reply` | Deleted | Not run, because the build preceded its fix. `replies_that_await_the_timer_of_a_later_call_precede_the_close_frame_of_a_forwarding_node` replaces it, and the tests that share its helpers are as strict. |
-| The case `missing_segment_is_reported_as_bug` | Deleted | **Weaker.** It still fails unchanged, because it required another code and the fix adds a reason instead. Its replacement is a unit test of the error's conversion, so no test deletes a segment and expects `damaged_data` from a node. |
+| The case `missing_segment_is_reported_as_bug` | Deleted, and restored after this verdict | **Weaker.** It still fails unchanged, because it required another code and the fix adds a reason instead. Its replacement is a unit test of the error's conversion, so no test deletes a segment and expects `damaged_data` from a node. |
 | `failover_keeps_the_key_of_a_call_whose_function_another_entity_has_run` | It opens a SQL transaction first. | As strict: `BEGIN` makes the remaining race deterministic. |
 | `later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_calls` | A cleared timer counts as a reversible change. | Stricter. |
 | `instance_with_stale_fields_accepts_the_callback_of_its_entity_call`, in stale_callbacks.rs | Restored | Stricter than the test that was judged weaker above, but it has only one host. |

@@ -17,4 +17,4 @@
     all but 70 calls a second to absent names, without any fault.
   - Copies in the memory of three relays, which a successor fetches during its claim. That would cover a single failover. It costs five messages and
     a round trip per such read, and a further step in every failover.
-- **Test:** `the_results_of_reads_of_a_new_name_outlive_their_partition`; the control of the case `failover_forgets_key_of_read`.
+- **Test:** `the_results_of_reads_of_a_new_name_survive_failovers_at_any_size`; the control of the case `failover_forgets_key_of_read`.
