@@ -168,6 +168,7 @@ impl Fleet {
             NodeStore { bucket: self.bucket.clone(), request_count: node.store_request_count.clone() };
         let archive =
             Archive::new(Arc::new(store), ArchiveConfig::default(), environment.clone(), tasks.clone());
+        archive.enable_version_records();
         let peer_address = instance.node_id.to_string();
         record_boot(&archive, &instance).await.expect("the put is retried until it applies");
         let peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());

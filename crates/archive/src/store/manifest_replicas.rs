@@ -8,6 +8,8 @@
 //! The first version with `is_replicated` gets its replica after its put has applied. Until then the writer cannot know
 //! that no later version without a replica exists.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::path::Path;
@@ -26,6 +28,8 @@ use crate::format::paths::{
 const REPLICATED_DIRECTORIES: [&str; 3] = [PARTITION_DIRECTORY, LOG_DIRECTORY, "cluster/groups"];
 /// The number of versions between two listings for replicas that a crash or a late put has left.
 const VERSIONS_PER_CLEANUP: u64 = 32;
+/// The time for which the deletes of replicas are collected. A failover changes many manifests within it.
+const DELETE_BATCH_DELAY: Duration = Duration::from_millis(200);
 
 /// The record that a repaired manifest must reach.
 enum LowerBound {
@@ -83,7 +87,7 @@ impl Archive {
         let (archive, directory) = (self.to_background(), format_replica_directory(path.as_ref()));
         let cleanup = async move {
             if let Some(obsolete_path) = obsolete_path {
-                archive.delete_object(obsolete_path.as_ref()).await?;
+                archive.enqueue_replica_delete(obsolete_path).await?;
             }
             if version.is_multiple_of(VERSIONS_PER_CLEANUP) {
                 for replica_path in archive.list_paths(&directory).await? {
@@ -99,6 +103,20 @@ impl Archive {
                 tracing::debug!(%error, "cannot delete an obsolete replica of a manifest");
             }
         });
+    }
+
+    /// The call that adds the first path of a batch sends its request.
+    async fn enqueue_replica_delete(&self, replica_path: Path) -> Result<()> {
+        {
+            let mut batch = self.shared.obsolete_replicas.lock();
+            batch.push(replica_path);
+            if batch.len() > 1 {
+                return Ok(());
+            }
+        }
+        tokio::time::sleep(DELETE_BATCH_DELAY).await;
+        let batch: Vec<Path> = std::mem::take(&mut *self.shared.obsolete_replicas.lock());
+        self.delete_object_batch(&batch).await
     }
 
     /// Replaces the manifest at `path` by its latest replica if it is unreadable, missing or behind its record. Returns
