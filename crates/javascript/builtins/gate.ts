@@ -4,7 +4,6 @@ import { type Context, getContext, type Handler, setContext } from "./context.ts
 import { abortInstance } from "./errors.ts";
 import { host } from "./host.ts";
 import { getSession, type Operation, type Session } from "./session.ts";
-import { hasJobOfOtherHandler, openSavepoints, waitForEmptyJobQueue } from "./transaction.ts";
 
 /** Cloudflare resets an object whose callback takes longer. */
 const DURABLE_OBJECT_TIMEOUT_MS = 30_000;
@@ -18,7 +17,6 @@ interface SectionQueue {
 export interface Section extends SectionQueue {
   handler: Handler;
   parent: Section | undefined;
-  hasStarted?: boolean;
 }
 
 export interface Gate extends SectionQueue {
@@ -35,8 +33,6 @@ export interface Gate extends SectionQueue {
   racingTimers?: Set<Operation>;
   /** Whether the latest turn left the unfinished callbacks without an operation. */
   isStalled?: boolean;
-  /** The resolve functions of `waitForEarlierSections`. */
-  transactionWaiters: (() => void)[];
 }
 
 /** Whether events are blocked, and no unfinished callback has started the code of `context`. */
@@ -95,36 +91,14 @@ export function deferBlockedOperations(session: Session, gate: Gate): void {
     host.setOperationBlocked(operationId, isOperationBlocked(operation));
 }
 
-/**
- * As on workerd, the transaction of a `DurableObject` follows the callbacks that other handlers have requested. Returns
- * `undefined` if it need not wait. An `Entity` (X1) and a step (DM2) cannot wait, because that may end their turn.
- */
-export function waitForEarlierSections(): Promise<void> | undefined {
-  const { handler, stepAttempt } = getContext();
-  const { entityClass, gate } = handler.session;
-  const canWait = entityClass.isDurableObject && stepAttempt === undefined && openSavepoints.length === 0;
-  if (gate === undefined || !canWait) return undefined;
-  for (const section of gate.sections)
-    if (section.hasStarted || section.handler === handler) return undefined;
-  return new Promise((resume) => gate.transactionWaiters.push(resume));
-}
-
-/** A callback without jobs and operations may await a waiting transaction. Returns whether any was resumed. */
-export function resumeTransactionsIfStalled({ gate, operations }: Session): boolean {
-  if (gate === undefined || gate.transactionWaiters.length === 0) return false;
-  if (operations?.values().some(({ context }) => !isContextBlocked(context))) return false;
-  for (const resume of gate.transactionWaiters.splice(0)) resume();
-  return true;
-}
-
 export function blockEvents<T>(callback: () => T | Promise<T>): Promise<T> {
-  const result: Promise<T> = runSection(callback, () => host.getDependentPromises(result, true).length > 0);
+  const result = runSection(callback);
   const { entityClass, gate } = getSession();
   if (!entityClass.isDurableObject) gate?.results.add(result);
   return result;
 }
 
-async function runSection<T>(callback: () => T | Promise<T>, isAwaited: () => boolean): Promise<T> {
+async function runSection<T>(callback: () => T | Promise<T>): Promise<T> {
   const session = getSession();
   const context = getContext();
   host.setEventsBlocked(true);
@@ -134,7 +108,6 @@ async function runSection<T>(callback: () => T | Promise<T>, isAwaited: () => bo
     handlers: new Set(),
     results: new Set(),
     operations: new WeakSet(),
-    transactionWaiters: [],
   });
   gate.handlers.add(context.handler);
 
@@ -148,11 +121,6 @@ async function runSection<T>(callback: () => T | Promise<T>, isAwaited: () => bo
   try {
     // This waits also without a predecessor: the callback must not see a constructor's half-initialized instance.
     await predecessor;
-    // The handler's own jobs may wake another handler. Code that does not await the result relies on an early start.
-    if (openSavepoints.length === 0 && isAwaited()) await waitForEmptyJobQueue(0);
-    // A handler that has resumed in this turn cannot be held back without splitting its transaction, so it goes first.
-    while (openSavepoints.length === 0 && hasJobOfOtherHandler(context.handler)) await waitForEmptyJobQueue();
-    section.hasStarted = true;
     setContext({ ...context, section });
     if (parent === undefined && session.entityClass.isDurableObject)
       host.restartEventBlock(DURABLE_OBJECT_TIMEOUT_MS);
@@ -167,7 +135,6 @@ async function runSection<T>(callback: () => T | Promise<T>, isAwaited: () => bo
     finished.resolve(section.tail);
     gate.sections.delete(section);
     if (gate.sections.size === 0) {
-      for (const resume of gate.transactionWaiters) resume();
       gate.opened.resolve();
       session.gate = undefined;
       host.setEventsBlocked(false);

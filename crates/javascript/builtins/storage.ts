@@ -2,7 +2,6 @@
 
 import { getContext } from "./context.ts";
 import { recordFailedWrite } from "./fields.ts";
-import { waitForEarlierSections } from "./gate.ts";
 import { host, loadModule } from "./host.ts";
 import type { KeyValueStorage, ListOptions } from "./key-value.ts";
 import { type Session, waitForOperation } from "./session.ts";
@@ -57,8 +56,6 @@ export class EntityStorage {
     callback: (transaction: EntityStorage & { rollback(): void }) => Promise<T>,
   ): Promise<T> {
     EntityStorage.#checkOpen(this);
-    const earlierSections = waitForEarlierSections();
-    if (earlierSections !== undefined) await earlierSections;
     await waitForEmptyJobQueue();
     const transaction = new EntityStorage(this.#session);
     let keepsChanges = true;

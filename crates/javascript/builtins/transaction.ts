@@ -28,7 +28,7 @@ interface Savepoint {
 /** The innermost savepoint is last. */
 export const openSavepoints: Savepoint[] = [];
 
-const emptyQueueWaiters: { context: Context; resume: () => void }[] = [];
+const emptyQueueWaiters: { savepointId: number; resume: () => void }[] = [];
 let lastSavepointId = 0;
 
 /** Precedes each read, write and outgoing message. */
@@ -93,22 +93,9 @@ export function recordResumption(savepoint: Savepoint, context: Context): void {
   if (context.savepointId < savepoint.id) (savepoint.resumedHandlers ??= new Set()).add(context.handler);
 }
 
-/**
- * Resolves when no other job can run, so that a savepoint that spans jobs includes only the jobs that it causes.
- * `waiterIndex` is the number of earlier waiters that resume first.
- */
-export function waitForEmptyJobQueue(waiterIndex = emptyQueueWaiters.length): Promise<void> {
-  return new Promise((resume) => emptyQueueWaiters.splice(waiterIndex, 0, { context: getContext(), resume }));
-}
-
-/** Whether a handler of the same instance, other than `handler`, has code left to run in this turn. */
-export function hasJobOfOtherHandler(handler: Handler): boolean {
-  const isOther = (context: Context | undefined): boolean =>
-    context?.handler.session === handler.session && context.handler !== handler;
-  return (
-    emptyQueueWaiters.some(({ context }) => isOther(context)) ||
-    host.getLastAsyncContexts(host.getEnqueuedJobCount()).some(isOther)
-  );
+/** Resolves when no other job can run, so that a savepoint that spans jobs includes only the jobs that it causes. */
+export function waitForEmptyJobQueue(): Promise<void> {
+  return new Promise((resume) => emptyQueueWaiters.push({ savepointId: getContext().savepointId, resume }));
 }
 
 /**
@@ -119,7 +106,7 @@ export function hasJobOfOtherHandler(handler: Handler): boolean {
 export function resumeEmptyQueueWaiter(): boolean {
   if (emptyQueueWaiters.length === 0) return false;
   const innermostId = openSavepoints.at(-1)?.id ?? 0;
-  const index = emptyQueueWaiters.findIndex((waiter) => waiter.context.savepointId >= innermostId);
+  const index = emptyQueueWaiters.findIndex((waiter) => waiter.savepointId >= innermostId);
   emptyQueueWaiters.splice(Math.max(index, 0), 1)[0]?.resume();
   return true;
 }

@@ -26,7 +26,7 @@ import {
   restartClearedTimers,
   restoreFields,
 } from "./fields.ts";
-import { deferBlockedOperations, isContextBlocked, resumeTransactionsIfStalled } from "./gate.ts";
+import { deferBlockedOperations, isContextBlocked } from "./gate.ts";
 import {
   cancelRefusedTurn,
   endFailureTracking,
@@ -125,10 +125,7 @@ function runJobs(session: Session): void {
         discardJob();
       }
     }
-  } while (
-    resumeEmptyQueueWaiter() ||
-    (openSavepoints.length === 0 && (enqueuePostponedJobs(session) || resumeTransactionsIfStalled(session)))
-  );
+  } while (resumeEmptyQueueWaiter() || (openSavepoints.length === 0 && enqueuePostponedJobs(session)));
 }
 
 /** Discards the jobs of `session` that an aborted turn has left in the queue, and keeps those of other sessions. */
