@@ -6,7 +6,7 @@
 
 use std::hash::Hash;
 
-use pindb_storage::{ActionRefusal, tokenize_sql};
+use pindb_storage::{ActionRefusal, find_last_foreign_keys_value, tokenize_sql};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128_with_seed};
 
 use super::stream_runner::StreamRunner;
@@ -95,11 +95,25 @@ impl StreamRunner<'_, '_> {
         Ok(())
     }
 
+    /// Whether the last `PRAGMA foreign_keys` assignment in `steps` is `ON`, and its step failed or was skipped.
+    fn has_skipped_enabling_pragma(&self, steps: &[SqlStep]) -> bool {
+        let is_skipped = steps.iter().zip(&self.results).rev().find_map(|(step, result)| {
+            let sql = match &step.command {
+                SqlCommand::Execute { statement, .. } => &statement.sql,
+                SqlCommand::ExecuteScript(sql) => sql,
+                SqlCommand::Describe(_) | SqlCommand::GetAutocommit | SqlCommand::Close => return None,
+            };
+            Some(find_last_foreign_keys_value(sql)? && !matches!(result, Some(Ok(_))))
+        });
+        is_skipped == Some(true)
+    }
+
     /// Follows the last step of a request, outside a transaction. `is_refused` means that the request has only
     /// turned foreign keys off, and gets an error for that.
     pub fn store_lost_pragma(
         &mut self,
         client: StreamClient,
+        steps: &[SqlStep],
         is_closing: bool,
         is_refused: bool,
     ) -> Result<(), CallError> {
@@ -118,7 +132,9 @@ impl StreamRunner<'_, '_> {
         let was_set =
             client.select_refusal(read_flag(&mut self.store, client.flag_key)?) == ActionRefusal::All;
         // `executescript` of the Python package `libsql` hides the refusal.
-        let is_set = is_off && (was_set || !is_refused || client.scope == PragmaScope::Connection);
+        let may_rely_on_pragma = !is_refused || client.scope == PragmaScope::Connection;
+        // A script that ends with `ON` means its `OFF` only for its own statements, even if one of them fails.
+        let is_set = is_off && (was_set || (may_rely_on_pragma && !self.has_skipped_enabling_pragma(steps)));
         if is_off || was_set {
             write_flag(&mut self.store, client.flag_key, is_set, || self.responder.claim())?;
         }

@@ -230,7 +230,9 @@ impl EntityState {
                 && !runner.store.session.enforces_foreign_keys()
                 && runner.store.get_sequence() == initial_sequence
                 && runner.refuse_unused_foreign_key_pragma(&request.steps);
-            result = client.map_or(Ok(()), |client| runner.store_lost_pragma(client, is_closing, is_refused));
+            result = client.map_or(Ok(()), |client| {
+                runner.store_lost_pragma(client, &request.steps, is_closing, is_refused)
+            });
         }
         let StreamRunner { store, transaction, start_time, mut results, is_suspended, script_offset, .. } =
             runner;

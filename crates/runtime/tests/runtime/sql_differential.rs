@@ -524,6 +524,36 @@ async fn a_lost_pragma_expires_only_for_a_client_whose_streams_are_connections()
 }
 
 #[tokio::test]
+async fn a_failed_script_that_ends_with_foreign_keys_on_refuses_only_a_later_drop() {
+    for (last_value, expected_count) in [("ON", 0), ("OFF", 1)] {
+        let (host, open_stream) =
+            (start_host(), || Stream::with_client("a", PragmaScope::Connection, "client"));
+        open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
+        let script =
+            format!("{FOREIGN_KEYS_OFF}; ALTER TABLE flight ADD id; PRAGMA foreign_keys = {last_value}");
+        open_stream().execute_and_close(&host, &script).await.unwrap_err();
+        open_stream().execute_and_close(&host, "DROP TABLE flight").await.unwrap_err();
+        let result = open_stream().execute_and_close(&host, "DELETE FROM flight").await;
+        assert_eq!(result.is_ok(), last_value == "ON");
+        assert_eq!(count_bookings(&host, "a").await, SqlValue::Integer(expected_count));
+    }
+}
+
+#[tokio::test]
+async fn a_client_with_a_lost_pragma_reads_the_value_that_it_assigned() {
+    let (host, open_stream) = (start_host(), || Stream::with_client("a", PragmaScope::Connection, "client"));
+    open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
+    for value in [0, 1] {
+        open_stream()
+            .execute_and_close(&host, &format!("PRAGMA foreign_keys = {value}; SELECT 1"))
+            .await
+            .unwrap();
+        let rows = open_stream().execute_sql(&host, "PRAGMA foreign_keys").await.unwrap();
+        assert_eq!(rows.unwrap(), [[SqlValue::Integer(value)]]);
+    }
+}
+
+#[tokio::test]
 async fn repeated_pragmas_do_not_grow_the_database() {
     let (host, open_stream) = (start_host(), || Stream::with_client("a", PragmaScope::Connection, "client"));
     open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();

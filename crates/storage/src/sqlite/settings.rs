@@ -36,6 +36,22 @@ pub fn is_setting_pragma(statement: &str) -> bool {
         && setting.is_some_and(|setting| setting != Setting::DeferForeignKeys)
 }
 
+/// Returns the value of the last assignment to `PRAGMA foreign_keys` in `script`.
+pub fn find_last_foreign_keys_value(mut script: &str) -> Option<bool> {
+    let mut last_value = None;
+    while let Some((statement, tail)) = super::split_first_statement(script) {
+        let tokens: Vec<_> = super::tokenize_sql(statement).filter(|token| *token != ";").take(6).collect();
+        if let [keyword, _, ".", name, "=" | "(", value] | [keyword, name, "=" | "(", value, ..] = tokens[..]
+            && keyword.eq_ignore_ascii_case("pragma")
+            && Setting::from_pragma_name(&super::unquote_name(name)) == Some(Setting::ForeignKeys)
+        {
+            last_value = Some(parse_boolean(&super::unquote_name(value)));
+        }
+        script = tail;
+    }
+    last_value
+}
+
 /// One bit per `Setting`. Clients hold it in batons, so new settings go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Settings(u32);
