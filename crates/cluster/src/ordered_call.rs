@@ -8,7 +8,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Weak};
 use std::task::{Context, Poll, Waker};
 
-use futures::future::{MaybeDone, maybe_done};
+use futures::future::{FusedFuture, MaybeDone, maybe_done};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
@@ -37,7 +37,8 @@ impl<F: Future<Output: Send> + Send + 'static> ResumeCall for Mutex<SharedCall<F
     fn resume_call(self: Arc<Self>, sender: oneshot::Sender<()>) {
         let (handle, mut call) = (Arc::downgrade(&self), self.lock());
         drop(sender);
-        if call.poll_future(handle).is_ready() {
+        // The call's own task may have taken the output since the wakeup was selected, as at the call's deadline.
+        if !call.future.is_terminated() && call.poll_future(handle).is_ready() {
             call.waker.wake_by_ref();
         }
     }
@@ -76,5 +77,18 @@ impl Wakeup {
             // With this task's budget exhausted, the poll would return before the call has been sent.
             tokio::task::coop::unconstrained(async { call.resume_call(self.sender) }).await;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_wakeup_does_not_poll_a_finished_call() {
+        let mut call = std::pin::pin!(run_ordered_call(async { Wakeup::for_current_call() }));
+        let (wakeup, receiver) = call.as_mut().await;
+        wakeup.resume_call().await;
+        assert!(receiver.await.is_err());
     }
 }
