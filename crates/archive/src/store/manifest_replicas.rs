@@ -29,7 +29,7 @@ const REPLICATED_DIRECTORIES: [&str; 3] = [PARTITION_DIRECTORY, LOG_DIRECTORY, "
 /// The number of versions between two listings for replicas that a crash or a late put has left.
 const VERSIONS_PER_CLEANUP: u64 = 32;
 /// The time for which the deletes of replicas are collected. A failover changes many manifests within it.
-const DELETE_BATCH_DELAY: Duration = Duration::from_millis(200);
+const DELETE_BATCH_DELAY: Duration = Duration::from_millis(900);
 
 /// The record that a repaired manifest must reach.
 enum LowerBound {
