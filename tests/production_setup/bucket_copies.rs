@@ -196,8 +196,11 @@ async fn commands_report_each_kind_of_damaged_object() {
     run_client_command(directory, &url, &arguments, "first/ca.pem", "").await.expect_success();
     let source = open_prefix(directory, "first");
     let list_paths = async |prefix: &str| source.list_paths(prefix).await.unwrap();
-    wait_until("every partition is claimed", async || (list_paths("epochs").await.len() >= 8).then_some(()))
-        .await;
+    wait_until("every partition is claimed", async || {
+        let paths = list_paths("epochs").await;
+        (paths.iter().filter(|path| !path.starts_with("epochs/logs/")).count() >= 8).then_some(())
+    })
+    .await;
     copy_prefix(directory, "earlier", |_| true).await;
     call_counter(directory, "first", &url, "addEvent").await;
     let manifest = wait_until("the commit is in a checkpoint that its epoch record shows", async || {
