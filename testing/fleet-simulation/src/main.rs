@@ -177,6 +177,7 @@ async fn restart_site(fleet: &mut Fleet, nodes: &[usize]) -> Convergence {
 async fn run_experiment(arguments: Arguments) {
     let Arguments { hosts: host_count, sites: site_count, seed, no_faults, .. } = arguments;
     let config = FleetConfig {
+        stores_replicas: true,
         host_count,
         site_count,
         entities_per_host: 64,
