@@ -163,3 +163,11 @@ One run each of `pindb-fleet-simulation --hosts 24 --sites 8 --store-gets-per-se
 | 220 | 22,000 | 1.4 s | 21.3 s | 6.3 s |
 
 So a cold start on a throttled object store had regressed. [Its bug](bugs/throttled_cold_start_is_slow.md) has the later fix and its figures.
+
+A further model that had not written them read the next three changes, and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `commands_report_each_kind_of_damaged_object` | After a failure, its wait for the claims no longer counts the logs' epoch records. | As strict, with the same assertions. |
+| `cluster_recovers_after_an_overload_of_all_nodes` | After it [failed with replicas](bugs/replicas_exceed_request_limit.md), all fleet tests run without them again. | As strict as at 7e6366f, but **weaker than with replicas, and not justified**: the test was right, and its expected failure is ignored. The request rate needs a fix, and the tests need replicas. |
+| Three tests in event_blocks.rs | Expected failures, since [their fix was undone](bugs/block_admits_call_of_same_turn.md) | **Weaker:** any failed comparison satisfies them, and their later inputs do not run. Undoing the fix is justified. |
