@@ -154,6 +154,8 @@ export interface Host {
   reportCancelledCall(callId: number, isCausedByOtherCall: boolean): void;
 
   // writes.rs
+  /** Returns a number that changes with each turn, write and rollback of a savepoint. */
+  getStorageVersion(): number;
   getWriteCount(): number;
   /** Whether one of those is not a message or a request. */
   hasStorageWrites(): boolean;

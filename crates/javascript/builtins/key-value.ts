@@ -16,6 +16,14 @@ export interface ListOptions {
 }
 
 type Entry = [key: string, value: unknown];
+type Row = { key: string; value: string };
+
+/** Selects up to `maxCount` of the rows that follow `lastKey`, or of the first rows if that is `undefined`. */
+type RangeReader = (lastKey: string | undefined, maxCount: number) => Row[];
+
+/** `list` doubles the number of rows that it reads ahead, up to this count and about this length of their values. */
+const MAX_BATCH_ROW_COUNT = 128;
+const MAX_BATCH_LENGTH = 256 << 10;
 
 export class KeyValueStorage {
   readonly #sql: SqlStorage;
@@ -51,22 +59,44 @@ export class KeyValueStorage {
     return cursor !== undefined && cursor.rowsWritten > 0;
   }
 
-  /** Reads each entry when the iteration reaches it, so a loop sees its own changes of later keys. */
+  /** Discards the rows that it has read ahead if storage may have changed, so a loop sees its own changes of later keys. */
   list(options?: ListOptions): Iterable<Entry> {
-    const readEntries = this.#openRange(options);
+    const [readRows, limit] = this.#openRange(options);
+    let remainingCount = limit;
+    let lastKey: string | undefined;
+    let batch: Row[] = [];
+    let index = 0;
+    let batchVersion = NaN;
     return Iterator.from<Entry>({
       next: (): IteratorResult<Entry, undefined> => {
-        const [value] = readEntries(1);
-        return value === undefined ? { done: true, value } : { done: false, value };
+        if (remainingCount === 0) return { done: true, value: undefined };
+        const version = host.getStorageVersion();
+        if (version !== batchVersion || index === batch.length) {
+          const rowCount = version === batchVersion ? computeNextBatchSize(batch) : 1;
+          batch = readRows(lastKey, Math.min(rowCount, remainingCount));
+          index = 0;
+          batchVersion = version;
+          if (batch.length === 0) {
+            remainingCount = 0;
+            return { done: true, value: undefined };
+          }
+        }
+        const row = batch[index];
+        const value = parseRow(row);
+        index++;
+        remainingCount--;
+        lastKey = row.key;
+        return { done: false, value };
       },
     });
   }
 
   listEntries(options?: ListOptions): Entry[] {
-    return this.#openRange(options)(Infinity);
+    const [readRows, limit] = this.#openRange(options);
+    return readRows(undefined, limit).map(parseRow);
   }
 
-  #openRange(listOptions?: ListOptions): (maxCount: number) => Entry[] {
+  #openRange(listOptions?: ListOptions): [readRows: RangeReader, limit: number] {
     const options = convertToOptions(listOptions);
     const [start, startAfter, end, prefix] = [
       options.start,
@@ -83,25 +113,34 @@ export class KeyValueStorage {
     const range = `key >= max(?1, ?2, ifnull(?3, '')) AND key IS NOT ?3 AND key < min(?1 || x'ff', ifnull(?4, x'ff'))`;
     const isReversed = Boolean(options.reverse);
     const clauses = `${range} ORDER BY key ${isReversed ? "DESC" : "ASC"} LIMIT ?5`;
-    let remainingCount = limit ?? 2 ** 31;
-    let lastKey = isReversed ? end : startAfter;
-    return (maxCount) => {
-      if (remainingCount === 0) return [];
-      const bounds = isReversed ? [startAfter, lastKey] : [lastKey, end];
-      const bindings = [prefix ?? "", start ?? "", ...bounds, Math.min(maxCount, remainingCount)];
-      const entries = this.#selectEntries(clauses, bindings);
-      remainingCount = entries.length === 0 ? 0 : remainingCount - entries.length;
-      lastKey = entries.at(-1)?.[0];
-      return entries;
+    const readRows: RangeReader = (lastKey, maxCount) => {
+      const bounds = isReversed ? [startAfter, lastKey ?? end] : [lastKey ?? startAfter, end];
+      return this.#selectRows(clauses, [prefix ?? "", start ?? "", ...bounds, maxCount]);
     };
+    return [readRows, limit ?? 2 ** 31];
   }
 
   #selectEntries(clauses: string, bindings: unknown[]): Entry[] {
+    return this.#selectRows(clauses, bindings).map(parseRow);
+  }
+
+  #selectRows(clauses: string, bindings: unknown[]): Row[] {
     const rows = runIfTableExists(() =>
       this.#sql.exec(`SELECT key, value FROM __kv WHERE ${clauses}`, ...bindings).toArray(),
     );
-    return (rows ?? []).map((row) => [row.key as string, deserializeValue(row.value as string)]);
+    return (rows ?? []) as Row[];
   }
+}
+
+function parseRow({ key, value }: Row): Entry {
+  return [key, deserializeValue(value)];
+}
+
+function computeNextBatchSize(batch: Row[]): number {
+  let totalLength = 1;
+  for (const { value } of batch) totalLength += value.length;
+  const fittingCount = Math.ceil((MAX_BATCH_LENGTH * batch.length) / totalLength);
+  return Math.min(2 * batch.length, fittingCount, MAX_BATCH_ROW_COUNT);
 }
 
 function serializeEntry(key: string, value: unknown): string {

@@ -36,6 +36,8 @@ pub(super) struct Scope<'a> {
     pub write_count: usize,
     /// The part of `write_count` that is messages and requests.
     pub message_count: usize,
+    /// See `host.getStorageVersion`. A write or a rollback clears it.
+    pub storage_version: Option<u64>,
     pub rejections: UnhandledRejections,
     pub direct_call: Option<DirectPhase>,
     panic_payload: Option<Box<dyn Any + Send>>,
@@ -92,6 +94,7 @@ pub(crate) fn run_in_scope<'a, T>(
         output: TurnOutput::default(),
         write_count: 0,
         message_count: 0,
+        storage_version: None,
         rejections: UnhandledRejections::default(),
         direct_call: None,
         panic_payload: None,

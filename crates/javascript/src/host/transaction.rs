@@ -34,6 +34,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("beginSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.begin_savepoint()))?;
     host.define("releaseSavepoint", |ctx: Ctx<'js>| with_turn(&ctx, |turn| turn.release_savepoint()))?;
     host.define("rollBackSavepoint", |ctx: Ctx<'js>, keeps_outputs: bool| {
+        with_scope(|scope| scope.storage_version = None);
         with_turn(&ctx, |turn| {
             if keeps_outputs {
                 turn.keep_savepoint_outputs();

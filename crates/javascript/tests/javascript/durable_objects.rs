@@ -107,3 +107,41 @@ async fn key_value_iteration_sees_changes_of_later_keys() {
     );
     assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!(["a1", "c5", "e1", "c5", 9, 9]));
 }
+
+#[tokio::test]
+async fn key_value_iteration_reads_ahead_only_until_storage_changes() {
+    let host = start_durable_object(
+        "kv = this.ctx.storage.kv;
+         fill() { for (let index = 1000; index < 2000; index++) this.kv.put(`${index}`, 0); }
+         countQueries() {
+           const { exec } = this.sql;
+           let queryCount = 0;
+           this.sql.exec = (...parameters) => (queryCount++, exec.apply(this.sql, parameters));
+           const keys = [...this.kv.list()].map(([key]) => +key);
+           const reversedKeys = [...this.kv.list({ reverse: true, limit: 900 })].map(([key]) => +key);
+           delete this.sql.exec;
+           const isOrdered = keys.every((key, index) => key === 1000 + index)
+             && reversedKeys.every((key, index) => key === 1999 - index);
+           return [keys.length, reversedKeys.length, isOrdered, queryCount];
+         }
+         begin() { this.entries = this.kv.list(); for (let index = 0; index < 20; index++) this.entries.next(); }
+         getNext() { return this.entries.next().value ?? null; }
+         change() { this.kv.put('1020', 1); }
+         readAfterChanges() {
+           const changes = [
+             () => { this.begin(); this.kv.put('1020', 2); },
+             () => { this.begin(); this.sql.exec(`DELETE FROM __kv WHERE key = '1020'`); },
+             () => { try { this.ctx.storage.transactionSync(() => { this.change(); this.begin(); throw 0; }); } catch {} },
+             () => { this.begin(); this.ctx.storage.deleteAll(); },
+           ];
+           return changes.map((change) => (change(), this.getNext()));
+         }",
+    );
+    let call = async |method| call_method(&host, "a", method).await.unwrap();
+    call("fill").await;
+    assert_eq!(call("countQueries").await, json!([1000, 900, true, 29]));
+    call("begin").await;
+    call("change").await;
+    assert_eq!(call("getNext").await, json!(["1020", 1]));
+    assert_eq!(call("readAfterChanges").await, json!([["1020", 2], ["1021", 0], ["1021", 0], null]));
+}
