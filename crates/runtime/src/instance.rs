@@ -88,6 +88,8 @@ pub(crate) struct PendingOperation {
     pub due_time: Option<Instant>,
     /// See [`crate::Turn::set_operation_blocked`].
     pub is_blocked: Option<bool>,
+    /// For an entity call, the [`Caller::call_id`] with which it names this instance.
+    pub sending_call_id: Option<CallId>,
     /// The call whose event began the chain of turns that started the operation.
     pub origin_call_id: Option<CallId>,
 }
@@ -174,13 +176,15 @@ impl Activity {
         outer_callers.iter().copied().chain([caller]).collect()
     }
 
-    /// Whether a running handler of the instance has caused `job`, which is then a part of that handler.
+    /// Whether a running handler or an unfinished entity call of the instance has caused `job`, which is then a part of it.
     fn is_callback(&self, job: &Job) -> bool {
         let Job::Request(request) = job else { return false };
         request.callers.iter().any(|caller| {
+            let call_id = CallId(caller.call_id);
             Some(caller.instance_id) == self.caller_id
                 && (self.first_background_call_id.is_some()
-                    || self.calls.contains_key(&CallId(caller.call_id)))
+                    || self.calls.contains_key(&call_id)
+                    || self.operations.values().any(|operation| operation.sending_call_id == Some(call_id)))
         })
     }
 

@@ -241,10 +241,14 @@ impl<'a> ActiveTurn<'a> {
             }
             return Err(refusal);
         }
-        // The fields may keep changes of a call that is `not_applied`, so only another call keeps the instance alive.
+        // The fields may keep changes of a call that is `not_applied`, so only another call keeps the instance alive,
+        // or an operation if the refused calls have left nothing in it.
         if let Some(refusal) = self.get_transient_refusal()
             && !answers.is_empty()
             && answers.len() >= self.activity.calls.len()
+            && (self.activity.operations.is_empty()
+                || self.activity.has_stale_fields
+                || !self.activity.calls.values().all(|call| call.is_discarded && call.responder.is_some()))
         {
             return Err(refusal);
         }
@@ -275,8 +279,7 @@ impl<'a> ActiveTurn<'a> {
         let had_effect = call.may_have_had_effect(self.activity.effect_count);
         call.has_written = had_effect || has_changes;
         let later_ids = (Bound::Excluded(OperationId(answer.call_id.0)), Bound::Unbounded);
-        let needs_no_reset = call.is_discarded && call.fingerprint.is_some();
-        let has_unfinished_work = !needs_no_reset
+        let has_unfinished_work = !call.is_discarded
             && ((answer.has_queued_work && answer.result.is_err())
                 || self.activity.operations.range(later_ids).next().is_some());
         // A success that leaves work or its result in the instance's memory must not become `not_applied` if its
@@ -417,6 +420,11 @@ impl<'a> ActiveTurn<'a> {
         Ok(OperationId(host.allocate_id()))
     }
 
+    /// No call has the id 0, which stands for code outside all calls, such as a constructor's timer.
+    fn get_sending_call_id(&self) -> CallId {
+        self.sending_call_id.unwrap_or(CallId(0))
+    }
+
     /// Registers an operation, and returns the future that runs it and reports its completion.
     fn register_operation(
         &mut self,
@@ -435,6 +443,7 @@ impl<'a> ActiveTurn<'a> {
                 kind,
                 due_time: None,
                 is_blocked: None,
+                sending_call_id: (kind == OperationKind::EntityCall).then(|| self.get_sending_call_id()),
                 origin_call_id: self.activity.origin_call_id,
             }),
         );
@@ -728,8 +737,7 @@ impl Turn for ActiveTurn<'_> {
             .ok_or_else(|| EntityError::new("this host cannot call other entities"))?;
         let call =
             self.store.slot.partition.outgoing_streams.begin_call(self.store.slot, key, self.call_depth + 1);
-        let callers = (self.sending_call_id)
-            .map_or_else(Box::default, |call_id| self.activity.list_callers(call_id, call.get_unique_id()));
+        let callers = self.activity.list_callers(self.get_sending_call_id(), call.get_unique_id());
         let method = method.to_owned();
         let is_read_only = self.read_only_call_id.is_some();
         let operation = async move {

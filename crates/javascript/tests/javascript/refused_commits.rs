@@ -133,6 +133,29 @@ async fn timer_does_not_keep_the_fields_of_a_call_that_the_log_refuses() {
 }
 
 #[tokio::test]
+async fn timer_outlives_a_call_that_the_log_refuses() {
+    for statement in ["", "await scheduler.wait(1)", "await this.env.Test.getByName('b').readLog()"] {
+        let members = format!(
+            "count = 0; flushed = Promise.withResolvers();
+             startTimer() {{ this.timer = setInterval(() => this.isDue && this.flushed.resolve(this.count), 1); }}
+             waitForTimer() {{ this.isDue = true; return this.timer === undefined ? 'reset' : this.flushed.promise; }}
+             async run() {{ this.append(++this.count); {statement}; }}"
+        );
+        for host in [start_class(&members), start_durable_object(&members)] {
+            call_method(&host, "a", "startTimer").await.unwrap();
+            refuse_call(&host).await;
+            host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
+            let error = call_method(&host, "a", "run").await.unwrap_err();
+            assert_eq!((error.code, error.outcome), (ErrorCode::ArchiveBacklog, Outcome::NotApplied));
+            host.log.set_refusal(None);
+            assert_eq!(call_method(&host, "a", "waitForTimer").await.unwrap(), 0, "{statement}");
+            host.execute_json(create_keyed_request("run")).await.unwrap();
+            assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([1]), "{statement}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn durable_object_is_reset_when_its_writes_are_refused() {
     for (statement, code) in REFUSED_STATEMENTS {
         let members = format!(

@@ -47,3 +47,27 @@ async fn callback_admits_no_earlier_call_of_its_sender_to_stale_fields() {
         assert_eq!(call_method(&host, "b", "readAndRelease").await, Ok(json!([[], []])));
     });
 }
+
+#[tokio::test]
+async fn instance_with_stale_fields_accepts_the_callback_of_work_that_no_call_awaits() {
+    for start in [
+        "start() { this.book(); }",
+        "start() { setTimeout(() => this.book()); }",
+        "start() {} timer = this.ctx.id.name === 'a' && setTimeout(() => this.book());",
+    ] {
+        let host = start_class(&format!(
+            "{MEMBERS} {start} charging = Promise.withResolvers();
+             async book() {{ await this.getStub('b').charge(); this.append('finished'); }}
+             async charge() {{
+               this.append(0); this.charging.resolve(); await this.gate.promise; await this.getStub('a').append('paid');
+             }}
+             waitForCharge() {{ return this.readLog().length || this.charging.promise; }}"
+        ));
+        call_method(&host, "a", "start").await.unwrap();
+        call_method(&host, "b", "waitForCharge").await.unwrap();
+        call_method(&host, "a", "fail").await.unwrap_err();
+        call_method(&host, "b", "release").await.unwrap();
+        assert_eq!(call_method(&host, "a", "readLog").await, Ok(json!(["paid", "finished"])), "{start}");
+        assert_eq!(call_method(&host, "a", "getValues").await, Ok(json!([])), "{start}");
+    }
+}
