@@ -6,6 +6,7 @@
 
 import type { Section } from "./gate.ts";
 import { host } from "./host.ts";
+import type { KeyReads } from "./key-conflicts.ts";
 import type { Session } from "./session.ts";
 import type { NestedStep, StepAttempt } from "./steps.ts";
 
@@ -49,6 +50,9 @@ export interface Handler {
   hasFailedWrite?: boolean;
   /** Whether its event is the close of a WebSocket, which no rollback undoes. */
   isSocketClose?: boolean;
+  /** Valid in the turn `keyReadTurnId`. */
+  keyReads?: KeyReads;
+  keyReadTurnId?: number;
   /** By name. It is set once the handler has begun any step. */
   nestedSteps?: Map<string, NestedStep>;
 }

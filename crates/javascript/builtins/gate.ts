@@ -3,6 +3,7 @@
 import { type Context, getContext, type Handler, setContext } from "./context.ts";
 import { abortInstance } from "./errors.ts";
 import { host } from "./host.ts";
+import type { KeyReads } from "./key-conflicts.ts";
 import { getSession, type Operation, type Session } from "./session.ts";
 
 /** Cloudflare resets an object whose callback takes longer. */
@@ -17,6 +18,7 @@ interface SectionQueue {
 export interface Section extends SectionQueue {
   handler: Handler;
   parent: Section | undefined;
+  keyReads?: KeyReads;
 }
 
 export interface Gate extends SectionQueue {
@@ -53,7 +55,7 @@ export function isOperationBlocked(operation: Operation): boolean {
 }
 
 /** Returns `section` or its nearest ancestor, whichever has not finished. */
-function findOpenSection(gate: Gate, section: Section | undefined): Section | undefined {
+export function findOpenSection(gate: Gate, section: Section | undefined): Section | undefined {
   while (section !== undefined && !gate.sections.has(section)) section = section.parent;
   return section;
 }

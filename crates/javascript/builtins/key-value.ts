@@ -3,6 +3,7 @@
 import { deserializeValue, serializeValue } from "./clone.ts";
 import { recordFailedWrite } from "./fields.ts";
 import { host } from "./host.ts";
+import { checkKeyWrite, recordKeyRead } from "./key-conflicts.ts";
 import { isKeyValueTableMissing, type SqlStorage } from "./sql.ts";
 import { convertToOptions } from "./web-idl.ts";
 
@@ -34,19 +35,24 @@ export class KeyValueStorage {
 
   get(key: string): unknown {
     if (arguments.length === 0) throw new TypeError("get() requires a key");
-    return this.#selectEntries("key = ?", [`${key}`])[0]?.[1];
+    const json = this.#selectValue((key = `${key}`));
+    recordKeyRead(key);
+    return json === undefined ? undefined : deserializeValue(json);
   }
 
   getEntries(keys: string[]): Entry[] {
-    return this.#selectEntries("key IN (SELECT atom FROM json_each(?)) ORDER BY key", [
-      JSON.stringify(keys.map((key) => `${key}`)),
-    ]);
+    keys = keys.map((key) => `${key}`);
+    const rows = this.#selectRows("key IN (SELECT atom FROM json_each(?)) ORDER BY key", [JSON.stringify(keys)]);
+    for (const key of keys) recordKeyRead(key);
+    return rows.map(readEntry);
   }
 
   put(key: string, value: unknown): void {
     const json = serializeEntry(key, value);
+    key = `${key}`;
+    checkKeyWrite(key, json, () => this.#selectValue(key));
     const insertEntry = (): unknown =>
-      this.#sql.exec("INSERT OR REPLACE INTO __kv VALUES (?, ?)", `${key}`, json);
+      this.#sql.exec("INSERT OR REPLACE INTO __kv VALUES (?, ?)", key, json);
     if (runIfTableExists(insertEntry) !== undefined) return;
     this.#sql.exec("CREATE TABLE __kv (key TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID");
     insertEntry();
@@ -54,7 +60,9 @@ export class KeyValueStorage {
 
   delete(key: string): boolean {
     if (arguments.length === 0) throw new TypeError("delete() requires a key");
-    const cursor = runIfTableExists(() => this.#sql.exec("DELETE FROM __kv WHERE key = ?", `${key}`));
+    key = `${key}`;
+    checkKeyWrite(key, undefined, () => this.#selectValue(key));
+    const cursor = runIfTableExists(() => this.#sql.exec("DELETE FROM __kv WHERE key = ?", key));
     if (cursor === undefined) host.recordRequestedWrite();
     return cursor !== undefined && cursor.rowsWritten > 0;
   }
@@ -82,7 +90,7 @@ export class KeyValueStorage {
           }
         }
         const row = batch[index];
-        const value = parseRow(row);
+        const value = readEntry(row);
         index++;
         remainingCount--;
         lastKey = row.key;
@@ -93,7 +101,7 @@ export class KeyValueStorage {
 
   listEntries(options?: ListOptions): Entry[] {
     const [readRows, limit] = this.#openRange(options);
-    return readRows(undefined, limit).map(parseRow);
+    return readRows(undefined, limit).map(readEntry);
   }
 
   #openRange(listOptions?: ListOptions): [readRows: RangeReader, limit: number] {
@@ -120,8 +128,8 @@ export class KeyValueStorage {
     return [readRows, limit ?? 2 ** 31];
   }
 
-  #selectEntries(clauses: string, bindings: unknown[]): Entry[] {
-    return this.#selectRows(clauses, bindings).map(parseRow);
+  #selectValue(key: string): string | undefined {
+    return this.#selectRows("key = ?", [key])[0]?.value;
   }
 
   #selectRows(clauses: string, bindings: unknown[]): Row[] {
@@ -132,7 +140,8 @@ export class KeyValueStorage {
   }
 }
 
-function parseRow({ key, value }: Row): Entry {
+function readEntry({ key, value }: Row): Entry {
+  recordKeyRead(key);
   return [key, deserializeValue(value)];
 }
 

@@ -1,7 +1,6 @@
 //! What a `blockConcurrencyWhile` callback can await, and what its failure leaves behind.
 
 use pindb_runtime::ErrorCode;
-use pindb_runtime::testing::TestHost;
 use serde_json::json;
 
 use crate::support::*;
@@ -107,103 +106,5 @@ async fn timer_that_a_call_races_against_its_callback_fires_and_its_other_timers
              }}"
         ));
         assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!(["timeout", []]), "{race}");
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "assertion `left == right` failed")]
-async fn callback_starts_after_the_other_calls_of_its_turn() {
-    for deposit in [
-        "await this.add(this.ctx.storage, 10)",
-        "await this.ctx.storage.transaction((storage) => this.add(storage, 10))",
-        "await this.ctx.blockConcurrencyWhile(() => scheduler.wait(1)); await this.add(this.ctx.storage, 10)",
-    ] {
-        let members = format!(
-            "ready = Promise.withResolvers();
-             async add(storage, amount, delayMs) {{
-               if (!delayMs) await storage.get('isFrozen');
-               const balance = await storage.get('balance') ?? 0;
-               if (delayMs) await scheduler.wait(delayMs);
-               await storage.put('balance', balance + amount);
-             }}
-             async addInBlock() {{
-               await this.ready.promise;
-               await this.ctx.blockConcurrencyWhile(() => this.add(this.ctx.storage, 100, 1));
-             }}
-             async deposit() {{ await this.ready.promise; {deposit}; }}
-             start() {{ this.ready.resolve(); }}
-             getBalance() {{ return this.ctx.storage.get('balance'); }}"
-        );
-        for methods in [["addInBlock", "deposit", "start"], ["deposit", "addInBlock", "start"]] {
-            for host in [start_class(&members), start_durable_object(&members)] {
-                let calls = methods.map(|method| call_method(&host, "a", method));
-                futures::future::try_join_all(calls).await.unwrap();
-                assert_eq!(
-                    call_method(&host, "a", "getBalance").await.unwrap(),
-                    110,
-                    "{deposit}, {methods:?}"
-                );
-            }
-        }
-    }
-}
-
-/// Calls `first` and `second`, resumes both in one turn, and returns the log.
-async fn run_in_one_turn(start_host: fn(&str) -> TestHost, members: &str) -> serde_json::Value {
-    let host = start_host(&format!(
-        "ready = Promise.withResolvers(); start() {{ this.ready.resolve(); }} {members}"
-    ));
-    let calls = ["first", "second", "start"].map(|method| call_method(&host, "a", method));
-    futures::future::try_join_all(calls).await.unwrap();
-    call_method(&host, "a", "readLog").await.unwrap()
-}
-
-#[tokio::test]
-#[should_panic(expected = "assertion `left == right` failed")]
-async fn transaction_of_a_durable_object_follows_an_earlier_block() {
-    for (awaited, expected) in [("0", [1, 2]), ("scheduler.wait(1)", [1, 2]), ("this.transaction", [2, 1])] {
-        let members = format!(
-            "async first() {{
-               await this.ready.promise;
-               await this.ctx.blockConcurrencyWhile(async () => {{ await {awaited}; this.append(1); }});
-             }}
-             async second() {{
-               await this.ready.promise;
-               await (this.transaction = this.ctx.storage.transaction(async () => this.append(2)));
-             }}"
-        );
-        assert_eq!(run_in_one_turn(start_durable_object, &members).await, json!(expected), "{awaited}");
-    }
-}
-
-#[tokio::test]
-#[should_panic(expected = "assertion `left == right` failed")]
-async fn callback_starts_after_a_call_that_its_handler_wakes_and_before_its_own_transaction() {
-    let members = "async first() {
-          this.tail = this.ready.promise.then().then().then();
-          await this.ready.promise;
-          await Promise.all([
-            this.ctx.blockConcurrencyWhile(() => this.append(2)),
-            this.ctx.storage.transaction(async () => this.append(3)),
-          ]);
-        }
-        async second() { await this.tail; this.append(1); }";
-    for start_host in [start_class, start_durable_object] {
-        assert_eq!(run_in_one_turn(start_host, members).await, json!([1, 2, 3]));
-    }
-}
-
-#[tokio::test]
-async fn callback_loads_a_field_before_a_later_transaction_reads_it() {
-    let members = "async first() {
-          await this.ready.promise;
-          await this.ctx.blockConcurrencyWhile(async () => { this.value = await this.ctx.storage.get('value') ?? 1; });
-        }
-        async second() {
-          await this.ready.promise;
-          await this.ctx.storage.transaction(async () => this.append(this.value ?? 0));
-        }";
-    for start_host in [start_class, start_durable_object] {
-        assert_eq!(run_in_one_turn(start_host, members).await, json!([1]));
     }
 }

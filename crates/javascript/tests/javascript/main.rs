@@ -2,6 +2,7 @@
 
 mod allocation_failures;
 mod background_fields;
+mod block_conflicts;
 mod call_order;
 mod concurrent_calls;
 mod crashes;

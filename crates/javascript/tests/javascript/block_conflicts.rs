@@ -1,0 +1,206 @@
+//! A `blockConcurrencyWhile` callback, and the other calls that resume in its turn.
+
+use futures::future::join_all;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{CallError, Outcome};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+const START_FUNCTIONS: [fn(&str) -> TestHost; 2] = [start_class, start_durable_object];
+
+const MEMBERS: &str = "ready = Promise.withResolvers(); storage = this.ctx.storage;
+    start() { this.ready.resolve(); }
+    block(callback) { return this.ctx.blockConcurrencyWhile(callback); }
+    async add(storage, amount, wait) {
+      const balance = await storage.get('balance') ?? 0;
+      await wait?.();
+      await storage.put('balance', balance + amount);
+    }
+    getBalance() { return this.storage.kv.get('balance') ?? 0; }";
+
+/// Resumes `methods` of `Test/<name>` in one turn, and returns their results.
+async fn run_in_one_turn(host: &TestHost, name: &str, methods: &[&str]) -> Vec<Result<Value, CallError>> {
+    let calls = methods.iter().chain(&["start"]).map(|method| call_method(host, name, method));
+    join_all(calls).await[..methods.len()].to_vec()
+}
+
+/// Resumes two calls in one turn, which must succeed. Returns the value of `expression` in a later call.
+async fn run_bodies(start_host: fn(&str) -> TestHost, [first, second]: [&str; 2], expression: &str) -> Value {
+    let host = start_host(&format!(
+        "{MEMBERS} tail = this.ready.promise.then().then().then();
+         async first() {{ await this.ready.promise; {first}; }}
+         async second() {{ await this.ready.promise; {second}; }}
+         evaluate() {{ return {expression}; }}"
+    ));
+    for result in run_in_one_turn(&host, "a", &["first", "second"]).await {
+        result.unwrap_or_else(|error| panic!("{error}: {first}; {second}"));
+    }
+    call_method(&host, "a", "evaluate").await.unwrap()
+}
+
+/// Generates the body of a call that adds `amount`. Two plain deposits would also race without a block.
+fn generate_deposit(rng: &mut StdRng, amount: u64, is_plain: bool) -> String {
+    let mut choose = |choices: &[&'static str]| choices[rng.random_range(0..choices.len())];
+    let chain = choose(&["", ".then()", ".catch(() => {}).finally(() => {})", ".then().then().then()"]);
+    let prefix = choose(&["", "await 0", "await this.storage.get('isFrozen')", "await this.block(() => 0)"]);
+    let wait = choose(&["undefined", "() => this.storage.get('limit')", "() => Promise.resolve().then().then()"]);
+    let block_wait = choose(&[wait, "() => scheduler.wait(1)", "() => this.storage.sync()"]);
+    let suffix = choose(&["", ".finally(() => {})", ".catch((error) => { throw error; })"]);
+    let deposit = match rng.random_range(0..4) {
+        _ if is_plain => format!("this.add(this.storage, {amount}, {wait})"),
+        0 => format!("this.storage.transaction((storage) => this.add(storage, {amount}, {wait}))"),
+        1 => format!("this.block(() => this.storage.transaction((storage) => this.add(storage, {amount}, {wait})))"),
+        _ => format!("this.block(() => this.add(this.storage, {amount}, {block_wait}))"),
+    };
+    format!("await this.ready.promise{chain}; {prefix}; await {deposit}{suffix};")
+}
+
+#[tokio::test]
+async fn no_acknowledged_update_of_a_key_is_lost() {
+    const CALL_COUNT: usize = 3;
+    let programs = Vec::from_iter((0..300).map(|seed| {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let plain_index = rng.random_range(0..=CALL_COUNT);
+        String::from_iter((0..CALL_COUNT).map(|index| {
+            let body = generate_deposit(&mut rng, 1 << index, index == plain_index);
+            format!("async deposit{seed}_{index}() {{ {body} }}\n")
+        }))
+    }));
+    for start_host in START_FUNCTIONS {
+        let host = start_host(&format!("{MEMBERS} {}", programs.concat()));
+        let mut conflict_count = 0;
+        for (seed, program) in programs.iter().enumerate() {
+            let name = seed.to_string();
+            let methods: [_; CALL_COUNT] = std::array::from_fn(|index| format!("deposit{seed}_{index}"));
+            let results = run_in_one_turn(&host, &name, &methods.each_ref().map(String::as_str)).await;
+            let balance = call_method(&host, &name, "getBalance").await.unwrap().as_u64().unwrap();
+            for (index, result) in results.iter().enumerate() {
+                let is_stored = balance & (1 << index) != 0;
+                let is_correct = match result {
+                    Ok(_) => is_stored,
+                    Err(error) => error.outcome == Outcome::Unknown || !is_stored,
+                };
+                assert!(is_correct, "call {index} contradicts the balance {balance}:\n{program}{results:#?}");
+            }
+            let messages = Vec::from_iter(results.into_iter().filter_map(|result| Some(result.err()?.message)));
+            if !messages.is_empty() {
+                assert_contains(&messages.concat(), "would lose an update");
+                conflict_count += 1;
+            }
+        }
+        assert!((10..200).contains(&conflict_count), "{conflict_count} programs had a conflict");
+    }
+}
+
+#[tokio::test]
+async fn write_that_loses_no_update_is_not_refused() {
+    let read = "await this.storage.get('balance'); await scheduler.wait(1);";
+    let deposit = "await this.add(this.storage, 10)";
+    for (callback, second, expected) in [
+        ("await this.storage.put('other', 1)", deposit, 10),
+        ("await this.add(this.storage, 100)", deposit, 110),
+        ("try { await this.storage.put('balance', 1); } catch { await this.add(this.storage, 100); }", deposit, 110),
+        ("await this.storage.put('balance', 100)", "await this.storage.get('balance')", 100),
+        ("await this.storage.put('balance', ++this.count)", "await this.storage.put('balance', this.count = 1)", 2),
+        (
+            "await this.storage.put('balance', 100)",
+            "await this.storage.transaction(async (storage) => { await this.add(storage, 10); storage.rollback(); })",
+            100,
+        ),
+    ] {
+        let first = format!("await this.block(async () => {{ {read} {callback}; }})");
+        for start_host in START_FUNCTIONS {
+            let balance = run_bodies(start_host, [&first, second], "this.getBalance()").await;
+            assert_eq!(balance, expected, "{callback}; {second}");
+        }
+    }
+}
+
+/// This forbids delaying the callback until the other calls of its turn have run.
+#[tokio::test]
+async fn callback_loads_a_field_before_a_later_transaction_reads_it() {
+    let bodies = [
+        "await this.block(async () => { this.value = await this.storage.get('value') ?? 1; })",
+        "await this.storage.transaction(async () => this.append(this.value ?? 0))",
+    ];
+    for start_host in START_FUNCTIONS {
+        assert_eq!(run_bodies(start_host, bodies, "this.readLog()").await, json!([1]));
+    }
+}
+
+/// This forbids holding the other calls back until the callback has ended.
+#[tokio::test]
+async fn call_of_the_same_turn_reads_a_key_before_the_callback_deletes_it() {
+    let bodies = [
+        "this.storage.put('result', 1);
+         await this.block(async () => {
+           await this.storage.get('result'); await scheduler.wait(1); await this.storage.delete('result');
+         })",
+        "await this.tail; this.append(await this.storage.get('result') ?? 0)",
+    ];
+    for start_host in START_FUNCTIONS {
+        assert_eq!(run_bodies(start_host, bodies, "this.readLog()").await, json!([1]));
+    }
+}
+
+/// Returns the log of a callback that awaits `awaited`, and of another call's later transaction.
+async fn run_block_and_transaction(awaited: &str) -> Value {
+    let first = format!("await this.block(async () => {{ await {awaited}; this.append(1); }})");
+    let second = "await (this.transaction = this.storage.transaction(async () => this.append(2)))";
+    run_bodies(start_durable_object, [&first, second], "this.readLog()").await
+}
+
+#[tokio::test]
+async fn transaction_follows_an_earlier_callback_unless_that_awaits_it() {
+    assert_eq!(run_block_and_transaction("0").await, json!([1, 2]));
+    assert_eq!(run_block_and_transaction("this.transaction").await, json!([2, 1]));
+}
+
+// The remaining tests show a known issue.
+
+#[tokio::test]
+#[should_panic(expected = "the log is [2,1]")]
+async fn transaction_of_a_durable_object_follows_an_earlier_block() {
+    let log = run_block_and_transaction("scheduler.wait(1)").await;
+    assert_eq!(log, json!([1, 2]), "the log is {log}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the log is [2,1,3]")]
+async fn callback_starts_after_a_call_that_its_handler_wakes_and_before_its_own_transaction() {
+    let bodies = [
+        "await Promise.all([this.block(() => this.append(2)), this.storage.transaction(async () => this.append(3))])",
+        "await this.tail; this.append(1)",
+    ];
+    let log = run_bodies(start_class, bodies, "this.readLog()").await;
+    assert_eq!(log, json!([1, 2, 3]), "the log is {log}");
+}
+
+#[tokio::test]
+#[should_panic(expected = "would lose an update")]
+async fn both_updates_of_a_key_succeed() {
+    let bodies = [
+        "await this.block(() => this.add(this.storage, 100, () => scheduler.wait(1)))",
+        "await this.add(this.storage, 10)",
+    ];
+    assert_eq!(run_bodies(start_class, bodies, "this.getBalance()").await, 110);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the log is [100]")]
+async fn callback_keeps_the_sql_update_of_a_call_of_its_turn() {
+    let bodies = [
+        "this.append(0);
+         await this.block(async () => {
+           const [balance] = this.readLog();
+           await scheduler.wait(1);
+           this.sql.exec('UPDATE log SET value = ?', balance + 100);
+         })",
+        "await this.tail; this.sql.exec('UPDATE log SET value = value + 10')",
+    ];
+    let log = run_bodies(start_class, bodies, "this.readLog()").await;
+    assert_eq!(log, json!([110]), "the log is {log}");
+}
