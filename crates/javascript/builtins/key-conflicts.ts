@@ -73,7 +73,9 @@ export function checkKeyWrite(key: string, value: StoredValue, selectValue: () =
   const reads = getCurrentReads();
   if (!reads.has(key)) return;
   const lostWrite = reads.get(key);
-  const concurrentReads = listConcurrentReads().filter((other): other is KeyReads => other?.has(key) === true);
+  const concurrentReads = listConcurrentReads().filter(
+    (other): other is KeyReads => other?.has(key) === true,
+  );
   if (lostWrite === undefined && concurrentReads.length === 0) return;
 
   const previousValue = selectValue();

@@ -42,7 +42,9 @@ export class KeyValueStorage {
 
   getEntries(keys: string[]): Entry[] {
     keys = keys.map((key) => `${key}`);
-    const rows = this.#selectRows("key IN (SELECT atom FROM json_each(?)) ORDER BY key", [JSON.stringify(keys)]);
+    const rows = this.#selectRows("key IN (SELECT atom FROM json_each(?)) ORDER BY key", [
+      JSON.stringify(keys),
+    ]);
     for (const key of keys) recordKeyRead(key);
     return rows.map(readEntry);
   }
@@ -51,8 +53,7 @@ export class KeyValueStorage {
     const json = serializeEntry(key, value);
     key = `${key}`;
     checkKeyWrite(key, json, () => this.#selectValue(key));
-    const insertEntry = (): unknown =>
-      this.#sql.exec("INSERT OR REPLACE INTO __kv VALUES (?, ?)", key, json);
+    const insertEntry = (): unknown => this.#sql.exec("INSERT OR REPLACE INTO __kv VALUES (?, ?)", key, json);
     if (runIfTableExists(insertEntry) !== undefined) return;
     this.#sql.exec("CREATE TABLE __kv (key TEXT PRIMARY KEY, value TEXT NOT NULL) WITHOUT ROWID");
     insertEntry();

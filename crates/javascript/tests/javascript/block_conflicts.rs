@@ -46,13 +46,16 @@ fn generate_deposit(rng: &mut StdRng, amount: u64, is_plain: bool) -> String {
     let mut choose = |choices: &[&'static str]| choices[rng.random_range(0..choices.len())];
     let chain = choose(&["", ".then()", ".catch(() => {}).finally(() => {})", ".then().then().then()"]);
     let prefix = choose(&["", "await 0", "await this.storage.get('isFrozen')", "await this.block(() => 0)"]);
-    let wait = choose(&["undefined", "() => this.storage.get('limit')", "() => Promise.resolve().then().then()"]);
+    let wait =
+        choose(&["undefined", "() => this.storage.get('limit')", "() => Promise.resolve().then().then()"]);
     let block_wait = choose(&[wait, "() => scheduler.wait(1)", "() => this.storage.sync()"]);
     let suffix = choose(&["", ".finally(() => {})", ".catch((error) => { throw error; })"]);
     let deposit = match rng.random_range(0..4) {
         _ if is_plain => format!("this.add(this.storage, {amount}, {wait})"),
         0 => format!("this.storage.transaction((storage) => this.add(storage, {amount}, {wait}))"),
-        1 => format!("this.block(() => this.storage.transaction((storage) => this.add(storage, {amount}, {wait})))"),
+        1 => format!(
+            "this.block(() => this.storage.transaction((storage) => this.add(storage, {amount}, {wait})))"
+        ),
         _ => format!("this.block(() => this.add(this.storage, {amount}, {block_wait}))"),
     };
     format!("await this.ready.promise{chain}; {prefix}; await {deposit}{suffix};")
@@ -85,7 +88,8 @@ async fn no_acknowledged_update_of_a_key_is_lost() {
                 };
                 assert!(is_correct, "call {index} contradicts the balance {balance}:\n{program}{results:#?}");
             }
-            let messages = Vec::from_iter(results.into_iter().filter_map(|result| Some(result.err()?.message)));
+            let messages =
+                Vec::from_iter(results.into_iter().filter_map(|result| Some(result.err()?.message)));
             if !messages.is_empty() {
                 assert_contains(&messages.concat(), "would lose an update");
                 conflict_count += 1;
@@ -102,9 +106,17 @@ async fn write_that_loses_no_update_is_not_refused() {
     for (callback, second, expected) in [
         ("await this.storage.put('other', 1)", deposit, 10),
         ("await this.add(this.storage, 100)", deposit, 110),
-        ("try { await this.storage.put('balance', 1); } catch { await this.add(this.storage, 100); }", deposit, 110),
+        (
+            "try { await this.storage.put('balance', 1); } catch { await this.add(this.storage, 100); }",
+            deposit,
+            110,
+        ),
         ("await this.storage.put('balance', 100)", "await this.storage.get('balance')", 100),
-        ("await this.storage.put('balance', ++this.count)", "await this.storage.put('balance', this.count = 1)", 2),
+        (
+            "await this.storage.put('balance', ++this.count)",
+            "await this.storage.put('balance', this.count = 1)",
+            2,
+        ),
         (
             "await this.storage.put('balance', 100)",
             "await this.storage.transaction(async (storage) => { await this.add(storage, 10); storage.rollback(); })",
