@@ -36,6 +36,9 @@ pub trait RelaySelector: Send + Sync + 'static {
     /// Returns the preferred ensemble, from memory: at most five live relays on other nodes, none of which is
     /// in `excluded`. It should keep the `current` members unless clearly better ones exist.
     fn select_relays(&self, current: &[NodeInstance], excluded: &[NodeInstance]) -> Vec<NodeInstance>;
+
+    /// Whether the cluster has a relay outside this node's site, even one that is down.
+    fn has_remote_relays(&self) -> bool;
 }
 
 /// The log that this host writes. A node has at most one that has not ended.
@@ -97,7 +100,8 @@ impl HostLog {
             node_context: context,
             sent_byte_counter: metrics::counter!("pindb_log_sent_bytes_total"),
         });
-        log.mark_remote_members(&mut log.writer.lock());
+        let has_remote_relays = log.selector.has_remote_relays();
+        log.mark_remote_members(&mut log.writer.lock(), has_remote_relays);
         register_service(&log.context, Service::LogWriter, &log, |log, sender, message, _| {
             log.update_writer(|writer, now| writer.handle_message(now, sender, message));
         });
@@ -217,9 +221,10 @@ impl HostLog {
                 let log = self.clone();
                 self.context.tasks.spawn(async move {
                     let proposal = log.selector.select_relays(&members, &excluded);
+                    let has_remote_relays = log.selector.has_remote_relays();
                     log.update_writer(|writer, now| {
                         writer.propose_ensemble(now, proposal);
-                        log.mark_remote_members(writer);
+                        log.mark_remote_members(writer, has_remote_relays);
                     });
                 });
             }
@@ -230,8 +235,9 @@ impl HostLog {
         }
     }
 
-    fn mark_remote_members(&self, writer: &mut Writer) {
+    fn mark_remote_members(&self, writer: &mut Writer, has_remote_relays: bool) {
         let NodeContext { network, site, .. } = &self.context;
+        writer.set_has_remote_relays(has_remote_relays);
         writer.mark_remote_members(|node_id| {
             network.get_address(node_id).is_some_and(|peer| peer.site != *site)
         });

@@ -32,8 +32,8 @@ struct SampledBatch(Option<(BatchIndex, Duration)>);
 
 impl SampledBatch {
     fn publish_lag(&mut self, status: &WriterStatus, now: Duration) {
-        self.0.take_if(|(index, _)| *index <= status.commit_index);
-        if status.last_index > status.commit_index {
+        self.0.take_if(|(index, _)| *index <= status.completed_index);
+        if status.last_index > status.completed_index {
             self.0.get_or_insert((status.last_index, now));
         }
         let lag = self.0.map_or(Duration::ZERO, |(_, start_time)| now - start_time);

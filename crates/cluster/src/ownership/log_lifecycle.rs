@@ -72,9 +72,9 @@ async fn start_standbys(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
 
 /// Gives the other nodes of a starting cluster time to join, so that the first ensemble is a good one. After a
 /// restart calls are waiting, so it does not wait long for a missing host.
-async fn wait_for_relays(cluster: &Cluster, is_restart: bool) {
+async fn wait_for_relays(cluster: &Arc<Cluster>, is_restart: bool) {
     let membership = &cluster.membership;
-    let selector = DirectorySelector(membership.clone());
+    let selector = DirectorySelector(cluster.clone());
     let startup_wait = Duration::from_millis(membership.config.startup_wait_ms);
     let deadline = membership.get_time() + 4 * startup_wait;
     loop {
@@ -112,14 +112,17 @@ async fn register_log(cluster: &Cluster) -> Result<LogId, ArchiveError> {
     Ok(log_id)
 }
 
-async fn open_log(cluster: &Cluster, registered_log_id: Option<LogId>) -> Result<Arc<HostLog>, ArchiveError> {
+async fn open_log(
+    cluster: &Arc<Cluster>,
+    registered_log_id: Option<LogId>,
+) -> Result<Arc<HostLog>, ArchiveError> {
     let membership = &cluster.membership;
     let log_id = match registered_log_id {
         Some(log_id) => log_id,
         None => register_log(cluster).await?,
     };
     let (context, archive) = (membership.context.clone(), cluster.archive.clone());
-    let selector = Arc::new(DirectorySelector(membership.clone()));
+    let selector = Arc::new(DirectorySelector(cluster.clone()));
     HostLog::open(context, archive, cluster.log_config.clone(), selector, log_id).await
 }
 

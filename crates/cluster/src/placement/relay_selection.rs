@@ -6,9 +6,9 @@ use std::time::Duration;
 use pindb_protocol::{ENSEMBLE_SIZE, NodeId, NodeInstance, SiteId, WRITE_QUORUM};
 use pindb_replication::RelaySelector;
 
+use crate::Cluster;
 use crate::directory::{Directory, NodeEntry};
 use crate::fact::compute_hash;
-use crate::membership::Membership;
 use crate::node_record::NodeState;
 
 /// Sites whose round trips differ by less than this, or by less than a fifth, are equally near.
@@ -16,11 +16,11 @@ const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(3);
 /// The least loaded of this many relays of a site is chosen.
 const LOAD_CHOICE_COUNT: usize = 3;
 
-pub(crate) struct DirectorySelector(pub Arc<Membership>);
+pub(crate) struct DirectorySelector(pub Arc<Cluster>);
 
 impl RelaySelector for DirectorySelector {
     fn select_relays(&self, current: &[NodeInstance], excluded: &[NodeInstance]) -> Vec<NodeInstance> {
-        let membership = &self.0;
+        let membership = &self.0.membership;
         let selection = Selection {
             directory: &membership.read_directory(),
             host: membership.node_id(),
@@ -29,6 +29,18 @@ impl RelaySelector for DirectorySelector {
             excluded,
         };
         selection.select_relays(membership.get_stable_time())
+    }
+
+    /// An absent node counts as a relay, since its roles are unknown.
+    fn has_remote_relays(&self) -> bool {
+        let membership = &self.0.membership;
+        let has_known_relay = {
+            let directory = membership.read_directory();
+            let sites = directory.iter_sites().filter(|site| **site != membership.context.site);
+            let mut nodes = sites.flat_map(|site| directory.iter_site_nodes(site));
+            nodes.any(|entry| entry.record.is_relay && entry.record.state != NodeState::Removed)
+        };
+        has_known_relay || !self.0.summarize_absent_nodes().1.is_empty()
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use super::fair_queue::ByteCounts;
+use super::member::Member;
 use super::{LogWriter, State, WriterAction};
 use crate::{BatchIndex, LogChange, LogRejection, RelayMessage, SegmentReference};
 
@@ -13,6 +14,8 @@ const PRESSURE_DIVISOR: u64 = 4;
 const PRESSURE_INTERVAL: Duration = Duration::from_millis(50);
 /// The segment interval after a commit was refused for the backlog.
 const REFUSAL_INTERVAL: Duration = Duration::from_millis(500);
+/// The least time between two uploads for records that wait for the archive. It bounds the rate of segments.
+const COMPLETION_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug)]
 pub(super) struct Archiver<T> {
@@ -24,6 +27,8 @@ pub(super) struct Archiver<T> {
     recording_count: usize,
     /// Whether a commit was refused for the backlog since the last upload began.
     pub has_refused_commit: bool,
+    /// When the last upload began.
+    start_time: Duration,
     /// When the next upload is due, if no input arrives before.
     pub upload_time: Option<Duration>,
     pub waiters: VecDeque<(BatchIndex, T)>,
@@ -36,6 +41,7 @@ impl<T> Default for Archiver<T> {
             uploads: VecDeque::new(),
             recording_count: 0,
             has_refused_commit: false,
+            start_time: Duration::ZERO,
             upload_time: None,
             waiters: VecDeque::new(),
         }
@@ -82,6 +88,8 @@ impl<T> LogWriter<T> {
     fn trim(&mut self, archived_index: BatchIndex) {
         assert!(archived_index <= self.commit_index);
         self.tail.trim(archived_index);
+        // Only completed records are released.
+        self.complete_records();
         self.queue.release_archived(archived_index);
         for member in &mut self.membership.members {
             member.advance_durable_index(archived_index);
@@ -108,6 +116,7 @@ impl<T> LogWriter<T> {
             self.archiver.assigned_index = BatchIndex(assigned_index.0 + batches.len() as u64);
             self.archiver.uploads.push_back((self.archiver.assigned_index, None));
             self.archiver.has_refused_commit = false;
+            self.archiver.start_time = now;
             self.actions.push_back(WriterAction::UploadSegment { batches, is_urgent });
         }
     }
@@ -138,7 +147,13 @@ impl<T> LogWriter<T> {
         let is_bulk_load = fragments > (self.config.segment_kib << 10) / 2;
         let has_backlog = is_bulk_load || is_space_short || has_refused_commit || !uploads.is_empty();
         let is_urgent = has_backlog || delays_change || !waiters.is_empty() || self.state == State::Draining;
-        Some((self.tail.get_creation_time(assigned_index.next())? + delay, is_urgent))
+        let time = self.tail.get_creation_time(assigned_index.next())? + delay;
+        let delays_records = self.completed_index < self.commit_index
+            && self.membership.get_remote_value(Member::is_healthy) == Some(false);
+        if delays_records {
+            return Some((time.min(self.archiver.start_time + COMPLETION_INTERVAL), true));
+        }
+        Some((time, is_urgent))
     }
 
     fn is_drained_to(&self, index: BatchIndex) -> bool {

@@ -43,6 +43,8 @@ pub(super) struct Membership {
     pub boot_ids: Arc<[BootId]>,
     /// Former members, each with the time at which it may be selected again.
     exclusions: Vec<(NodeInstance, Duration)>,
+    /// Whether the cluster has a relay outside the writer's site, even one that is down or not a member.
+    pub has_remote_relays: bool,
 }
 
 impl Membership {
@@ -57,6 +59,7 @@ impl Membership {
             proposal_index: BatchIndex(0),
             boot_ids: Arc::default(),
             exclusions: Vec::new(),
+            has_remote_relays: false,
         };
         membership.update_members(Duration::ZERO);
         membership
@@ -110,6 +113,21 @@ impl Membership {
             && iterate_remote_members().any(|member| member.is_healthy() || !member.is_responsive());
         let remote_index = iterate_remote_members().map(|member| member.durable_index).max();
         remote_index.filter(|_| is_required).map_or(index, |remote_index| remote_index.min(index))
+    }
+
+    /// The highest value of a remote member, in each ensemble that has a quorum in the writer's site. Returns `None` if
+    /// every quorum includes another site, or if the cluster has no remote relay.
+    ///
+    /// A candidate counts from its proposal on, since `get_required_archive_index` covers only earlier batches.
+    pub fn get_remote_value<V: Copy + Ord + Default>(&self, get_value: impl Fn(&Member) -> V) -> Option<V> {
+        let get_ensemble_value = |is_member: fn(&Member) -> bool| {
+            let members = self.members.iter().filter(|member| is_member(member));
+            let has_local_quorum = select_quorum_value(members.clone().map(|member| !member.is_remote));
+            let remote_values = members.filter(|member| member.is_remote).map(&get_value);
+            (self.has_remote_relays && has_local_quorum).then(|| remote_values.max().unwrap_or_default())
+        };
+        let recorded_value = get_ensemble_value(|member| member.is_recorded);
+        recorded_value.into_iter().chain(get_ensemble_value(|member| member.is_candidate)).min()
     }
 
     /// The index that must be archived before a candidate with a quorum in the writer's site drops remote members.

@@ -62,6 +62,8 @@ pub enum WriterAction<T> {
 pub struct WriterStatus {
     pub last_index: BatchIndex,
     pub commit_index: BatchIndex,
+    /// The records up to this index are completed. It is below `commit_index` while batches depend on one site.
+    pub completed_index: BatchIndex,
     pub archived_index: BatchIndex,
     /// The size of the records that are not yet in a batch.
     pub queued_bytes: u64,
@@ -100,6 +102,8 @@ pub struct LogWriter<T> {
     fragment_window: FragmentWindow,
     /// Every batch up to this index is on a quorum.
     commit_index: BatchIndex,
+    /// Every committed batch up to this index is also archived or in another site, if the cluster has a remote relay.
+    completed_index: BatchIndex,
     membership: Membership,
     archiver: Archiver<T>,
     /// The last heartbeat that was sent.
@@ -129,6 +133,7 @@ impl<T> LogWriter<T> {
             queue: FairQueue::new((config.fragment_kib << 10) as usize),
             tail: Tail::default(),
             commit_index: BatchIndex(0),
+            completed_index: BatchIndex(0),
             membership: Membership::new(manifest.ensemble.clone(), &config),
             archiver: Archiver::default(),
             pacer: Pacer::new(&config),
@@ -162,6 +167,7 @@ impl<T> LogWriter<T> {
         WriterStatus {
             last_index: self.tail.get_last_index(),
             commit_index: self.commit_index,
+            completed_index: self.completed_index,
             archived_index: self.tail.get_archived_index(),
             queued_bytes: self.queue.get_queued_bytes(),
             unarchived_bytes: self.get_unarchived_bytes(),
@@ -231,6 +237,11 @@ impl<T> LogWriter<T> {
         for member in &mut self.membership.members {
             member.is_remote = is_remote(&member.instance.node_id);
         }
+    }
+
+    /// While this is set, a record is completed only once a remote member holds it, or once it is archived.
+    pub fn set_has_remote_relays(&mut self, has_remote_relays: bool) {
+        self.membership.has_remote_relays = has_remote_relays;
     }
 
     fn request_due_selection(&mut self, now: Duration) {
@@ -349,10 +360,13 @@ impl<T> LogWriter<T> {
     }
 
     fn complete_records(&mut self) {
+        let remote_index = self.membership.get_remote_value(|member| member.durable_index);
+        let durable_index = remote_index.unwrap_or(self.commit_index).max(self.tail.get_archived_index());
+        self.completed_index = self.completed_index.max(durable_index.min(self.commit_index));
         let index = if Mutation::R1ConfirmBeforeQuorum.is_active() {
             self.tail.get_last_index()
         } else {
-            self.commit_index
+            self.completed_index
         };
         while let Some(token) = self.queue.pop_confirmed(index) {
             self.actions.push_back(WriterAction::Complete { token, result: Ok(()) });

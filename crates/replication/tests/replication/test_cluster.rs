@@ -171,4 +171,8 @@ impl RelaySelector for Selector {
         });
         current.iter().cloned().chain(candidates).take(5).collect()
     }
+
+    fn has_remote_relays(&self) -> bool {
+        false
+    }
 }
