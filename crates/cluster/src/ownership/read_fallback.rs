@@ -7,7 +7,6 @@
 //!   then have claimed the partition (R9).
 //! - That host, if there is one, has neither served the partition nor passed it on, and its log has a quorum too.
 //! - After a split, no host has begun to claim a child. Each claim first ends these reads, unless this log is closed.
-//!   Every host has shown that it knows that rule, by replying to an `EndSplitReads` itself.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,7 +16,7 @@ use pindb_archive::ArchiveError;
 use pindb_protocol::partition_manifest::PartitionManifest;
 use pindb_protocol::{
     AppendRefusal, CommitLog, ConfirmCallback, EntityKey, Epoch, LogEnded, LogId, LogRecord, NodeId,
-    NodeInstance, PartitionId, ProtocolVersion, RetainedPartition,
+    PartitionId, ProtocolVersion, RetainedPartition,
 };
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -33,13 +32,9 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// The time for the successor's quorum round, in addition to its reply timeout.
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The hosts that could claim a child of the split, and have not replied to an `EndSplitReads` yet.
-type UnconfirmedHosts = Arc<Mutex<Vec<NodeInstance>>>;
-
 /// No round starts after it is dropped, which must precede any put that lets other hosts claim the partition.
 pub(super) struct ReadFallback {
     successor: watch::Sender<Option<(NodeId, LogId)>>,
-    unconfirmed_hosts: UnconfirmedHosts,
     _task: AbortOnDropHandle<Option<()>>,
 }
 
@@ -51,20 +46,9 @@ impl ReadFallback {
         retained: Box<dyn RetainedPartition>,
     ) -> Self {
         let (successor, receiver) = watch::channel(None);
-        let unconfirmed_hosts = UnconfirmedHosts::default();
-        let rounds = Rounds {
-            cluster: cluster.clone(),
-            owned: owned.clone(),
-            partition,
-            epoch,
-            successor: receiver,
-            unconfirmed_hosts: unconfirmed_hosts.clone(),
-        };
-        Self {
-            successor,
-            unconfirmed_hosts,
-            _task: AbortOnDropHandle::new(owned.tasks.spawn(rounds.serve_reads(retained))),
-        }
+        let rounds =
+            Rounds { cluster: cluster.clone(), owned: owned.clone(), partition, epoch, successor: receiver };
+        Self { successor, _task: AbortOnDropHandle::new(owned.tasks.spawn(rounds.serve_reads(retained))) }
     }
 
     /// Precedes the message that gives `successor` the release. While the log that it has now stays open, no copy of
@@ -74,17 +58,6 @@ impl ReadFallback {
         self.successor.send_replace(Some((successor.clone(), log_id)));
         Some(self)
     }
-
-    /// Precedes the put of the split. Protocol version 3 alone does not imply that a host sends `EndSplitReads`.
-    pub fn with_split(self, cluster: &Cluster) -> Self {
-        let directory = cluster.membership.read_directory();
-        *self.unconfirmed_hosts.lock() = (directory.iter_nodes())
-            .filter(|entry| entry.get_open_log().is_some())
-            .map(|entry| entry.record.instance.clone())
-            .filter(|instance| *instance != cluster.membership.context.instance)
-            .collect();
-        self
-    }
 }
 
 struct Rounds {
@@ -93,7 +66,6 @@ struct Rounds {
     partition: PartitionId,
     epoch: Epoch,
     successor: watch::Receiver<Option<(NodeId, LogId)>>,
-    unconfirmed_hosts: UnconfirmedHosts,
 }
 
 impl Rounds {
@@ -121,20 +93,7 @@ impl Rounds {
             self.cluster.get_peer_version(&node_id) >= ProtocolVersion::V3
                 && send_request(&membership.context, &node_id, request, timeout).await == Ok(true)
         };
-        futures::join!(self.owned.confirm_quorum(), ask_successor, self.confirm_hosts()) == (true, true, true)
-    }
-
-    async fn confirm_hosts(&self) -> bool {
-        let (hosts, membership) = (self.unconfirmed_hosts.lock().clone(), &self.cluster.membership);
-        let requests = hosts.into_iter().map(|host| async move {
-            let (request, timeout) =
-                (EndSplitReads { child: self.partition }, membership.get_reply_timeout(&host.node_id));
-            if send_request(&membership.context, &host.node_id, request, timeout).await == Ok(host.boot_id) {
-                self.unconfirmed_hosts.lock().retain(|other| *other != host);
-            }
-        });
-        futures::future::join_all(requests).await;
-        self.unconfirmed_hosts.lock().is_empty()
+        futures::join!(self.owned.confirm_quorum(), ask_successor) == (true, true)
     }
 }
 

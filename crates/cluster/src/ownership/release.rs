@@ -211,7 +211,7 @@ pub(crate) async fn split_partition(
         // A host of an earlier version would claim a child without ending the reads.
         let cluster_version = cluster.membership.context.network.accepted_peers().get_cluster_version();
         if let Some(fallback) = fallback.filter(|_| cluster_version >= ProtocolVersion::V3) {
-            cluster.split_fallbacks.insert_fallback(partition, fallback.with_split(&cluster));
+            cluster.split_fallbacks.insert_fallback(partition, fallback);
         }
         if let Ownership::Split { children } =
             record_release(&cluster, &owned, partition, split, Some(source)).await?.ownership

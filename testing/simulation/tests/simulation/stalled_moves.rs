@@ -101,12 +101,16 @@ async fn stall_split(world: &World, target: &Target) {
 }
 
 #[test]
-fn splitting_host_answers_no_read_until_every_host_has_replied_to_end_split_reads() {
+fn splitting_host_answers_reads_without_another_host_until_a_child_is_claimed() {
     check_scenario(create_runtime_settings(), async |world, target| {
         stall_split(world, target).await;
         target.cut_owner_from(&world.list_nodes_except(&[target.owner.node_index])[..1]);
-        target.assert_owner_answers_none(&[Operation::ReadOnlyCall]).await;
+        target.call_owner(Operation::ReadOnlyCall).await.unwrap();
         assert!(!target.is_log_closed());
+        world.store_faults.lock().blocked_nodes.insert(target.owner.node_index);
+        world.store_faults.lock().error_fraction = 0.0;
+        world.write_until_confirmed(&target.key).await;
+        target.assert_owner_answers_none(&[Operation::ReadOnlyCall]).await;
     });
 }
 
