@@ -1,5 +1,7 @@
 //! A writer whose site has three of its five relays.
 
+use std::time::Duration;
+
 use pindb_protocol::*;
 
 use crate::harness::*;
@@ -7,7 +9,6 @@ use crate::harness::*;
 fn start_two_sites() -> Harness {
     let mut harness = Harness::start(5);
     harness.writer.mark_remote_members(|node_id| ["relay-3", "relay-4"].contains(&node_id.as_str()));
-    harness.writer.set_has_remote_relays(true);
     harness.relays[3..].iter_mut().for_each(|relay| relay.delay = ms(20));
     harness.run_load(ms(200));
     harness
@@ -116,11 +117,20 @@ fn responsive_remote_relays_are_dropped_under_load_without_a_pause() {
     assert!(harness.get_max_latency("load") < ms(100));
 }
 
+/// The tests above cover the quorum alone. A node also tells its writer that the cluster has remote relays.
+fn start_with_archive_fallback() -> Harness {
+    let mut harness = start_two_sites();
+    harness.writer.set_has_remote_relays(true);
+    harness
+}
+
 /// Runs load until the site is lost. Most of it must have been completed, and all of that must be recovered.
-fn assert_load_survives_site(mut harness: Harness) {
+fn assert_load_survives_site(mut harness: Harness, max_latency: Duration) {
     let first_index = harness.appends.len();
     harness.run_load(ms(4000));
     assert_eq!(harness.appends[first_index + 3500].outcome.map(|(_, result)| result), Some(Ok(())));
+    let latencies = harness.appends.iter().filter_map(|append| Some(append.outcome?.0 - append.start_time));
+    assert!(latencies.max().unwrap() < max_latency);
     assert!(harness.manifest.segments.len() <= 21, "{} segments", harness.manifest.segments.len());
     harness.relays[3..].iter_mut().for_each(|relay| relay.is_disk_stalled = false);
     assert_recovery_without_site(harness, [0, 1, 2]);
@@ -128,31 +138,33 @@ fn assert_load_survives_site(mut harness: Harness) {
 
 #[test]
 fn writes_after_a_cut_link_survive_the_site() {
-    let mut harness = start_two_sites();
+    let mut harness = start_with_archive_fallback();
     harness.relays[3..].iter_mut().for_each(|relay| relay.is_cut_from_writer = true);
-    assert_load_survives_site(harness);
+    assert_load_survives_site(harness, ms(1200));
 }
 
 #[test]
 fn writes_beside_stalled_remote_disks_survive_the_site() {
-    let mut harness = start_two_sites();
+    let mut harness = start_with_archive_fallback();
     harness.relays[3..].iter_mut().for_each(|relay| relay.is_disk_stalled = true);
-    assert_load_survives_site(harness);
+    assert_load_survives_site(harness, ms(2400));
 }
 
 #[test]
 fn writes_during_and_after_the_shutdown_of_both_remote_relays_survive_the_site() {
     for duration_ms in [50, 150, 300, 1000] {
-        let mut harness = start_two_sites();
+        let mut harness = start_with_archive_fallback();
         propose_relays(&mut harness, &[0, 1, 2]);
         harness.run_load(ms(duration_ms));
+        let mut overdue = harness.appends.iter().filter(|append| append.start_time + ms(350) < harness.now);
+        assert!(overdue.all(|append| append.outcome.is_some()));
         assert_recovery_without_site(harness, [0, 1, 2]);
     }
 }
 
 #[test]
 fn a_single_remote_relay_is_awaited_and_the_archive_replaces_it() {
-    let mut harness = start_two_sites();
+    let mut harness = start_with_archive_fallback();
     propose_relays(&mut harness, &[0, 1, 2, 3]);
     harness.run_for(ms(500));
     let segment_count = harness.manifest.segments.len();
@@ -161,12 +173,12 @@ fn a_single_remote_relay_is_awaited_and_the_archive_replaces_it() {
     assert!((ms(40)..ms(50)).contains(&harness.get_max_latency("healthy")));
     assert_eq!(harness.manifest.segments.len(), segment_count);
     harness.relays[3].is_cut_from_writer = true;
-    assert_load_survives_site(harness);
+    assert_load_survives_site(harness, ms(1200));
 }
 
 #[test]
 fn writes_without_a_remote_relay_and_the_object_store_wait_until_those_relays_are_removed() {
-    let mut harness = start_two_sites();
+    let mut harness = start_with_archive_fallback();
     harness.relays[3..].iter_mut().for_each(|relay| relay.is_up = false);
     harness.run_for(ms(2000));
     harness.is_object_store_up = false;
@@ -180,7 +192,7 @@ fn writes_without_a_remote_relay_and_the_object_store_wait_until_those_relays_ar
 
 #[test]
 fn a_single_write_without_a_remote_relay_takes_two_puts() {
-    let mut harness = start_two_sites();
+    let mut harness = start_with_archive_fallback();
     harness.relays[3..].iter_mut().for_each(|relay| relay.is_up = false);
     harness.run_for(ms(2000));
     harness.try_append("local", 10).unwrap();
