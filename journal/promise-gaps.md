@@ -57,8 +57,8 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
   [now about 10 s](bugs/hot_entity_backlog_after_loss_of_standby.md), a limit of capacity.
 - **GP7, five relays and the loss of a site.** docs/limits.md, docs/deployment.md and docs/comparison.md now state that they need six nodes and
   three sites. A host is never its own relay, so fewer nodes cannot give it five, and one site cannot survive its own loss. Of two sites, one
-  has three of the five relays, and so a quorum. A write [now waits for the other site](bugs/write_is_acknowledged_within_one_site.md) until that
-  site's relays are dropped. Waiting longer would stop writes with two relays down (`writes_continue_within_one_site`).
+  has three of the five relays, and so a quorum. A write [now waits for the other site](bugs/write_is_acknowledged_within_one_site.md) or,
+  if that site's relays are down or slow, for the archive.
 - **GP11, read-only requests.** Migrations and the constructor run once for whichever event comes first
   (`read_only_call_runs_writing_constructor`). Refusing their writes would fail every read of an entity after a deploy. A rollback
   after the read [was built, and gave wrong answers](bugs/read_only_call_runs_writing_constructor.md).

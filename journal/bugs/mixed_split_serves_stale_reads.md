@@ -5,5 +5,5 @@
 - **Cause:** That unreleased build announces protocol version 3, but claims a child without sending `EndSplitReads`.
 - **Fix:** Once the split may be recorded, a read also waits until each host's process has replied to one `EndSplitReads`. The earlier build cannot decode it.
 - **Cost:** One message to each host if a stalled split gets a read. Its reads wait if a host is unreachable then.
-- **Still open:** [No reads while any host is dead](dead_host_stops_reads_of_split.md).
-- **Test:** `splitting_host_answers_no_read_until_every_host_has_replied_to_end_split_reads`.
+- **Undone:** The wait [stopped the reads while any host was dead](dead_host_stops_reads_of_split.md), in released configurations too. It is removed with its
+  test, since no release announces version 3 without sending `EndSplitReads`.

@@ -9,6 +9,6 @@
   hold must be archived, or be on a remote member of the candidate. A responsive member counts only up to the index at the proposal: it goes on
   acknowledging, so under load the archive would never reach its current index.
 - **Cost:** Such a change, and so the relay's exit, waits for a segment and a manifest put. Writes do not wait, unless the old ensemble has lost its quorum.
-- **Still open:** Writes after the proposal depend on the writer's site until they are archived (`writes_continue_within_one_site`).
+- **Later writes** [wait for the archive](write_is_acknowledged_within_one_site.md).
 - **Test:** The three `earlier_writes_survive_*` tests and `responsive_remote_relays_are_dropped_under_load_without_a_pause` in
   crates/protocol/tests/log/remote_members.rs. All four fail without the fix.

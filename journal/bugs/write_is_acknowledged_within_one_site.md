@@ -1,4 +1,4 @@
-# A write was acknowledged within one of two sites (partly open)
+# A write was acknowledged within one of two sites
 
 - **Found by:** a model that compared the documents with the promises.
 - **Symptom:** With the owner and three relays in one site and two relays in another, the loss of the first site lost acknowledged writes.
@@ -24,11 +24,18 @@
   The simulated delay holds messages in the sender, so a real network would lose fewer than the first row's 15. 3,000 simulation seeds pass.
 - **Cost:** The last two rows. Writes also stop while both remote relays and the object store are down. Ensembles with at most two members in
   the writer's site confirm as before.
-- **Still open:** The third row. Of five relays in two sites, three share a site, and the owner can be there. It cannot tell a cut link from the
-  failure of the other two relays, through which writes must continue. So no rule that acknowledges on relays alone closes the gap.
-  Writes also do not wait for remote relays that are reachable but slow. A model that had not written the fix saw that once, with 1.5 s per fsync.
-- **Left to try:** In that state, acknowledge a write only once it is archived. Every write would take two puts for as long as the other site is down.
-- **Test:** crates/protocol/tests/log/remote_members.rs. The case `writes_continue_within_one_site` is an expected failure.
+- **Second fix:** The third row remained, as did remote relays that are reachable but slow, and a single remote relay. An owner cannot tell a cut link from
+  the failure of the other site, so no rule on relays alone closes that gap. While the cluster has a relay outside the writer's site, a record is now completed
+  only once a remote member holds it or it is archived. Without a healthy remote member, the writer uploads at once, but at most every 200 ms, which bounds
+  the number of segments. A relay counts until it is removed, and so does a registered node that has not started since a restart of all nodes.
+- **Its cost:** Eight clients wrote in a loop, on a debug build and a busy machine, in one run. With both sites, the median was 16 ms. With the other site
+  killed and 40 ms per request to the store, it was 210 to 380 ms, the maximum was 1.2 s, and none of 2,282 writes failed. After `pindb node remove` it was 19 ms.
+  Writes stop while no remote relay and no object store is reachable, whichever failed first. A single remote relay is now awaited. Ensembles with at most
+  two members in the writer's site confirm as before.
+- **Limit:** A host that starts while the other site is unreachable learns of that site from the bucket only after a few seconds. Until then it acknowledges
+  as in a cluster of one site.
+- **Test:** crates/protocol/tests/log/remote_members.rs. The tests that use `start_with_archive_fallback` cover the second fix. The case
+  `writes_continue_within_one_site` passed and is deleted.
 - **Replaced test:** That model found that the case also failed with its fault removed: it required an acknowledged write to be archived at once.
-  Its version replaces the case. It destroys the site, recovers in the other one, and has a control without the cut link (testing/cases/site_loss.py).
+  Its version replaced the case. It destroyed the site, recovered in the other one, and had a control without the cut link.
   The same model found [a gap in the archive step](stopped_remote_relays_lose_earlier_write.md).
