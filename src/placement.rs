@@ -21,7 +21,7 @@ pub enum NodeCommand {
     /// Move a node's partitions and relay duties to other nodes. It stays drained across restarts
     Drain {
         /// How long to wait for the node to be empty
-        #[arg(long, value_name = "SECONDS", default_value_t = 60)]
+        #[arg(long, value_name = "SECONDS", default_value_t = 300)]
         timeout_seconds: u64,
         #[command(flatten)]
         node: NodeArguments,

@@ -4,19 +4,27 @@
 //! other entities. After that, the partition starts only the entity calls that its own calls may be waiting for.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::handlers::Handler;
+use crate::running_work::RunningWork;
+
+/// A move that nothing forces waits this many drain timeouts for a call that it would fail.
+const EXTENDED_TIMEOUT_FACTOR: u32 = 3;
 
 #[derive(Default)]
 pub(crate) struct Drain {
     is_started: AtomicBool,
+    /// Whether nothing forces the move.
+    is_extended: AtomicBool,
+    pub running_work: Arc<RunningWork>,
     /// The work that arrived before the drain, and the work that arrived during it.
     earlier_work: TaskTracker,
     later_work: TaskTracker,
@@ -27,6 +35,13 @@ pub(crate) struct Drain {
 }
 
 impl Drain {
+    /// Precedes the start of a move that nothing forces. Returns `false` if that move must be postponed.
+    pub async fn wait_before_move(&self, drain_timeout: Duration) -> bool {
+        let can_start = self.running_work.wait_before_move(drain_timeout).await;
+        self.is_extended.fetch_or(can_start && !self.is_started(), Ordering::SeqCst);
+        can_start
+    }
+
     pub fn start(&self) {
         *self.admission_time.lock() = Some(Instant::now());
         self.is_started.store(true, Ordering::SeqCst);
@@ -44,7 +59,7 @@ impl Drain {
     }
 
     pub fn count_tokens(&self) -> usize {
-        self.earlier_work.len() + self.later_work.len()
+        self.earlier_work.len() + self.later_work.len() + self.running_work.count_guards()
     }
 
     /// Whether a call or an SQL batch of `handler` may start.
@@ -81,9 +96,19 @@ impl Drain {
         }
     }
 
-    /// Waits for up to `drain_timeout` from the drain's start, or from the admission of a short request.
+    /// Waits for up to `drain_timeout` from the drain's start, or from the admission of a short request. An extended
+    /// drain waits longer for the work that its close would fail.
     pub async fn wait_for_work(&self, drain_timeout: Duration) {
         _ = timeout(drain_timeout, self.earlier_work.wait()).await;
+        if self.is_extended.load(Ordering::SeqCst) {
+            // Short requests are admitted only while there is earlier work.
+            tokio::select! {
+                biased;
+                () = self.earlier_work.wait() => {}
+                () = self.running_work.wait_for_current_work() => {}
+                () = sleep(drain_timeout * (EXTENDED_TIMEOUT_FACTOR - 1)) => {}
+            }
+        }
         let admission_time = self.admission_time.lock().take().unwrap_or_else(Instant::now);
         _ = timeout_at(admission_time + drain_timeout, self.later_work.wait()).await;
     }

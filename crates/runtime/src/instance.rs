@@ -14,6 +14,7 @@ use crate::idempotency::Fingerprint;
 use crate::job::{Job, WebSocketJob};
 use crate::panic_guard::catch_entity_panic;
 use crate::responder::Responder;
+use crate::running_work::WorkGuard;
 use crate::slot::Slot;
 use crate::{
     Answer, CallError, CallId, Caller, Entity, EntityError, OperationId, RemainingCode, WebSocketId,
@@ -65,9 +66,17 @@ pub(crate) struct PendingCall {
     pub durable_run: Option<Box<DurableRun>>,
     /// The close of the socket that this call opens. It is delivered once the call has accepted the socket.
     pub deferred_close: Option<Box<WebSocketJob>>,
+    pub move_guard: Option<WorkGuard>,
 }
 
 impl PendingCall {
+    /// Follows the point from which another owner could not repeat or resume the call.
+    pub fn postpone_moves(&mut self, slot: &Slot) {
+        if let Some(responder) = self.responder.as_ref().filter(|_| self.move_guard.is_none()) {
+            self.move_guard = Some(slot.partition.drain.running_work.register_work(responder.deadline));
+        }
+    }
+
     pub fn is_resumed(&self) -> bool {
         self.durable_run.as_ref().is_some_and(|run| run.is_resumed)
     }

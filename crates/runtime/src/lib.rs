@@ -47,6 +47,7 @@ mod reservation;
 mod responder;
 mod retained_databases;
 mod running_job;
+mod running_work;
 mod runtime;
 mod seeded_hasher;
 mod slot;

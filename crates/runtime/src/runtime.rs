@@ -5,6 +5,7 @@ use std::io;
 use std::path::Path;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -304,6 +305,14 @@ impl Runtime {
             self.partitions.write().extract_if(.., |_, partition| partition.is_closed()).collect();
         self.host.instances.remove_closed_slots();
         drop(removed);
+    }
+}
+
+impl Runtime {
+    pub fn wait_before_move(&self, partition_id: PartitionId) -> BoxFuture<'static, bool> {
+        let drain = self.partitions.read().get(&partition_id).map(|partition| partition.drain.clone());
+        let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
+        async move { drain.unwrap_or_default().wait_before_move(drain_timeout).await }.boxed()
     }
 }
 

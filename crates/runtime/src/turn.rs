@@ -112,9 +112,12 @@ impl<'a> ActiveTurn<'a> {
         result.and_then(|()| self.end_transaction()).map_err(|error| self.store.abort(error))?;
         self.activity.connection_state = self.store.session.get_connection_state();
         if let Some(call_id) = self.new_call_id
-            && let Some(call) = self.activity.calls.get(&call_id)
+            && let Some(call) = self.activity.calls.get_mut(&call_id)
         {
             claim_call(Some(call))?;
+            if call.kind == CallKind::Method && call.fingerprint.is_none() && !call.is_read_only {
+                call.postpone_moves(self.store.slot);
+            }
             if let Some(fingerprint) = call.fingerprint.filter(|_| self.activity.calls.len() > 1) {
                 self.activity.calls_by_key_hash.insert(fingerprint.key_hash, call_id);
             }
@@ -220,16 +223,19 @@ impl<'a> ActiveTurn<'a> {
     /// Records the idempotency keys of the unanswered calls for which this transaction is the first effect, so
     /// that a retry after a failover does not repeat it. Returns whether there were any.
     fn record_started_calls(&mut self) -> Result<bool, CallError> {
-        let mut fingerprints = (self.activity.calls.iter().rev())
-            .take_while(|(_, call)| call.initial_effect_count == self.activity.effect_count)
-            .filter(|(_, call)| call.has_other_effect.is_none() && call.durable_run.is_none())
-            .filter_map(|(_, call)| call.fingerprint)
+        let has_outputs = self.has_outputs();
+        let mut calls = (self.activity.calls.values_mut().rev())
+            .take_while(|call| call.initial_effect_count == self.activity.effect_count)
+            .filter(|call| call.has_other_effect.is_none() && call.durable_run.is_none())
+            .filter_map(|call| Some((call.fingerprint?, call)))
             .peekable();
-        if fingerprints.peek().is_none() || (!self.has_outputs() && !self.store.has_changes()) {
+        if calls.peek().is_none() || (!has_outputs && !self.store.has_changes()) {
             return Ok(false);
         }
-        fingerprints
-            .try_for_each(|fingerprint| fingerprint.insert_row(&mut self.store, Progress::Started))?;
+        for (fingerprint, call) in calls {
+            fingerprint.insert_row(&mut self.store, Progress::Started)?;
+            call.postpone_moves(self.store.slot);
+        }
         Ok(true)
     }
 

@@ -96,12 +96,12 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
     }
 }
 
-/// Moves every partition away, for as long as some host accepts them.
+/// Moves every partition away, for as long as some host accepts them and the node is not undrained.
 pub(crate) async fn hand_off_partitions(cluster: &Arc<Cluster>, owned: &Arc<OwnedLog>) {
     let membership = &cluster.membership;
     let mut plan =
         SuccessorPlan::new(membership.node_id().clone(), owned.log_id(), measure_partitions(owned));
-    while !owned.tasks.is_cancelled() {
+    while !owned.tasks.is_cancelled() && (cluster.is_shutting_down() || !membership.is_active()) {
         let has_locked_partitions = owned.count_locked_partitions() > 0;
         let partitions = owned.list_served_partitions();
         for &partition in &partitions {

@@ -16,6 +16,7 @@ use tokio_util::sync::CancellationToken;
 use crate::gate::ReadPolicy;
 use crate::host::Host;
 use crate::partition::Partition;
+use crate::running_work::TransferGuard;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
 use crate::{CallError, ErrorCode, Operation, Request, Response, Runtime, TransferMemory};
@@ -43,6 +44,7 @@ struct ChunkReader {
     /// The reservation for the first chunk, without which the export is refused.
     chunk_memory: Option<TransferMemory>,
     _memory: TransferMemory,
+    transfer: TransferGuard,
 }
 
 impl ChunkReader {
@@ -64,6 +66,7 @@ impl ChunkReader {
     /// The chunk's reservation must last until the connection that sends it counts its memory.
     async fn read_chunk(mut self) -> Result<Option<(Bytes, TransferMemory, Self)>, CallError> {
         let chunk_memory = self.reserve_chunk_memory().await?;
+        self.transfer.record_progress();
         let scheduler = self.host.scheduler.clone();
         let (chunk, reader) = scheduler.run_closure(move || (self.export.read_chunk(), self)).await;
         Ok(chunk?.map(|chunk| (chunk, chunk_memory, reader)))
@@ -148,7 +151,11 @@ impl Runtime {
         memory.reserve_bytes(page_count * PAGE_OVERHEAD_BYTES)?;
         let chunk_bytes = (page_count * PAGE_BYTES).min(Export::MAX_CHUNK_BYTES);
         let chunk_memory = Some(slot.reserve_transfer_memory(chunk_bytes)?);
+        let max_duration = Duration::from_millis(self.host.config.max_timeout_ms);
+        let transfer = slot.partition.drain.running_work.register_transfer(max_duration);
+        transfer.disable_idle_timeout();
         let export = prepare_file(&self.host, export, deadline).await?;
+        transfer.record_progress();
         let size_bytes = export.get_size_bytes();
         let check = MoveCheck {
             host: self.host.clone(),
@@ -159,7 +166,7 @@ impl Runtime {
             next_check_time: Instant::now(),
         };
         let (host, slot) = (self.host.clone(), Arc::downgrade(&slot));
-        let reader = ChunkReader { host, slot, export, chunk_bytes, chunk_memory, _memory: memory };
+        let reader = ChunkReader { host, slot, export, chunk_bytes, chunk_memory, _memory: memory, transfer };
         let chunks = stream::try_unfold((reader, check), async |(reader, mut check)| {
             let Some((chunk, _chunk_memory, reader)) = reader.read_chunk().await? else { return Ok(None) };
             check.check_chunk(&chunk).await?;

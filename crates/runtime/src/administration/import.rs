@@ -144,12 +144,16 @@ impl Runtime {
         let memory = slot.reserve_transfer_memory(UPLOAD_BUFFER_BYTES)?;
         let (mut import, mut chunks) = (self.host.storage.begin_import(), pin!(chunks));
         let (mut hasher, mut size_bytes) = (Xxh3Default::new(), 0);
+        let max_duration = Duration::from_millis(self.host.config.max_timeout_ms);
+        let transfer = slot.partition.drain.running_work.register_transfer(max_duration);
         while let Some(chunk) = chunks.try_next().await? {
+            transfer.record_progress();
             hasher.update(&chunk);
             size_bytes += chunk.len() as u64;
             import = self.host.scheduler.run_closure(move || import.write(&chunk).map(|()| import)).await?;
         }
         drop((memory, slot));
+        transfer.disable_idle_timeout();
         options.fingerprint =
             options.fingerprint.map(|fingerprint| fingerprint.with_body_hash(hasher.digest()));
         let timeout_ms = self.host.config.max_migration_cpu_ms.saturating_mul(1 + (size_bytes >> 30));

@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::{EntityKey, PartitionHost};
+use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
 use crate::fixtures::*;
@@ -108,4 +111,92 @@ async fn old_code_that_accepts_entity_calls_is_reset_after_the_deploy_timeout() 
     let error = host.execute_json(entity_call).await.unwrap_err();
     assert!(error.message.contains("host.deploy_drain_timeout_ms"), "{error}");
     assert!((3..6).contains(&start_time.elapsed().as_secs()));
+}
+
+/// Moves the partition as a drain of its node does, and returns the time until it is closed.
+fn spawn_unforced_move(host: &TestHost) -> JoinHandle<Duration> {
+    let (runtime, start_time) = (host.runtime.clone(), Instant::now());
+    tokio::spawn(async move {
+        while !runtime.wait_before_move(TEST_PARTITION).await {}
+        runtime.close_partition(TEST_PARTITION).await.unwrap();
+        start_time.elapsed()
+    })
+}
+
+fn create_long_writer(duration_ms: u64) -> Request {
+    with_timeout(create_script(json!([["add", 1], ["sleep", duration_ms], ["add", 1]])), 120_000)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_call_postpones_a_move_while_the_partition_serves_every_request() {
+    for request in [create_long_writer(90_000), with_key(create_long_writer(90_000), "key")] {
+        let host = start_simulated_host(HostConfig::default());
+        let call = spawn_request(&host, request);
+        run_until_idle().await;
+        let moving = spawn_unforced_move(&host);
+        sleep(Duration::from_secs(30)).await;
+        host.execute_json(create_script(json!([["sleep", 2000]]))).await.unwrap();
+        assert_eq!(call.await.unwrap().unwrap().body, "2");
+        assert!(moving.await.unwrap() < Duration::from_secs(91));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_move_is_not_postponed_for_a_repeatable_call_or_beyond_a_deadline() {
+    let long_poll = || create_script(json!([["sleep", 100_000]]));
+    for (request, max_seconds) in
+        [(with_key(with_timeout(long_poll(), 120_000), "key"), 6), (with_timeout(long_poll(), 12_000), 16)]
+    {
+        let host = start_simulated_host(HostConfig::default());
+        let _call = spawn_request(&host, request);
+        run_until_idle().await;
+        assert!(spawn_unforced_move(&host).await.unwrap() < Duration::from_secs(max_seconds));
+    }
+}
+
+/// Starts a call of `duration_ms` every second during a move. Returns the move's duration and the count of ended calls.
+async fn move_during_overlapping_calls(duration_ms: u64) -> (Duration, usize) {
+    let host = start_simulated_host(HostConfig::default());
+    let mut calls = vec![spawn_request(&host, create_long_writer(duration_ms))];
+    run_until_idle().await;
+    let moving = spawn_unforced_move(&host);
+    while !moving.is_finished() {
+        assert!(calls.len() < 200, "the move is starved");
+        sleep(Duration::from_secs(1)).await;
+        calls.push(spawn_request(&host, create_long_writer(duration_ms)));
+    }
+    let errors = join_all(calls).await.into_iter().filter_map(|result| result.unwrap().err());
+    (moving.await.unwrap(), errors.filter(|error| error.outcome == Outcome::Unknown).count())
+}
+
+#[tokio::test(start_paused = true)]
+async fn overlapping_calls_postpone_a_move_for_a_limited_time() {
+    let (duration, ended_count) = move_during_overlapping_calls(12_000).await;
+    assert!(duration < Duration::from_secs(4 * 13) && ended_count == 0, "{duration:?}, {ended_count}");
+    let (duration, _) = move_during_overlapping_calls(30_000).await;
+    assert!(duration < Duration::from_secs(3 * 31 + 15), "{duration:?}");
+    let (duration, ended_count) = move_during_overlapping_calls(2000).await;
+    assert!(duration < Duration::from_secs(5) && ended_count == 0, "{duration:?}, {ended_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_postpones_a_move_while_it_makes_progress() {
+    let host = start_simulated_host(HostConfig::default());
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let request = Request::new(create_key("a"), Operation::Inspect);
+    let export = host.runtime.export_database(&request).await.unwrap();
+    let file = export.chunks.try_collect::<Vec<_>>().await.unwrap().concat();
+
+    let _idle_export = host.runtime.export_database(&request).await.unwrap();
+    assert!(!host.runtime.wait_before_move(TEST_PARTITION).await);
+    sleep(Duration::from_secs(6)).await;
+    assert!(host.runtime.wait_before_move(TEST_PARTITION).await);
+
+    let chunks = stream::iter(file.chunks(file.len().div_ceil(8))).then(async |chunk| {
+        sleep(Duration::from_secs(4)).await;
+        Ok(chunk.to_vec().into())
+    });
+    let (key, moving) = (create_key("b"), spawn_unforced_move(&host));
+    host.runtime.import_database(&key, chunks, Default::default()).await.unwrap();
+    assert!(moving.await.unwrap() < Duration::from_secs(33));
 }
