@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream};
 use pindb_api::{SharedManifest, find_bundle_problems};
 use pindb_archive::{Archive, VerificationReport};
@@ -115,7 +115,9 @@ pub async fn back_up_bucket(
     target.set_write_fence(IDENTITY_PATH, Some(&incomplete));
     if is_rerun {
         // The earlier run may have copied another backup of the cluster, or an object that was deleted since.
-        source.delete_obsolete_copies(target, IDENTITY_PATH).await?;
+        if let Some(path) = source.delete_obsolete_copies(target, IDENTITY_PATH).await? {
+            bail!("the destination holds {path}, which is not part of this backup; use another --prefix");
+        }
     }
     let mut report = VerificationReport::default();
     for pass_number in 1..=MAX_COPY_PASSES {

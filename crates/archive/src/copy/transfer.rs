@@ -9,7 +9,7 @@ use super::CONCURRENT_REQUESTS;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::{
-    EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, REPLICA_DIRECTORY,
+    EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, REPLICA_DIRECTORY, ROOT_NAMES,
     SEGMENT_DIRECTORY, VERSION_DIRECTORY, format_log_path, format_partition_path, parse_layer_path,
 };
 
@@ -107,20 +107,32 @@ impl Archive {
         copy_paths(paths).await
     }
 
-    /// Deletes what an earlier run has copied to `target` and this bucket lacks, apart from `excluded_path`. Segments and
+    /// Deletes what an earlier run has copied to `target` and this bucket lacks, apart from `identity_path`. Segments and
     /// the layers of existing partitions stay: they count only if a manifest needs them, and may be the last copy.
-    pub async fn delete_obsolete_copies(&self, target: &Self, excluded_path: &str) -> Result<()> {
-        let paths = target.list_missing_paths(self, "").await?;
+    ///
+    /// If `target` holds an object that no run has copied, such as a nested backup, it deletes nothing and returns that path.
+    pub async fn delete_obsolete_copies(&self, target: &Self, identity_path: &str) -> Result<Option<String>> {
+        let mut paths = target.list_missing_paths(self, "").await?;
+        paths.retain(|path| !path.is_empty() && path != identity_path);
+        let is_foreign = |path: &&String| {
+            let mut components = path.split('/');
+            !components.next().is_some_and(|name| ROOT_NAMES.contains(&name))
+                || components.next_back() == Some(identity_path)
+        };
+        if let Some(path) = paths.iter().find(is_foreign) {
+            return Ok(Some(path.clone()));
+        }
         let partitions = BTreeSet::from_iter(self.list_stored_partitions().await?);
         let is_obsolete = |path: &String| match parse_layer_path(path) {
             Some(id) => !partitions.contains(&id.partition),
-            None => !is_immutable(path) && !path.is_empty() && path != excluded_path,
+            None => !is_immutable(path),
         };
         stream::iter(paths.into_iter().filter(is_obsolete))
             .map(|path| async move { target.delete_object(&path).await })
             .buffer_unordered(CONCURRENT_REQUESTS)
-            .try_collect()
-            .await
+            .try_collect::<()>()
+            .await?;
+        Ok(None)
     }
 
     /// Copies the segments and layers again that `problems`, from a verification of `target`, name.

@@ -11,6 +11,25 @@ pub(crate) const SEGMENT_DIRECTORY: &str = "segments";
 pub(crate) const LAYER_DIRECTORY: &str = "layers";
 pub(crate) const LOG_DIRECTORY: &str = "logs";
 pub(crate) const REPLICA_DIRECTORY: &str = "replicas";
+/// The first components of all paths that a cluster stores.
+pub(crate) const ROOT_NAMES: [&str; 16] = [
+    PARTITION_DIRECTORY,
+    EPOCH_DIRECTORY,
+    VERSION_DIRECTORY,
+    SEGMENT_DIRECTORY,
+    LAYER_DIRECTORY,
+    LOG_DIRECTORY,
+    REPLICA_DIRECTORY,
+    "application",
+    "checks",
+    "cluster",
+    "identity",
+    "manifest-copies",
+    "quarantine",
+    "recovery",
+    "tokens",
+    "upgrade-time",
+];
 
 pub(crate) fn format_segment_path(log_id: LogId, segment: &SegmentReference) -> String {
     let SegmentReference { id, first_batch, last_batch, index_offset, .. } = segment;

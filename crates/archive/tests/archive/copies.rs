@@ -296,3 +296,23 @@ async fn a_backup_has_no_history_beyond_its_state_if_a_log_is_created_during_it(
     assert!(has_no_problems(&target, CopyOrder::Backup).await);
     assert_eq!(target.list_entities(ROOT_PARTITION).await.unwrap().len(), 1);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_rerun_of_a_copy_deletes_nothing_beside_foreign_objects() {
+    let create_archive =
+        || TestCluster::new(FaultyStore::new(0), create_eager_config(30), 0).create_archive();
+    for foreign_path in ["monday/identity", "monday/tokens", "recovery/identity", "notes.txt"] {
+        let (source, target) = (create_archive(), create_archive());
+        for path in ["identity", "tokens", foreign_path] {
+            target.put_object(path, "content").await.unwrap();
+        }
+
+        let path = source.delete_obsolete_copies(&target, "identity").await.unwrap();
+
+        assert_eq!(path.as_deref(), Some(foreign_path));
+        assert_eq!(target.list_paths("").await.unwrap().len(), 3);
+        target.delete_object(foreign_path).await.unwrap();
+        assert_eq!(source.delete_obsolete_copies(&target, "identity").await.unwrap(), None);
+        assert_eq!(target.list_paths("").await.unwrap(), ["identity"]);
+    }
+}
