@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, test } from "node:test";
 
 import { type Client, createClient } from "@libsql/client";
+import Database from "libsql";
 
 import { Cluster } from "./cluster.ts";
 
@@ -111,6 +112,41 @@ test("a lost foreign key pragma refuses cascades until it is turned on", async (
   await client.execute("PRAGMA foreign_keys = ON");
   await client.execute("DELETE FROM parents");
   assert.equal((await client.execute("SELECT id FROM children")).rows.length, 0);
+});
+
+/** Runs a script that fails with foreign keys off, on a connection of libSQL's Rust client. */
+async function failScript(entity: string): Promise<{ failed: Database.Database; other: Database.Database }> {
+  const { owner } = await cluster.locateEntity(entity);
+  const [node] = cluster.listLiveNodes().filter((candidate) => candidate !== owner);
+  const options = { authToken: cluster.getToken() } as Database.Options;
+  const [failed, other] = [0, 1].map(() => new Database(`${node.url}/v1/entities/${entity}`, options));
+  failed.exec(`CREATE TABLE parents (id PRIMARY KEY); INSERT INTO parents VALUES (1), (2), (3);
+    CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE); INSERT INTO children VALUES (1), (2), (3)`);
+  const script =
+    "PRAGMA foreign_keys = OFF; BEGIN; ALTER TABLE parents ADD id; COMMIT; PRAGMA foreign_keys = ON";
+  assert.throws(() => failed.exec(script), /duplicate column name/);
+  assert.throws(() => failed.exec("ROLLBACK"), /no transaction/);
+  return { failed, other };
+}
+
+test("a failed script leaves foreign keys off for its own connection", async () => {
+  const { failed, other } = await failScript("Account/failed-script");
+  const readChildren = () => cluster.selectRows("Account/failed-script", "SELECT id FROM children");
+  assert.deepEqual(failed.prepare("PRAGMA foreign_keys").all(), [{ foreign_keys: 0 }]);
+  other.exec("DELETE FROM parents WHERE id = 1");
+  failed.exec("DELETE FROM parents WHERE id = 2");
+  assert.throws(() => failed.exec("DELETE FROM parents"), /action of children/);
+  assert.deepEqual(await readChildren(), [[2], [3]]);
+  failed.exec("PRAGMA foreign_keys = ON");
+  failed.exec("DELETE FROM parents");
+  assert.deepEqual(await readChildren(), [[2]]);
+});
+
+test("the stream of a failed script does not expire", async () => {
+  const { failed, other } = await failScript("Account/idle-script");
+  other.exec("DELETE FROM parents WHERE id = 1");
+  failed.exec("PRAGMA foreign_keys = ON; DELETE FROM parents WHERE id = 2");
+  assert.deepEqual(await cluster.selectRows("Account/idle-script", "SELECT id FROM children"), [[3]]);
 });
 
 test("an interactive transaction commits or rolls back", async () => {

@@ -33,7 +33,8 @@ unsafe extern "C" {
     pub fn sqlite3_has_schema_change(connection: *mut sqlite3) -> c_int;
 
     /// Makes a statement fail, with `reason` in its message, if an `ON DELETE` or `ON UPDATE` action changes a row.
-    /// `reason` must outlive the connection. A null pointer allows the actions again.
+    /// `PRAGMA foreign_keys` and `pragma_foreign_keys` then return 0. `reason` must outlive the connection. A null
+    /// pointer allows the actions again.
     pub fn sqlite3_refuse_foreign_key_actions(connection: *mut sqlite3, reason: *const c_char);
 
     /// Makes SQLite call `hook` for each row that is deleted from a full-text table or updated in it, unless the table

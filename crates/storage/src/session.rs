@@ -273,12 +273,6 @@ impl Session {
             self.connection_state.update(|state| state.observe_checksum(self.initial_checksum.get()));
             let query = format!("SELECT {} AS data_version", self.connection_state.get().data_version);
             return Ok(Some((self.prepare(&query)?, tail)));
-        } else if traits.is_pragma
-            && self.get_action_refusal_reason().is_some()
-            && split_first_statement(sql).is_some_and(|(first, _)| is_bare_pragma(first, "foreign_keys"))
-        {
-            // A client that saves and restores the value must not end the refusal.
-            return Ok(Some((self.prepare("SELECT 0 AS foreign_keys")?, tail)));
         }
         Ok(Some((statement, tail)))
     }

@@ -30,12 +30,18 @@ pub(crate) fn read_flag(store: &mut Store<'_>, key_hash: u128) -> Result<Option<
 
 fn replace_row(store: &mut Store<'_>, fingerprint: Fingerprint) -> Result<(), CallError> {
     if let Some(row_id) = fingerprint.find_row_id(store)? {
-        fingerprint.delete_row(store)?;
-        if let Some(bucket) = store.transaction.key_bucket.take() {
-            bucket.remove_row_id(&store.session, row_id)?;
-        }
+        remove_row(store, row_id)?;
     }
     fingerprint.insert_row(store, Progress::Started)
+}
+
+/// Also frees the row's index entry. `row_id` must be from the transaction's latest lookup.
+pub(super) fn remove_row(store: &mut Store<'_>, row_id: i64) -> Result<(), CallError> {
+    ResultRow::delete(&store.session, row_id)?;
+    if let Some(bucket) = store.transaction.key_bucket.take() {
+        bucket.remove_row_id(&store.session, row_id)?;
+    }
+    Ok(())
 }
 
 /// Uses a transaction of its own, whose commit gets `claim`. It does not create the entity.

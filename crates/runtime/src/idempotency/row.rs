@@ -97,6 +97,12 @@ impl ResultRow {
         self.status == STARTED
     }
 
+    /// Whether this row has no result to keep, like a flag's, and `current_row` is another version of it.
+    pub(super) fn is_superseded_by(&self, current_row: &Self) -> bool {
+        matches!(self.status, STARTED | ERASED)
+            && (self.fingerprint != current_row.fingerprint || self.time != current_row.time)
+    }
+
     /// The result `null` holds no data, and stays.
     pub(super) fn erase_result(&mut self) {
         if !matches!(&*self.body, b"" | b"null") {

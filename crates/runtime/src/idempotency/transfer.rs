@@ -8,6 +8,7 @@ use pindb_protocol::Sequence;
 use pindb_storage::{Database, Session};
 
 use super::erasure::PENDING_ERASURE;
+use super::flags::remove_row;
 use super::key_store::{create_deletion_marker, run_in_transaction};
 use super::lost_keys::LOST_KEYS;
 use super::{ERASED, Progress, ResultRow, UnstoredResults};
@@ -73,8 +74,8 @@ fn visit_keys(
     Ok(run_in_transaction(host, database, visit_all)?.1)
 }
 
-/// Adds the keys of `old` that the replacement in `store` lacks. The key of a durable call that the replacement
-/// resumes is left out, because that call has yet to store its result.
+/// Adds the keys of `old` that the replacement in `store` lacks, and the current value of each flag. The key of a
+/// durable call that the replacement resumes is left out, because that call has yet to store its result.
 pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(), CallError> {
     let (slot, mut uncommitted_bytes) = (store.slot, 0_usize);
     let host = slot.get_host();
@@ -88,14 +89,17 @@ pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(),
             store.commit_without_log()?;
             uncommitted_bytes = 0;
         }
-        if row.fingerprint != LOST_KEYS
-            && !resumed_key_hashes.contains(&row.fingerprint.key_hash)
-            && row.fingerprint.find_row_id(store)?.is_none()
-        {
-            uncommitted_bytes += row.get_byte_count();
-            row.insert_into(&store.session, store.transaction.key_bucket.take())?;
+        if row.fingerprint == LOST_KEYS || resumed_key_hashes.contains(&row.fingerprint.key_hash) {
+            return Ok(());
         }
-        Ok(())
+        if let Some(row_id) = row.fingerprint.find_row_id(store)? {
+            if !ResultRow::read(&store.session, row_id)?.is_superseded_by(&row) {
+                return Ok(());
+            }
+            remove_row(store, row_id)?;
+        }
+        uncommitted_bytes += row.get_byte_count();
+        Ok(row.insert_into(&store.session, store.transaction.key_bucket.take())?)
     };
     if old.read_existence(slot)? {
         let visit_row = |row| copy_row(row).map(|()| true);
@@ -106,7 +110,10 @@ pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(),
             .flat_map(|results| results.list_rows())
             .cloned()
             .try_for_each(&mut copy_row)?;
-        slot.visit_merged_rows(copy_row)?;
+        slot.visit_merged_rows(|row| match row.fingerprint.find_unstored_row(old) {
+            Some(_) => Ok(()),
+            None => copy_row(row),
+        })?;
     }
     store.commit_without_log()
 }

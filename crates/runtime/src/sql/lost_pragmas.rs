@@ -3,6 +3,9 @@
 //! libSQL clients close their stream, and so lose its pragmas, after a statement outside a transaction. Their next
 //! stream has only its HTTP headers in common with the closed one. So the entity stores a flag for each such client,
 //! which is set while that client's latest `PRAGMA foreign_keys` is `OFF`.
+//!
+//! libSQL's Rust client keeps its baton only if a request of the pipeline fails. So after a failed script, the stream
+//! stays open with foreign keys off, and the flag is set only if that connection goes on.
 
 use std::hash::Hash;
 
@@ -10,7 +13,7 @@ use pindb_storage::{ActionRefusal, find_last_foreign_keys_value, tokenize_sql};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128_with_seed};
 
 use super::stream_runner::StreamRunner;
-use super::{SqlCommand, SqlStep};
+use super::{SqlCommand, SqlStep, SqlStreamRequest};
 use crate::CallError;
 use crate::idempotency::{StoredFlag, read_flag, write_flag};
 
@@ -66,20 +69,31 @@ impl StreamClient {
     }
 }
 
-fn can_write(step: &SqlStep) -> bool {
+fn get_executed_sql(step: &SqlStep) -> Option<&str> {
     match &step.command {
-        SqlCommand::Execute { statement, .. } => {
-            !tokenize_sql(&statement.sql).next().is_some_and(|keyword| keyword.eq_ignore_ascii_case("select"))
-        }
-        SqlCommand::ExecuteScript(_) => true,
-        SqlCommand::Describe(_) | SqlCommand::GetAutocommit | SqlCommand::Close => false,
+        SqlCommand::Execute { statement, .. } => Some(&statement.sql),
+        SqlCommand::ExecuteScript(sql) => Some(sql),
+        SqlCommand::Describe(_) | SqlCommand::GetAutocommit | SqlCommand::Close => None,
     }
+}
+
+/// Whether `step` can write, or read the pragma.
+fn needs_flag(step: &SqlStep) -> bool {
+    const FUNCTION_NAME: &str = "pragma_foreign_keys";
+    let Some(sql) = get_executed_sql(step) else { return false };
+    // A quoted name is one token with its quotes.
+    let is_function =
+        |token: &str| token.trim_matches(['"', '\'', '`', '[', ']']).eq_ignore_ascii_case(FUNCTION_NAME);
+    let mut tokens = tokenize_sql(sql);
+    matches!(step.command, SqlCommand::ExecuteScript(_))
+        || !tokens.next().is_some_and(|keyword| keyword.eq_ignore_ascii_case("select"))
+        || tokens.any(is_function)
 }
 
 impl StreamRunner<'_, '_> {
     /// Precedes `steps` on a new session, before it gets the stream's connection state.
     pub fn load_lost_pragma(&mut self, client: StreamClient, steps: &[SqlStep]) -> Result<(), CallError> {
-        if !steps.iter().any(can_write) {
+        if !steps.iter().any(needs_flag) {
             return Ok(());
         }
         let flag = read_flag(&mut self.store, client.flag_key)?;
@@ -98,47 +112,59 @@ impl StreamRunner<'_, '_> {
     /// Whether the last `PRAGMA foreign_keys` assignment in `steps` is `ON`, and its step failed or was skipped.
     fn has_skipped_enabling_pragma(&self, steps: &[SqlStep]) -> bool {
         let is_skipped = steps.iter().zip(&self.results).rev().find_map(|(step, result)| {
-            let sql = match &step.command {
-                SqlCommand::Execute { statement, .. } => &statement.sql,
-                SqlCommand::ExecuteScript(sql) => sql,
-                SqlCommand::Describe(_) | SqlCommand::GetAutocommit | SqlCommand::Close => return None,
-            };
-            Some(find_last_foreign_keys_value(sql)? && !matches!(result, Some(Ok(_))))
+            Some(find_last_foreign_keys_value(get_executed_sql(step)?)? && !matches!(result, Some(Ok(_))))
         });
         is_skipped == Some(true)
     }
 
     /// Follows the last step of a request, outside a transaction. `is_refused` means that the request has only
-    /// turned foreign keys off, and gets an error for that.
+    /// turned foreign keys off, and gets an error for that. Returns whether it has failed the request's `Close` step,
+    /// so that the stream stays open.
     pub fn store_lost_pragma(
         &mut self,
         client: StreamClient,
-        steps: &[SqlStep],
+        request: &SqlStreamRequest,
         is_closing: bool,
         is_refused: bool,
-    ) -> Result<(), CallError> {
-        let session = &self.store.session;
+    ) -> Result<bool, CallError> {
+        let (session, steps) = (&self.store.session, &request.steps);
         let (has_new_pragma, is_off) = (session.take_foreign_keys_pragma(), !session.enforces_foreign_keys());
+        let is_connection = client.scope == PragmaScope::Connection;
+        // A request without SQL closes the stream because its connection has ended.
+        let is_losing_pragma = is_connection
+            && is_off
+            && is_closing
+            && steps.iter().any(|step| get_executed_sql(step).is_some());
         let needs_update = match client.scope {
             // Such a library can open a second stream for a transaction, or abandon a stream after an error.
-            PragmaScope::Connection => has_new_pragma || (is_off && is_closing),
+            PragmaScope::Connection => has_new_pragma || is_losing_pragma,
             PragmaScope::Stream if is_off => is_closing,
             PragmaScope::Stream => has_new_pragma,
         };
         if !needs_update {
-            return Ok(());
+            return Ok(false);
         }
         let connection_state = session.get_connection_state();
         let was_set =
             client.select_refusal(read_flag(&mut self.store, client.flag_key)?) == ActionRefusal::All;
         // `executescript` of the Python package `libsql` hides the refusal.
-        let may_rely_on_pragma = !is_refused || client.scope == PragmaScope::Connection;
-        // A script that ends with `ON` means its `OFF` only for its own statements, even if one of them fails.
-        let is_set = is_off && (was_set || (may_rely_on_pragma && !self.has_skipped_enabling_pragma(steps)));
+        let may_rely_on_pragma = !is_refused || is_connection;
+        // A script that ends with `ON` means its `OFF` for no other connection, even if one of its statements fails.
+        let is_private = (is_connection && !has_new_pragma) || self.has_skipped_enabling_pragma(steps);
+        // After a failed `Close` the library does not update its autocommit state, so that must not have changed.
+        let close_error = (self.results.iter().flatten().find_map(|result| result.as_ref().err()))
+            .filter(|_| {
+                is_losing_pragma && is_private && !was_set && !is_refused && !request.is_in_transaction
+            })
+            .cloned();
+        let is_protected_by_stream = is_private && (!is_losing_pragma || close_error.is_some());
+        let is_set = is_off && (was_set || (may_rely_on_pragma && !is_protected_by_stream));
         if is_off || was_set {
             write_flag(&mut self.store, client.flag_key, is_set, || self.responder.claim())?;
         }
         self.store.session.set_connection_state(connection_state);
-        Ok(())
+        let Some((error, close_result)) = close_error.zip(self.results.last_mut()) else { return Ok(false) };
+        *close_result = Some(Err(error));
+        Ok(true)
     }
 }

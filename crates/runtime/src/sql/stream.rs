@@ -224,6 +224,7 @@ impl EntityState {
         let mut result = request.steps[runner.results.len()..]
             .iter()
             .try_for_each(|step| if runner.is_suspended { Ok(()) } else { runner.run_step(step) });
+        let mut has_close_failed = false;
         if result.is_ok() && has_checkpoint && !runner.is_suspended && !runner.transaction.is_open() {
             let is_refused = is_closing
                 && had_foreign_keys
@@ -231,7 +232,8 @@ impl EntityState {
                 && runner.store.get_sequence() == initial_sequence
                 && runner.refuse_unused_foreign_key_pragma(&request.steps);
             result = client.map_or(Ok(()), |client| {
-                runner.store_lost_pragma(client, &request.steps, is_closing, is_refused)
+                has_close_failed = runner.store_lost_pragma(client, request, is_closing, is_refused)?;
+                Ok(())
             });
         }
         let StreamRunner { store, transaction, start_time, mut results, is_suspended, script_offset, .. } =
@@ -259,6 +261,8 @@ impl EntityState {
         }
         if has_checkpoint {
             let connection_state = store.session.get_connection_state();
+            // The stream then continues under a new id. Its client expects no baton, so that one must not expire.
+            let request_count = if has_close_failed { 0 } else { request_count };
             results[0] = Some(Ok(Checkpoint { request_count, sequence, connection_state }.to_step_output()));
         }
 

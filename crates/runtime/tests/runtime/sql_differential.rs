@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use pindb_protocol::PartitionSource;
 use rand::prelude::*;
 use rusqlite::Connection;
 
@@ -548,8 +549,38 @@ async fn a_client_with_a_lost_pragma_reads_the_value_that_it_assigned() {
             .execute_and_close(&host, &format!("PRAGMA foreign_keys = {value}; SELECT 1"))
             .await
             .unwrap();
-        let rows = open_stream().execute_sql(&host, "PRAGMA foreign_keys").await.unwrap();
-        assert_eq!(rows.unwrap(), [[SqlValue::Integer(value)]]);
+        for sql in [
+            "PRAGMA foreign_keys",
+            "PRAGMA main.foreign_keys",
+            "SELECT * FROM pragma_foreign_keys",
+            "select (select foreign_keys from [PRAGMA_foreign_keys]())",
+        ] {
+            let rows = open_stream().execute_sql(&host, sql).await.unwrap();
+            assert_eq!(rows.unwrap(), [[SqlValue::Integer(value)]], "{sql}");
+            let rows =
+                Stream::with_client("a", PragmaScope::Connection, "other").execute_sql(&host, sql).await;
+            assert_eq!(rows.unwrap().unwrap(), [[SqlValue::Integer(1)]], "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_restore_keeps_the_current_value_of_a_lost_pragma() {
+    for (restored_value, current_value) in [(1, 0), (0, 1), (0, 0)] {
+        let (host, open_stream) = (start_host(), || Stream::with_client("a", PragmaScope::Stream, "client"));
+        let script = format!("{FOREIGN_KEYS_OFF}; {FLIGHT_TABLES}");
+        open_stream().execute_and_close(&host, &script).await.unwrap();
+        let format_script = |value| format!("PRAGMA foreign_keys = {value}; SELECT 1");
+        open_stream().execute_and_close(&host, &format_script(restored_value)).await.unwrap();
+        host.archive_log();
+        let restored = host.source.restore_entity(&create_key("a")).await.unwrap();
+        host.environment.set_wall_clock_offset_ms(if current_value == 0 { 700_000 } else { 0 });
+        open_stream().execute_and_close(&host, &format_script(current_value)).await.unwrap();
+        let options = ImportOptions { keeps_idempotency_keys: true, ..Default::default() };
+        host.runtime.restore_database(&create_key("a"), restored, options).await.unwrap();
+        let result = open_stream().execute_and_close(&host, "DELETE FROM flight").await;
+        assert_eq!(result.is_ok(), current_value == 1, "restored_value = {restored_value}");
+        assert_eq!(count_bookings(&host, "a").await, SqlValue::Integer(1 - current_value));
     }
 }
 

@@ -46,6 +46,8 @@ pub(super) struct Pipeline {
     pub stream: StreamState,
     pub steps: Vec<SqlStep>,
     is_closed: bool,
+    /// The stream's id after a failed close request.
+    next_stream_id: u128,
     /// Bounds the SQL text that references to stored SQL expand to.
     remaining_sql_bytes: usize,
 }
@@ -78,12 +80,17 @@ impl Pipeline {
             stream,
             steps: vec![SqlStep::resume_stream(checkpoint)],
             is_closed: false,
+            next_stream_id: create_stream_id(headers),
             remaining_sql_bytes: max_sql_bytes,
         })
     }
 
     /// Updates the stream's state from `response`, and returns the results of the client's steps.
     pub fn apply_response(&mut self, mut response: SqlStreamResponse<EncodedRows>) -> Vec<StepResult> {
+        // The owner fails a close request to keep the stream's pragmas, and restarts the count of its requests.
+        if self.is_closed && matches!(response.results.last(), Some(Some(Err(_)))) {
+            (self.is_closed, self.stream.id) = (false, self.next_stream_id);
+        }
         self.stream
             .stored_sql
             .extend(response.take_checkpoint().map(|checkpoint| (CHECKPOINT_ID, checkpoint)));
