@@ -5,5 +5,5 @@
 - **Cause:** serde_json's `RawValue` refuses that key, even if it is escaped, and its `Value` parses the key's string in place of the
   object.
 - **Fix:** `RawJson` holds any JSON text. It carries events, exceptions, a bundle's variables, and the arguments and results of `pindb
-  call`. A caller that asks for a result as `Value` still gets serde_json's reading of it.
+  call`. [Results of the type `Value`](rust_client_misreads_reserved_json_key.md) were fixed later.
 - **Test:** Those in clients/rust/src/raw_json.rs, crates/javascript/src/bundle.rs and src/call.rs.

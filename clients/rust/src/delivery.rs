@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::changes::CHANGES_PATH;
 use crate::client::Shared;
+use crate::literal_values::decode_json;
 use crate::node::{AttemptTimes, MAX_SMALL_TRANSFER_BYTES, Node};
 use crate::request::{NO_ENTITY_HASH, Request};
 use crate::retries::Retries;
@@ -132,8 +133,7 @@ impl Client {
             lookup_time: start_time + FIRST_LOOKUP_AGE,
         };
         let result = delivery.run().await.and_then(|body| {
-            serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
-                .map_err(Error::invalid_response)
+            decode_json(if body.is_empty() { b"null" } else { &body }).map_err(Error::invalid_response)
         });
         result.map_err(|error| {
             delivery.cancel_attempts(0, |_| true);

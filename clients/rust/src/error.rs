@@ -1,10 +1,14 @@
 //! Errors, and what they say about a request's effect.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use http::header::RETRY_AFTER;
 use http::{HeaderMap, StatusCode};
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::RawJson;
 
 /// What is known about the effect of a failed request, over all of its attempts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,7 +63,10 @@ pub struct Error {
     pub message: String,
     pub outcome: Outcome,
     /// For an `application_error`, the thrown value: its `name`, its `message` and its own fields, such as `code`.
-    pub exception: Option<Box<serde_json::Value>>,
+    /// It lacks any field that `Value` cannot hold, such as one that is nested over 127 levels deep.
+    pub exception: Option<Box<Value>>,
+    /// The text of the thrown value, with all of its fields.
+    pub raw_exception: Option<Box<RawJson>>,
     /// The delay that the server asked for.
     pub retry_after: Option<Duration>,
     /// The key that the request carried. Sending the request again with it applies it at most once.
@@ -76,8 +83,15 @@ struct ErrorBody {
     code: String,
     message: String,
     outcome: Outcome,
-    exception: Option<crate::RawJson>,
+    exception: Option<RawJson>,
     retry_after_ms: Option<u64>,
+}
+
+fn decode_exception(json: &RawJson) -> Option<Value> {
+    json.to_value().ok().or_else(|| {
+        let fields: BTreeMap<String, RawJson> = serde_json::from_str(json.get()).ok()?;
+        Some(fields.into_iter().filter_map(|(name, field)| Some((name, field.to_value().ok()?))).collect())
+    })
 }
 
 impl Error {
@@ -88,6 +102,7 @@ impl Error {
             message: message.into(),
             outcome,
             exception: None,
+            raw_exception: None,
             retry_after: None,
             idempotency_key: None,
         }
@@ -108,8 +123,8 @@ impl Error {
         };
         match serde_json::from_slice(body) {
             Ok(ErrorResponse { error }) => Self {
-                // An exception that `Value` cannot hold, such as a deeply nested one, must not hide the error.
-                exception: error.exception.and_then(|json| json.to_value().ok().map(Box::new)),
+                exception: error.exception.as_ref().and_then(decode_exception).map(Box::new),
+                raw_exception: error.exception.map(Box::new),
                 retry_after: error.retry_after_ms.map(Duration::from_millis),
                 ..Self::new(kind, &error.code, error.message, error.outcome)
             },

@@ -4,18 +4,28 @@
 //! key's string as JSON in place of the object.
 
 use std::fmt;
+use std::marker::PhantomData;
 
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Map, Value};
 
+use crate::literal_values::decode_json;
+
 /// The struct name and field name by which serde_json's serializer and deserializer pass JSON text through.
-const RESERVED_KEY: &str = "$serde_json::private::RawValue";
+pub(crate) const RESERVED_KEY: &str = "$serde_json::private::RawValue";
 
 /// The text of any JSON value, with any keys, numbers and depth. It works only with serde_json.
+/// `RawJson<&str>` borrows from its input.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct RawJson(Box<str>);
+pub struct RawJson<Text = Box<str>>(Text);
+
+impl<'a> RawJson<&'a str> {
+    pub fn into_text(self) -> &'a str {
+        self.0
+    }
+}
 
 impl RawJson {
     /// Returns the JSON text.
@@ -25,11 +35,7 @@ impl RawJson {
 
     /// Keeps every key as data. Fails on what `Value` cannot hold, such as nesting beyond 127 levels.
     pub fn to_value(&self) -> serde_json::Result<Value> {
-        // If a dependent enables serde_json's `arbitrary_precision`, only `Value` itself can read its numbers.
-        if !self.0.contains(RESERVED_KEY) {
-            return serde_json::from_str(&self.0);
-        }
-        serde_json::from_str(&self.0).map(|LiteralValue(value)| value)
+        decode_json(self.0.as_bytes())
     }
 }
 
@@ -47,30 +53,30 @@ impl Serialize for RawJson {
     }
 }
 
-impl<'de> Deserialize<'de> for RawJson {
+impl<'de, Text: Deserialize<'de>> Deserialize<'de> for RawJson<Text> {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        deserializer.deserialize_newtype_struct(RESERVED_KEY, RawJsonVisitor)
+        deserializer.deserialize_newtype_struct(RESERVED_KEY, RawJsonVisitor(PhantomData))
     }
 }
 
-struct RawJsonVisitor;
+struct RawJsonVisitor<Text>(PhantomData<Text>);
 
-impl<'de> Visitor<'de> for RawJsonVisitor {
-    type Value = RawJson;
+impl<'de, Text: Deserialize<'de>> Visitor<'de> for RawJsonVisitor<Text> {
+    type Value = RawJson<Text>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("JSON text from serde_json")
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<RawJson, A::Error> {
-        match entries.next_entry::<String, Box<str>>()? {
+    fn visit_map<A: MapAccess<'de>>(self, mut entries: A) -> Result<Self::Value, A::Error> {
+        match entries.next_entry::<&str, Text>()? {
             Some((key, json)) if key == RESERVED_KEY => Ok(RawJson(json)),
             _ => Err(A::Error::invalid_type(serde::de::Unexpected::Map, &self)),
         }
     }
 }
 
-struct LiteralValue(Value);
+pub(crate) struct LiteralValue(pub Value);
 
 impl<'de> Deserialize<'de> for LiteralValue {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
@@ -158,6 +164,18 @@ mod tests {
             let fields = json!({"code": "application_error", "message": "", "outcome": "not_applied", "exception": exception});
             let error = crate::Error::from_response(422, json!({"error": fields}).to_string().as_bytes());
             assert_eq!(error.exception.as_deref(), Some(&exception));
+        }
+    }
+
+    #[test]
+    fn a_field_that_value_cannot_hold_does_not_hide_the_rest_of_an_exception() {
+        for field in ["[".repeat(200) + &"]".repeat(200), r#""\ud800""#.into()] {
+            let exception = format!(r#"{{"name":"SoldOutError","cause":{field},"code":7}}"#);
+            let fields = r#""code":"application_error","message":"","outcome":"not_applied""#;
+            let body = format!(r#"{{"error":{{{fields},"exception":{exception}}}}}"#);
+            let error = crate::Error::from_response(422, body.as_bytes());
+            assert_eq!(error.exception.as_deref(), Some(&json!({"name": "SoldOutError", "code": 7})));
+            assert_eq!(error.raw_exception.unwrap().get(), exception);
         }
     }
 }

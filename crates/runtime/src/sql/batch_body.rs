@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use pindb_client::RawJson;
 use serde::de::{Error, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
-use serde_json::value::RawValue;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::SqlStatement;
@@ -20,7 +20,7 @@ const MAX_PARAMETER_COUNT: usize = 32_766;
 #[serde(deny_unknown_fields)]
 struct JsonBody<'a> {
     #[serde(borrow)]
-    statements: &'a RawValue,
+    statements: RawJson<&'a str>,
 }
 
 #[derive(Deserialize)]
@@ -29,7 +29,7 @@ struct JsonStatement<'a> {
     sql: String,
     /// An array of positional parameters or an object of named ones.
     #[serde(borrow)]
-    params: Option<&'a RawValue>,
+    params: Option<RawJson<&'a str>>,
 }
 
 /// Passes each element of an array to a function, until that returns false.
@@ -49,8 +49,8 @@ impl<'de, F: FnMut(JsonStatement<'de>) -> bool> Visitor<'de> for StatementVisito
 }
 
 enum JsonParameters<'a> {
-    Positional(Vec<&'a RawValue>),
-    Named(BTreeMap<String, &'a RawValue>),
+    Positional(Vec<RawJson<&'a str>>),
+    Named(BTreeMap<String, RawJson<&'a str>>),
 }
 
 struct ParameterVisitor;
@@ -91,14 +91,15 @@ impl<'de> Visitor<'de> for ParameterVisitor {
 fn convert_statement(json: JsonStatement<'_>) -> Result<SqlStatement, String> {
     let mut statement = SqlStatement { sql: json.sql, ..Default::default() };
     let Some(parameters) = json.params else { return Ok(statement) };
+    let mut parameters = serde_json::Deserializer::from_str(parameters.into_text());
     match parameters.deserialize_any(ParameterVisitor).map_err(|error| format!("{error} of params"))? {
         JsonParameters::Positional(values) => {
             statement.positional_parameters =
-                values.iter().map(|value| parse_value(value.get())).collect::<Result<_, _>>()?;
+                values.into_iter().map(|value| parse_value(value.into_text())).collect::<Result<_, _>>()?;
         }
         JsonParameters::Named(values) => {
             for (name, value) in values {
-                statement.named_parameters.push((name, parse_value(value.get())?));
+                statement.named_parameters.push((name, parse_value(value.into_text())?));
             }
         }
     }
@@ -112,15 +113,15 @@ fn create_body_error(cause: impl fmt::Display) -> CallError {
 }
 
 fn visit_json_statements<'a>(
-    statements: &'a RawValue,
+    statements: &'a str,
     visitor: impl FnMut(JsonStatement<'a>) -> bool,
 ) -> Result<(), CallError> {
-    let result = statements.deserialize_seq(StatementVisitor(visitor));
+    let result = serde_json::Deserializer::from_str(statements).deserialize_seq(StatementVisitor(visitor));
     result.map_err(|error| create_body_error(format_args!("{error} of statements")))
 }
 
 pub(super) struct JsonBatch<'a> {
-    statements: &'a RawValue,
+    statements: &'a str,
     statement_count: usize,
     /// The same for every encoding of the batch, and 0 without `needs_hash`. It is stored, so it must not change.
     pub hash: u64,
@@ -131,13 +132,14 @@ impl<'a> JsonBatch<'a> {
     pub fn parse(body: &'a [u8], needs_hash: bool) -> Result<Self, CallError> {
         let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
         let JsonBody { statements } = serde_json::from_slice(body).map_err(create_body_error)?;
+        let statements = statements.into_text();
         let (mut statement_count, mut hash) = (0, 0);
         visit_json_statements(statements, |JsonStatement { sql, params }| {
             statement_count += 1;
             if needs_hash {
                 hash = combine_hashes(
                     xxh3_64_with_seed(sql.as_bytes(), hash),
-                    hash_json_value(params.map_or("[]", RawValue::get)),
+                    hash_json_value(params.map_or("[]", RawJson::into_text)),
                 );
             }
             true

@@ -21,6 +21,14 @@ async fn values_cross_json_exactly() {
 }
 
 #[tokio::test]
+async fn a_parameter_can_have_the_name_that_serde_json_reserves() {
+    const NAME: &str = "$serde_json::private::RawValue";
+    let statements = json!([{"sql": format!("SELECT {NAME} AS value"), "params": {NAME: "[1]"}}]);
+    let results = start_host().execute_json(create_sql_request("Counter", "a", &statements)).await.unwrap();
+    assert_eq!(results[0]["rows"], json!([["[1]"]]));
+}
+
+#[tokio::test]
 async fn a_bad_statement_fails_the_whole_batch() {
     let host = start_host_with(HostConfig { max_response_mib: 1, ..Default::default() });
     call_counter(&host, "add", json!([1])).await.unwrap();
