@@ -48,6 +48,10 @@ class ScriptedNode:
     route_table: object = None
     location: object = None
     is_silent: bool = False
+    # As behind a TCP load balancer, these stay silent while new connections are served.
+    paused_connections: list[H2Connection] = field(default_factory=list)
+    # These are read at 160 KiB/s.
+    slow_connections: list[H2Connection] = field(default_factory=list)
 
     def create_client(self, **options: Any) -> AsyncClient:
         return AsyncClient(self.url, "token", **{"attempt_timeout_seconds": 60, **options})
@@ -71,7 +75,9 @@ def run_in_event_loop(test: Callable[Parameters, Coroutine[None, None, None]]) -
 
 
 @asynccontextmanager
-async def start_node(handle_call: Handler, stream_limit: int = 1000) -> AsyncIterator[ScriptedNode]:
+async def start_node(
+    handle_call: Handler, stream_limit: int = 1000, extra_window_bytes: int = 0
+) -> AsyncIterator[ScriptedNode]:
     def handle_request(call: Call) -> None:
         if call.headers[":method"] == "POST":
             node.calls.append(call)
@@ -84,6 +90,9 @@ async def start_node(handle_call: Handler, stream_limit: int = 1000) -> AsyncIte
         connection = H2Connection(H2Configuration(client_side=False, header_encoding="ascii"))
         connection.local_settings = Settings(False, {SettingCodes.MAX_CONCURRENT_STREAMS: stream_limit})
         connection.initiate_connection()
+        if extra_window_bytes:
+            connection.increment_flow_control_window(extra_window_bytes)
+            connection.update_settings({SettingCodes.INITIAL_WINDOW_SIZE: extra_window_bytes})
         calls: dict[int, Call] = {}
         with closing(writer), suppress(ConnectionError):
             while data := await reader.read(65_536):
@@ -95,8 +104,10 @@ async def start_node(handle_call: Handler, stream_limit: int = 1000) -> AsyncIte
                         connection.acknowledge_received_data(event.flow_controlled_length, event.stream_id)
                     elif isinstance(event, events.StreamEnded):
                         handle_request(calls[event.stream_id])
-                if not node.is_silent:
+                if not node.is_silent and connection not in node.paused_connections:
                     writer.write(connection.data_to_send())
+                if connection in node.slow_connections:
+                    await asyncio.sleep(len(data) / (160 * 1024))
 
     with closing(await asyncio.start_server(serve_connection, "127.0.0.1", 0)) as server:
         node = ScriptedNode(f"http://127.0.0.1:{server.sockets[0].getsockname()[1]}")
@@ -356,6 +367,36 @@ async def test_a_large_body_is_copied_once_its_node_fails_a_handshake() -> None:
         owner.is_silent = True
         # The upload time is 61 s.
         assert await asyncio.wait_for(entity.call("upload", "x" * 2_000_000), 40) == 7
+
+
+@run_in_event_loop
+async def test_a_large_body_is_copied_from_a_paused_node_behind_a_load_balancer() -> None:
+    async with (
+        start_node(lambda call: call.send_response(200, {"result": 7, "sequence": 1})) as node,
+        node.create_client(timeout_seconds=3600, attempt_timeout_seconds=1) as client,
+    ):
+        entity = client.get_entity("Flight", "a")
+        await entity.call("connect")
+        node.paused_connections.append(node.calls[0].connection)
+        # The upload time is 61 s.
+        assert await asyncio.wait_for(entity.call("upload", "x" * 2_000_000), 30) == 7
+
+
+@run_in_event_loop
+async def test_a_slow_upload_without_window_updates_is_not_copied() -> None:
+    def send_result(call: Call) -> None:
+        call.send_response(200, {"result": 7, "sequence": 1})
+
+    async with (
+        start_node(send_result, extra_window_bytes=2**24) as node,
+        node.create_client(timeout_seconds=3600, attempt_timeout_seconds=1) as client,
+    ):
+        entity = client.get_entity("Flight", "a")
+        await entity.call("connect")
+        # The upload takes 6 s. A copy would be read at once, and so would answer first.
+        node.slow_connections.append(node.calls[0].connection)
+        await entity.call("upload", "x" * 1_000_000)
+    assert [call.connection for call in node.calls] == node.slow_connections * 2
 
 
 @run_in_event_loop

@@ -3,17 +3,18 @@
 use std::future::poll_fn;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Context, Poll, Waker};
+use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::SendRequest;
-use h2::{Ping, PingPong, Reason, SendStream};
+use h2::{Ping, Reason, SendStream};
 use http::{Request, Response};
 use parking_lot::Mutex;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
+use crate::pings::Pings;
 use crate::socket::{Activity, ByteStream, Socket};
 use crate::{Error, Outcome};
 
@@ -25,6 +26,8 @@ pub(crate) const PING_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(150);
 /// A connection that stays silent this long is replaced, since a firewall may have dropped it.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
+/// The longest time that a ping may wait in the queues of a link, if no upload of its connection precedes it.
+const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// The flow control windows are large, so that a large response needs no extra round trip.
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
@@ -34,16 +37,19 @@ pub(crate) struct Connection {
     pub open_time: Instant,
     sender: SendRequest<Bytes>,
     activity: Arc<Mutex<Activity>>,
+    pings: Arc<Mutex<Pings>>,
 }
 
 /// Reads and writes a connection's socket.
-pub(crate) struct Driver(h2::client::Connection<Socket>);
+pub(crate) struct Driver {
+    connection: h2::client::Connection<Socket>,
+    pings: Arc<Mutex<Pings>>,
+}
 
 /// Detects a silent server. It must be polled by the task of the [`Driver`], which all activity wakes.
 pub(crate) struct Monitor {
     activity: Arc<Mutex<Activity>>,
-    ping_pong: PingPong,
-    round_trip: Duration,
+    pings: Arc<Mutex<Pings>>,
 }
 
 /// Returns once the server has answered a ping, which follows its `SETTINGS`.
@@ -66,8 +72,10 @@ pub(crate) async fn open_connection(
         result = &mut connection => return Err(result.err().unwrap_or_else(|| Reason::CONNECT_ERROR.into())),
         result = ping_pong.ping(Ping::opaque()) => result?,
     };
-    let monitor = Monitor { activity: activity.clone(), ping_pong, round_trip: start_time.elapsed() };
-    Ok((Connection { open_time: Instant::now(), sender, activity }, Driver(connection), monitor))
+    let pings = Arc::new(Mutex::new(Pings::new(ping_pong, PING_TIMEOUT + 2 * start_time.elapsed())));
+    let monitor = Monitor { activity: activity.clone(), pings: pings.clone() };
+    let driver = Driver { connection, pings: pings.clone() };
+    Ok((Connection { open_time: Instant::now(), sender, activity, pings }, driver, monitor))
 }
 
 /// Counts a request as open until it is dropped.
@@ -106,6 +114,12 @@ async fn upload_body(stream: &mut SendStream<Bytes>, mut body: Bytes, _permit: O
 }
 
 impl Connection {
+    /// Returns the time after which no upload explains the server's silence, if that is known.
+    pub fn get_silence_deadline(&self) -> Option<Instant> {
+        let ping_time = self.pings.lock().get_undelayed_ping_time()?;
+        Some(ping_time.max(self.activity.lock().quiet_since?) + MAX_QUEUE_DELAY)
+    }
+
     /// Fails with the outcome `not_applied` if the server has stopped accepting streams. `record_progress` gets the
     /// size of each part of the response's body.
     pub async fn send_request(
@@ -115,7 +129,13 @@ impl Connection {
         record_progress: impl Fn(usize),
     ) -> Result<Response<Bytes>, Error> {
         let ((head, body), start_time) = (request.into_parts(), Instant::now());
-        self.activity.lock().record_request_start(start_time);
+        let had_open_requests = self.activity.lock().record_request_start(start_time);
+        if !had_open_requests {
+            self.pings.lock().record_idle_connection();
+        }
+        if upload_permit.is_some() {
+            self.pings.lock().record_upload_start();
+        }
         let mut open_request = OpenRequest { activity: &self.activity, latency: None };
         let (mut response, mut stream) = (self.sender)
             .send_request(Request::from_parts(head, ()), body.is_empty())
@@ -159,8 +179,9 @@ impl Driver {
     pub async fn run(mut self, set_stream_limit: impl Fn(usize)) {
         let mut reported_limit = None;
         poll_fn(|context| {
-            let poll = Pin::new(&mut self.0).poll(context).map(drop);
-            let limit = self.0.max_concurrent_send_streams();
+            let poll = Pin::new(&mut self.connection).poll(context).map(drop);
+            self.pings.lock().poll_answer(context);
+            let limit = self.connection.max_concurrent_send_streams();
             if reported_limit.replace(limit) != Some(limit) {
                 set_stream_limit(limit);
             }
@@ -172,7 +193,7 @@ impl Driver {
 
 impl Monitor {
     /// Calls `set_silent` whenever the server becomes silent or is heard again. Returns after `MAX_SILENCE`.
-    pub async fn run(mut self, set_silent: impl Fn(bool)) {
+    pub async fn run(self, set_silent: impl Fn(bool)) {
         loop {
             let quiet_since = self.wait_for_activity(|activity| activity.quiet_since).await;
             tokio::time::sleep_until(quiet_since + PING_DELAY).await;
@@ -182,7 +203,7 @@ impl Monitor {
                 continue;
             }
             self.send_ping().await;
-            let timeout = PING_TIMEOUT + 2 * self.round_trip;
+            let timeout = self.pings.lock().timeout;
             if tokio::time::timeout(timeout, self.wait_for_activity(detect_bytes)).await.is_err() {
                 set_silent(true);
                 if tokio::time::timeout(MAX_SILENCE, self.wait_for_activity(detect_bytes)).await.is_err() {
@@ -194,10 +215,8 @@ impl Monitor {
     }
 
     /// Returns once the ping has been written, so that a lagging client does not blame the server.
-    async fn send_ping(&mut self) {
-        // h2 allows one ping at a time. If the previous one is still unanswered, it serves as well.
-        _ = self.ping_pong.poll_pong(&mut Context::from_waker(Waker::noop()));
-        _ = self.ping_pong.send_ping(Ping::opaque());
+    async fn send_ping(&self) {
+        self.pings.lock().send_ping();
         tokio::task::yield_now().await;
         self.wait_for_activity(|activity| activity.delayed_writer.is_none().then_some(())).await;
     }

@@ -47,6 +47,7 @@ pub(crate) struct Progress {
     upload_bytes: usize,
     /// The longest period that the upload may get.
     upload_period: Option<Range<Instant>>,
+    upload_connection: Option<Connection>,
 }
 
 impl Progress {
@@ -64,7 +65,8 @@ impl Progress {
             let min_seconds = self.upload_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
             upload_time = upload_time.max(Duration::from_secs_f64(min_seconds));
         }
-        Some(period.end.min(period.start + upload_time))
+        let silence_deadline = self.upload_connection.as_ref().and_then(Connection::get_silence_deadline);
+        Some(period.end.min(period.start + upload_time).min(silence_deadline.unwrap_or(period.end)))
     }
 }
 
@@ -252,6 +254,9 @@ impl Node {
             let mut progress = times.progress.lock();
             progress.upload_bytes = body_bytes;
             progress.upload_period = Some(send_time..send_time + (lifetime.end - send_time) * 2 / 3);
+            if let Transport::Http2(connection) = &transport {
+                progress.upload_connection = Some(connection.clone());
+            }
             self.network.uploads.start_upload(body_bytes)
         });
         let mut request = build_request(send_time);

@@ -40,7 +40,8 @@ impl Activity {
         self.open_count > 0
     }
 
-    pub fn record_request_start(&mut self, now: Instant) {
+    /// Returns whether other requests are open.
+    pub fn record_request_start(&mut self, now: Instant) -> bool {
         self.open_count += 1;
         self.quiet_since.get_or_insert(now);
         // Tokio's timers round up to a millisecond, so the next request usually ends a delay before the timer does.
@@ -49,6 +50,7 @@ impl Activity {
         {
             writer.wake_by_ref();
         }
+        self.open_count > 1
     }
 
     /// `latency` is `None` for a request that got no response.

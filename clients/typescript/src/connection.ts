@@ -12,6 +12,8 @@ export interface Connection {
   readonly streamLimit: number;
   /** The default of `ClientConfig.maxConcurrentAttempts`. */
   readonly defaultMaxConcurrentAttempts: number;
+  /** When the server last showed that it reads the connection. Absent without pings. */
+  readonly progressTime?: number;
   /**
    * Returns a function that cancels the request. It never calls `handleResult` synchronously. `recordProgress` gets
    * the size of each part of the response's body.

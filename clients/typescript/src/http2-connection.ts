@@ -25,6 +25,7 @@ import {
   Setting,
 } from "./http2-frames.ts";
 import type { Request } from "./request.ts";
+import { PROGRESS_PING_INTERVAL_BYTES } from "./uploads.ts";
 
 const PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const DEFAULT_WINDOW_BYTES = 65_535;
@@ -40,6 +41,8 @@ const MAX_SILENCE_MS = 2000;
 /** Closing idle connections frees the sockets of a client that is no longer referenced. */
 const IDLE_TIMEOUT_MS = 10_000;
 const EMPTY_BUFFER: Buffer = Buffer.alloc(0);
+const PROGRESS_PAYLOAD = Buffer.from("progress");
+const PROGRESS_ANSWER = Buffer.from([0, 0, 8, FrameType.PING, Flag.ACK, 0, 0, 0, 0, ...PROGRESS_PAYLOAD]);
 
 interface Stream {
   id: number;
@@ -54,6 +57,12 @@ interface Stream {
   chunks: Buffer[];
 }
 
+function hasOnlyProgressAnswers(data: Buffer): boolean {
+  for (let offset = 0; offset < data.length; offset += PROGRESS_ANSWER.length)
+    if (!PROGRESS_ANSWER.equals(data.subarray(offset, offset + PROGRESS_ANSWER.length))) return false;
+  return true;
+}
+
 function appendBytes(head: Buffer, tail: Buffer): Buffer {
   return head.length === 0 ? tail : Buffer.concat([head, tail]);
 }
@@ -63,6 +72,7 @@ class Http2Connection implements Connection {
   /** Applies if the server states no limit. */
   streamLimit = 4096;
   readonly defaultMaxConcurrentAttempts = Infinity;
+  progressTime = 0;
   readonly #url: string;
   readonly #listener: ConnectionListener;
   readonly #socket: Socket;
@@ -77,6 +87,7 @@ class Http2Connection implements Connection {
   #sendWindow = DEFAULT_WINDOW_BYTES;
   #initialStreamWindow = DEFAULT_WINDOW_BYTES;
   #unacknowledgedBytes = 0;
+  #bytesSinceProgressPing = 0;
   #unparsedBytes = EMPTY_BUFFER;
   #headerBlock = EMPTY_BUFFER;
   #headerFlags = 0;
@@ -173,6 +184,11 @@ class Http2Connection implements Connection {
       stream.unsentBody = isLast ? EMPTY_BUFFER : body.subarray(length);
       stream.windowOffset -= length;
       this.#sendWindow -= length;
+      this.#bytesSinceProgressPing += length;
+      if (this.#bytesSinceProgressPing >= PROGRESS_PING_INTERVAL_BYTES) {
+        this.#bytesSinceProgressPing = 0;
+        this.#writer.writeFrame(FrameType.PING, 0, 0, PROGRESS_PAYLOAD);
+      }
     }
   }
 
@@ -202,7 +218,10 @@ class Http2Connection implements Connection {
   }
 
   #handleData(data: Buffer): void {
-    this.#activityTime = performance.now();
+    this.progressTime = performance.now();
+    // Such answers leave the connection silent, so that new requests do not queue behind its upload.
+    if (this.#unparsedBytes.length === 0 && hasOnlyProgressAnswers(data)) return;
+    this.#activityTime = this.progressTime;
     if (this.#liveness !== "responsive") {
       if (this.#liveness === "silent") this.#listener.onReady(this);
       this.#liveness = "responsive";

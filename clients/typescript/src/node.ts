@@ -51,6 +51,7 @@ export class Attempt {
   #cancelStream: (() => void) | undefined;
   /** The size of the body once it is sent, unless it is small. */
   #uploadBytes = 0;
+  #uploadConnection: Connection | undefined;
 
   /** `handleDownload` follows each further part of a large response. */
   constructor(node: Node, request: Request, handleResult: ResultHandler, handleDownload?: () => void) {
@@ -70,11 +71,15 @@ export class Attempt {
   /** Until this time, an upload or a large response counts as being transferred. */
   get transferDeadline(): number {
     if (this.receivedBytes > MAX_SMALL_TRANSFER_BYTES) return this.receiveTime + MAX_DOWNLOAD_PAUSE_MS;
-    if (this.sendTime === undefined || this.#uploadBytes === 0) return -Infinity;
+    if (this.sendTime === undefined || !this.#uploadConnection) return -Infinity;
     let uploadTimeMs = this.node.uploads.estimateTimeMs();
     if (this.#uploadBytes > MAX_SMALL_TRANSFER_BYTES)
       uploadTimeMs = Math.max(uploadTimeMs, this.#uploadBytes / MIN_UPLOAD_BYTES_PER_MS);
-    return this.sendTime + Math.min(uploadTimeMs, ((this.#request.deadline - this.sendTime) * 2) / 3);
+    const progressTime = Math.max(this.sendTime, this.#uploadConnection.progressTime ?? Infinity);
+    return Math.min(
+      this.sendTime + Math.min(uploadTimeMs, ((this.#request.deadline - this.sendTime) * 2) / 3),
+      progressTime + this.node.uploads.estimateSilenceMs(),
+    );
   }
 
   /** Whether a large transfer may delay the pings. An upload does not explain a failed connection. */
@@ -88,7 +93,10 @@ export class Attempt {
     this.sendTime = performance.now();
     const remainingMs = this.#request.deadline - this.sendTime;
     this.#uploadBytes = countUploadBytes(this.#request.body);
-    this.node.uploads.pendingBytes += this.#uploadBytes;
+    if (this.#uploadBytes > 0) {
+      this.#uploadConnection = connection;
+      this.node.uploads.addUpload(connection, this.#uploadBytes);
+    }
     this.#cancelStream = connection.sendRequest(
       this.node.isAdvertised ? this.#request : removeOutcomeHeader(this.#request),
       remainingMs,
@@ -118,7 +126,8 @@ export class Attempt {
   }
 
   #releasePermit(isRefused: boolean): boolean {
-    if (this.#permit.state !== "released") this.node.uploads.pendingBytes -= this.#uploadBytes;
+    if (this.#uploadConnection && this.#permit.state !== "released")
+      this.node.uploads.removeUpload(this.#uploadConnection, this.#uploadBytes);
     const now = performance.now();
     const remainingMs = this.#request.deadline - now;
     const windowGrowth = computeWindowGrowth(now - (this.sendTime ?? now), remainingMs);

@@ -1,9 +1,13 @@
 // Estimates how long the unanswered request bodies of a client need on the link that they share.
+import type { Connection } from "./connection.ts";
 
 /** Bodies up to this size do not count as uploads. */
 const MAX_SMALL_BODY_BYTES = 4 * 1024;
 /** Buffers hide an upload's progress and delay the pings behind it, so an upload gets its time at this rate. */
 export const MIN_UPLOAD_BYTES_PER_MS = (32 * 1024) / 1000;
+/** An HTTP/2 connection sends a ping after each part of this size, whose answer shows the uploads' progress. */
+export const PROGRESS_PING_INTERVAL_BYTES = 32 * 1024;
+const MAX_QUEUE_DELAY_MS = 3000;
 
 /** Returns 0 for a small body. */
 export function countUploadBytes(body = ""): number {
@@ -13,8 +17,27 @@ export function countUploadBytes(body = ""): number {
 }
 
 export class Uploads {
-  pendingBytes = 0;
+  #pendingBytes = 0;
+  readonly #uploadCounts = new Map<Connection, number>();
   #bytesPerMs = MIN_UPLOAD_BYTES_PER_MS;
+
+  addUpload(connection: Connection, bodyBytes: number): void {
+    this.#pendingBytes += bodyBytes;
+    this.#uploadCounts.set(connection, (this.#uploadCounts.get(connection) ?? 0) + 1);
+  }
+
+  removeUpload(connection: Connection, bodyBytes: number): void {
+    this.#pendingBytes -= bodyBytes;
+    const uploadCount = (this.#uploadCounts.get(connection) ?? 0) - 1;
+    if (uploadCount > 0) this.#uploadCounts.set(connection, uploadCount);
+    else this.#uploadCounts.delete(connection);
+  }
+
+  /** Returns the longest time between two answers to pings, if the connections share the link evenly. */
+  estimateSilenceMs(): number {
+    const partMs = PROGRESS_PING_INTERVAL_BYTES / MIN_UPLOAD_BYTES_PER_MS;
+    return MAX_QUEUE_DELAY_MS + partMs * this.#uploadCounts.size;
+  }
 
   /** The estimate uses half of the rate that the latest successful upload has proved. */
   recordSuccess(bodyBytes: number, latencyMs: number): void {
@@ -22,6 +45,6 @@ export class Uploads {
   }
 
   estimateTimeMs(): number {
-    return this.pendingBytes / this.#bytesPerMs;
+    return this.#pendingBytes / this.#bytesPerMs;
   }
 }

@@ -31,6 +31,8 @@ interface ScriptedNode {
   location?: object;
   /** While this is set, nothing that the server sends reaches the client. */
   isSilent: boolean;
+  /** The open connections to the client, each with the socket that it is piped to. */
+  links: { clientSocket: Socket; serverSocket: Socket }[];
 }
 
 function respond(stream: ServerHttp2Stream, status: number, body: object): void {
@@ -63,11 +65,14 @@ async function startNode(
     const body = headers[":path"]?.startsWith("/v1/routes") ? node.routeTable : node.location;
     respond(stream, body ? 200 : 404, body ?? {});
   });
+  const windowBytes = options.settings?.initialWindowSize ?? 0;
+  if (windowBytes > 2 ** 16) server.on("session", (session) => session.setLocalWindowSize(windowBytes));
   const port = await listenOnFreePort(server);
   const sockets: Socket[] = [];
   const proxy = createTcpServer({ noDelay: true }, (clientSocket) => {
     const serverSocket = clientSocket.pipe(connect({ host: "127.0.0.1", port, noDelay: true }));
     serverSocket.on("data", (data) => node.isSilent || clientSocket.write(data));
+    node.links.push({ clientSocket, serverSocket });
     for (const socket of [clientSocket, serverSocket])
       sockets.push(socket.on("error", () => socket.destroy()));
   });
@@ -76,6 +81,7 @@ async function startNode(
     url: `http://127.0.0.1:${await listenOnFreePort(proxy)}`,
     calls: [],
     isSilent: false,
+    links: [],
   };
   return node;
 }
@@ -310,6 +316,38 @@ test("a large body is copied once its node fails a handshake", { timeout: 40_000
   owner.isSilent = true;
   // The upload time is 60 s.
   assert.equal(await entity.call("upload", "x".repeat(2_000_000)), 7);
+});
+
+const succeedAfterUpload: Handler = (stream) =>
+  stream.resume().on("end", () => stream.aborted || succeed(stream));
+
+test(
+  "a large body is copied from a paused node behind a load balancer",
+  { timeout: 30_000 },
+  async (context) => {
+    const node = await startNode(context, succeedAfterUpload);
+    const entity = createClient(node, { timeoutMs: 90_000, attemptTimeoutMs: 1000 }).getEntity("Flight", "a");
+    await entity.call("connect");
+    node.links[0].clientSocket.unpipe();
+    // The upload time is 60 s.
+    assert.equal(await entity.call("upload", "x".repeat(2_000_000)), 7);
+  },
+);
+
+test("a slow upload without window updates is not copied", async (context) => {
+  const node = await startNode(context, succeedAfterUpload, { settings: { initialWindowSize: 2 ** 24 } });
+  const entity = createClient(node, { timeoutMs: 90_000, attemptTimeoutMs: 1000 }).getEntity("Flight", "a");
+  await entity.call("connect");
+  const [{ clientSocket, serverSocket }] = node.links;
+  // The upload takes 6 s.
+  clientSocket.unpipe().on("data", (data) => {
+    serverSocket.write(data);
+    clientSocket.pause();
+    void setTimeout(data.length / 160).then(() => clientSocket.resume());
+  });
+  clientSocket.resume();
+  await entity.call("upload", "x".repeat(1_000_000));
+  assert.equal(node.calls.length, 2);
 });
 
 test("no copy is sent during the upload time of concurrent bodies", async (context) => {

@@ -29,6 +29,8 @@ ResultHandler = Callable[[Response | PindbError], None]
 class Connection(Protocol):
     stream_limit: int
     default_max_concurrent_attempts: float
+    # When the server last showed that it reads the connection. It is infinite without pings.
+    progress_time: float
 
     def send_request(
         self,

@@ -1,5 +1,6 @@
 """Requests to a server without HTTP/2, such as some proxies."""
 
+import math
 import time
 from collections.abc import Callable
 from typing import Any
@@ -22,6 +23,7 @@ from ._requests import Request
 class Http1Connection:
     def __init__(self, url: str, listener: ConnectionListener, network: Network) -> None:
         self.stream_limit = 4096
+        self.progress_time = math.inf
         # Each attempt needs a socket, and the cost of httpx's pool is quadratic in their number.
         self.default_max_concurrent_attempts: float = 16
         self._url = url

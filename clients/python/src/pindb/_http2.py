@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import re
 import struct
 import time
 from collections import deque
@@ -25,6 +26,7 @@ from ._errors import create_connection_error
 from ._hpack import HeaderDecoder, HeaderEncoder
 from ._requests import Request
 from ._stream_queue import FairQueue
+from ._uploads import PROGRESS_PING_INTERVAL_BYTES
 
 _PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 # The payload length and the type, the flags, and the stream identifier.
@@ -50,6 +52,9 @@ _PING_TIMEOUT_SECONDS = 0.15
 # A connection that stays silent this long is replaced, since a firewall may have dropped it.
 _MAX_SILENCE_SECONDS = 2
 _IDLE_TIMEOUT_SECONDS = 10
+_PROGRESS_PAYLOAD = b"progress"
+_PROGRESS_ANSWER = _FRAME_HEADER.pack(len(_PROGRESS_PAYLOAD) << 8 | _PING, _ACK, 0) + _PROGRESS_PAYLOAD
+_PROGRESS_ANSWERS = re.compile(b"(?:%s)+" % re.escape(_PROGRESS_ANSWER))
 
 
 @dataclass(slots=True, eq=False)
@@ -75,6 +80,7 @@ class Http2Connection(asyncio.Protocol):
         # This applies if the server states no limit.
         self.stream_limit = 4096
         self.default_max_concurrent_attempts = math.inf
+        self.progress_time = 0.0
         self.closed: asyncio.Future[bool] = self._loop.create_future()
         self._url = url
         self._listener = listener
@@ -87,6 +93,7 @@ class Http2Connection(asyncio.Protocol):
         self._next_stream_id = 1
         self._send_window = self._initial_stream_window = _DEFAULT_WINDOW_BYTES
         self._unacknowledged_bytes = 0
+        self._bytes_since_progress_ping = 0
         self._output: list[bytes | memoryview] = []
         self._unparsed_bytes = self._header_block = b""
         self._header_flags = 0
@@ -158,7 +165,11 @@ class Http2Connection(asyncio.Protocol):
                 self._fail_stream(stream, cause, is_refused=False)
 
     def data_received(self, data: bytes) -> None:
-        self._activity_time = time.monotonic()
+        self.progress_time = time.monotonic()
+        # Such answers leave the connection silent, so that new requests do not queue behind its upload.
+        if not self._unparsed_bytes and _PROGRESS_ANSWERS.fullmatch(data):
+            return
+        self._activity_time = self.progress_time
         if self._liveness in ("pinged", "silent"):
             self._liveness = "responsive"
             self._schedule_check(_PING_DELAY_SECONDS)
@@ -205,6 +216,10 @@ class Http2Connection(asyncio.Protocol):
             stream.unsent_body = body[length:]
             stream.window_offset -= length
             self._send_window -= length
+            self._bytes_since_progress_ping += length
+            if self._bytes_since_progress_ping >= PROGRESS_PING_INTERVAL_BYTES:
+                self._bytes_since_progress_ping = 0
+                self._write_frame(_PING, 0, 0, _PROGRESS_PAYLOAD)
 
     def _resume_blocked_streams(self) -> None:
         """Entities take turns, so that neither a large body nor a backlog starves the others."""

@@ -12,7 +12,7 @@ use pindb_client::{
 
 use crate::scripted_node::{
     Reply, STREAM_LIMIT, ScriptedNode, connect, create_client, reserve_closed_port, start_http1_node,
-    start_node, wait_until,
+    start_node, start_slow_proxy, wait_until,
 };
 
 #[tokio::test]
@@ -205,6 +205,62 @@ async fn a_large_body_is_copied_once_its_node_fails_a_handshake() {
     };
     let (node, http1_node) = tokio::join!(start_node(&[Reply::Success]), start_http1_node(&[Reply::Success]));
     tokio::join!(check_owner(node), check_owner(http1_node));
+}
+
+/// Returns an entity whose calls have a timeout of an hour, and its open connection.
+async fn connect_for_upload(url: &str) -> Entity {
+    let config = ClientConfig { timeout: Duration::from_hours(1), ..ClientConfig::new([url], "token") };
+    let client = Client::new(ClientConfig { attempt_timeout: Duration::from_secs(1), ..config }).unwrap();
+    let entity = client.get_entity("Flight", "a").unwrap();
+    entity.call_with_options::<u32>("connect", (), &Idempotency::None.into()).await.unwrap();
+    entity
+}
+
+/// The body's upload time is 122 s.
+async fn upload_large_body(entity: &Entity, timeout: Duration) {
+    let call = entity.call::<u32>("upload", ["x".repeat(4_000_000)]);
+    assert_eq!(tokio::time::timeout(timeout, call).await.expect("no copy was answered").unwrap(), 7);
+}
+
+#[tokio::test]
+async fn a_large_body_is_copied_from_a_paused_node_behind_a_load_balancer() {
+    let node = start_node(&[Reply::Success]).await;
+    node.has_load_balancer.store(true, Ordering::Relaxed);
+    let entity = connect_for_upload(&node.url).await;
+    entity.call::<u32>("upload", ["x".repeat(100_000)]).await.unwrap();
+    node.is_paused.send_replace(true);
+    upload_large_body(&entity, Duration::from_secs(30)).await;
+}
+
+#[tokio::test]
+async fn a_large_body_is_copied_from_a_node_that_pauses_after_the_upload() {
+    let node = start_node(&[Reply::Success, Reply::None, Reply::Success]).await;
+    node.has_load_balancer.store(true, Ordering::Relaxed);
+    let entity = connect_for_upload(&node.url).await;
+    let pause_node = async {
+        wait_until(|| node.count_requests() == 2).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        node.is_paused.send_replace(true);
+    };
+    tokio::join!(upload_large_body(&entity, Duration::from_secs(30)), pause_node);
+}
+
+/// Expected to fail: a proxy that answers pings itself hides that its node is paused.
+#[tokio::test]
+#[should_panic(expected = "no copy was answered")]
+async fn a_large_body_is_copied_from_a_paused_node_behind_an_http_proxy() {
+    let node = start_node(&[Reply::Success, Reply::None, Reply::Success]).await;
+    upload_large_body(&connect_for_upload(&node.url).await, Duration::from_secs(6)).await;
+}
+
+#[tokio::test]
+async fn a_slow_upload_without_window_updates_is_not_copied() {
+    let node = start_node(&[Reply::Success]).await;
+    let entity = connect_for_upload(&start_slow_proxy(&node).await).await;
+    entity.call::<u32>("upload", ["x".repeat(500_000)]).await.unwrap();
+    // The node records a cancelled copy when it reads the cancellation.
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    assert_eq!(node.count_requests(), 2);
 }
 
 #[tokio::test]

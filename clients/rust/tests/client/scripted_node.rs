@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Json;
@@ -18,7 +18,8 @@ use hyper_util::server::conn::auto::Builder;
 use parking_lot::Mutex;
 use pindb_client::{Client, ClientConfig, Entity};
 use serde_json::{Value, json};
-use tokio::net::{TcpListener, TcpSocket};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{oneshot, watch};
 
 pub const STREAM_LIMIT: u32 = 200;
@@ -58,6 +59,8 @@ pub struct ScriptedNode {
     location: Mutex<Option<Value>>,
     /// A paused node accepts connections, as its kernel would, but reads and writes nothing.
     pub is_paused: watch::Sender<bool>,
+    /// As behind a TCP load balancer, a connection that opens during a pause is served.
+    pub has_load_balancer: AtomicBool,
     /// The calls that got `Reply::None`. A cancellation closes the channel.
     unanswered_calls: Arc<Mutex<Vec<oneshot::Sender<()>>>>,
 }
@@ -159,12 +162,14 @@ async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc
         routes: Mutex::default(),
         location: Mutex::default(),
         is_paused: watch::Sender::new(false),
+        has_load_balancer: AtomicBool::new(false),
         unanswered_calls: Arc::default(),
     });
     let server = node.clone();
     tokio::spawn(async move {
         while let Ok((socket, peer_address)) = listener.accept().await {
             let (node, builder, mut pauses) = (server.clone(), builder.clone(), server.is_paused.subscribe());
+            let ignores_pauses = *pauses.borrow() && node.has_load_balancer.load(Ordering::Relaxed);
             socket.set_nodelay(true).unwrap();
             let service = service_fn(move |request: Request<Incoming>| {
                 let node = node.clone();
@@ -177,7 +182,7 @@ async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc
             });
             tokio::spawn(async move {
                 let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(socket), service));
-                while pauses.wait_for(|is_paused| !is_paused).await.is_ok() {
+                while pauses.wait_for(|is_paused| ignores_pauses || !is_paused).await.is_ok() {
                     tokio::select! {
                         biased;
                         _ = pauses.changed() => {}
@@ -188,6 +193,29 @@ async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc
         }
     });
     node
+}
+
+/// Returns the URL of a proxy to `node`, whose connections upload 100 kB/s each.
+pub async fn start_slow_proxy(node: &ScriptedNode) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, address) =
+        (format!("http://{}", listener.local_addr().unwrap()), node.url.replace("http://", ""));
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (mut client_reader, mut client_writer) = client.into_split();
+            let (mut node_reader, mut node_writer) = TcpStream::connect(&address).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut client_writer).await });
+            tokio::spawn(async move {
+                let mut buffer = [0; 10_000];
+                while let Ok(length @ 1..) = client_reader.read(&mut buffer).await
+                    && node_writer.write_all(&buffer[..length]).await.is_ok()
+                {
+                    tokio::time::sleep(Duration::from_micros(10 * length as u64)).await;
+                }
+            });
+        }
+    });
+    url
 }
 
 /// Returns the URL of a port that refuses connections for as long as the socket exists.

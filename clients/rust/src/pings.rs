@@ -1,0 +1,63 @@
+//! A connection's pings, and whether an upload can explain that one is unanswered.
+//!
+//! h2 allows one ping at a time, and writes it before any data that it has buffered.
+
+use std::task::Context;
+use std::time::Duration;
+
+use h2::{Ping, PingPong};
+use tokio::time::Instant;
+
+struct UnansweredPing {
+    send_time: Instant,
+    is_behind_upload: bool,
+    has_later_upload: bool,
+}
+
+pub(crate) struct Pings {
+    ping_pong: PingPong,
+    /// An answer within this time shows that no upload is queued.
+    pub timeout: Duration,
+    /// Whether a body may still be queued between the client and the server.
+    may_have_queued_upload: bool,
+    unanswered_ping: Option<UnansweredPing>,
+}
+
+impl Pings {
+    pub fn new(ping_pong: PingPong, timeout: Duration) -> Self {
+        Self { ping_pong, timeout, may_have_queued_upload: false, unanswered_ping: None }
+    }
+
+    /// Does nothing if the previous ping is still unanswered, since that serves as well.
+    pub fn send_ping(&mut self) {
+        if self.unanswered_ping.is_none() && self.ping_pong.send_ping(Ping::opaque()).is_ok() {
+            let (send_time, is_behind_upload) = (Instant::now(), self.may_have_queued_upload);
+            self.unanswered_ping =
+                Some(UnansweredPing { send_time, is_behind_upload, has_later_upload: false });
+        }
+    }
+
+    /// Sends a ping ahead of the upload.
+    pub fn record_upload_start(&mut self) {
+        self.send_ping();
+        self.may_have_queued_upload = true;
+        if let Some(ping) = &mut self.unanswered_ping {
+            ping.has_later_upload = true;
+        }
+    }
+
+    pub fn record_idle_connection(&mut self) {
+        self.may_have_queued_upload = false;
+    }
+
+    pub fn poll_answer(&mut self, context: &mut Context<'_>) {
+        if let Some(ping) = self.unanswered_ping.take_if(|_| self.ping_pong.poll_pong(context).is_ready()) {
+            self.may_have_queued_upload &= ping.has_later_upload || ping.send_time.elapsed() > self.timeout;
+        }
+    }
+
+    /// Returns the send time of an unanswered ping that no upload delays.
+    pub fn get_undelayed_ping_time(&self) -> Option<Instant> {
+        self.unanswered_ping.as_ref().filter(|ping| !ping.is_behind_upload).map(|ping| ping.send_time)
+    }
+}
