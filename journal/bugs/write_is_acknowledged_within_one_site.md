@@ -32,8 +32,7 @@
   killed and 40 ms per request to the store, it was 210 to 380 ms, the maximum was 1.2 s, and none of 2,282 writes failed. After `pindb node remove` it was 19 ms.
   Writes stop while no remote relay and no object store is reachable, whichever failed first. A single remote relay is now awaited. Ensembles with at most
   two members in the writer's site confirm as before.
-- **Limit:** A host that starts while the other site is unreachable learns of that site from the bucket only after a few seconds. Until then it acknowledges
-  as in a cluster of one site.
+  A host that knows no remote relay at its start lists the registrations before it opens its log.
 - **Test:** crates/protocol/tests/log/remote_members.rs. The tests that use `start_with_archive_fallback` cover the second fix. The case
   `writes_continue_within_one_site` passed and is deleted.
 - **Replaced test:** That model found that the case also failed with its fault removed: it required an acknowledged write to be archived at once.

@@ -38,7 +38,7 @@ pub(crate) async fn track_absent_nodes(cluster: Arc<Cluster>) {
 }
 
 impl Cluster {
-    async fn load_absent_nodes(&self) -> Result<(), ArchiveError> {
+    pub(crate) async fn load_absent_nodes(&self) -> Result<(), ArchiveError> {
         let mut node_ids = list_registered_nodes(&self.archive).await?;
         node_ids.retain(|node_id| self.membership.read_directory().get_node(node_id).is_none());
         if let Some(sites) = &*self.absent_nodes.0.lock() {

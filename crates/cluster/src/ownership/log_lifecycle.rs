@@ -31,6 +31,11 @@ pub(crate) async fn run_host(
     let wait_for_cluster = async {
         cluster.clock.wait_until_synchronized().await;
         wait_for_relays(&cluster, previous.is_some()).await;
+        // If another site has been unreachable since this node's start, only the registrations show that it exists.
+        if !DirectorySelector(cluster.clone()).has_remote_relays() {
+            retry_until_success(membership, "list the registered nodes", || cluster.load_absent_nodes())
+                .await;
+        }
     };
     let mut registered_log_id = futures::join!(register_log(&cluster), wait_for_cluster).0.ok();
     while !cluster.is_shutting_down() {
