@@ -48,6 +48,8 @@ export interface Handler {
   hasEarlierEffect?: boolean;
   /** Whether one of its writes has thrown, in any turn. */
   hasFailedWrite?: boolean;
+  /** Whether it is read-only, and its jobs have attempted an effect. */
+  hasRefusedEffect?: boolean;
   /** Whether its event is the close of a WebSocket, which no rollback undoes. */
   isSocketClose?: boolean;
   /** Valid in the turn `keyReadTurnId`. */

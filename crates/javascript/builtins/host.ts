@@ -143,9 +143,16 @@ export interface Host {
   setEventsBlocked(isBlocked: boolean): void;
   setOperationBlocked(operationId: number, isBlocked: boolean): void;
   getReadOnlyCall(): number | undefined;
-  hasRefusedEffect(): boolean;
   setReadOnlyCall(callId: number | undefined): void;
   log(level: "debug" | "info" | "warn" | "error", message: string): void;
+
+  // read_only.rs
+  /** Whether the running code belongs to an unanswered read-only call that has attempted an effect. */
+  hasRefusedEffect(): boolean;
+  /** The same for the current turn, also after the response. It may omit a SQL statement. */
+  isRefusedInTurn(callId: number): boolean;
+  /** Ends the instance, and fails its calls with `unavailable`. */
+  resetForRetry(message: string): void;
 
   // steps.rs
   beginStep(callId: number, name: string): [isFinished: boolean, resultOrKey: string];

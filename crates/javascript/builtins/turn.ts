@@ -48,6 +48,7 @@ import {
   untrackAnsweredHandlers,
 } from "./handler.ts";
 import { host } from "./host.ts";
+import { recordReadOnlyJob, refusedWakers, resetIfWriterWasRefused } from "./read-only.ts";
 import {
   discardOperations,
   type FunctionRecord,
@@ -73,6 +74,7 @@ export function beginTurn(): Session {
 export function clearTurn(): void {
   clearSavepoints();
   undoLog.length = 0;
+  if (refusedWakers.length > 0) refusedWakers.length = 0;
   clearFailedWrites();
   endHandlerTracking();
   endFailureTracking();
@@ -81,6 +83,7 @@ export function clearTurn(): void {
 function runJob(context: Context): void {
   setContext(context);
   if (openSavepoints.length > 0) for (const savepoint of openSavepoints) recordResumption(savepoint, context);
+  const firstJobIndex = context.handler.readOnlyCallId === undefined ? undefined : host.getEnqueuedJobCount();
   try {
     host.runJob();
   } catch (error) {
@@ -88,6 +91,7 @@ function runJob(context: Context): void {
     host.getNextAsyncContext();
     recordUncaughtError(context.handler, error);
   }
+  if (firstJobIndex !== undefined) recordReadOnlyJob(context.handler, firstJobIndex);
 }
 
 function discardJob(): void {
@@ -289,6 +293,7 @@ function commitTurn(session: Session, turnDelta: number): void {
 /** Runs the turn's jobs and applies X2 to X4. Returns whether the instance is idle. */
 export function finishTurn(session: Session, hasRunConstructor: boolean): boolean {
   runJobs(session);
+  if (refusedWakers.length > 0) resetIfWriterWasRefused();
   if (session.isHandlerWaiting) host.endConstructor();
   if (openSavepoints.length > 0) rejectOpenSavepoint();
   if (host.hasUnhandledRejections())

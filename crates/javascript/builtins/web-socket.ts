@@ -95,7 +95,7 @@ function setField<Target, Key extends keyof Target>(target: Target, key: Key, va
 
 function runWhenBound({ socketId, pendingActions }: Connection, action: (socketId: number) => void): void {
   action(socketId ?? UNBOUND_SOCKET_ID);
-  if (socketId !== undefined || isReadOnly()) return;
+  if (socketId !== undefined) return;
   recordUndo(() => pendingActions.pop(), true);
   pendingActions.push(action);
 }

@@ -186,6 +186,9 @@ fn dispatch_completion(dispatch: &Object<'_>, operation_id: u64, output: Operati
             call_export(dispatch, SUCCESS, (operation_id, &*String::from_utf8_lossy(&json)))
         }
         OperationOutput::EntityCall(Err(error)) => {
+            if error.code == pindb_runtime::ErrorCode::Forbidden {
+                crate::host::record_refusal();
+            }
             let status = error.code.get_http_status();
             let properties = json!({
                 "code": error.code.as_str(),

@@ -8,6 +8,7 @@ use pindb_runtime::{CallId, OperationId, Turn};
 use rquickjs::{Ctx, Result};
 
 use super::HostObject;
+use super::read_only::run_effect;
 use super::revocation::check_revocation;
 use super::scope::{count_outgoing_message, with_raw_turn, with_scope, with_turn};
 use super::writes::count_writes;
@@ -27,8 +28,8 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
 
     host.define_native(c"getAlarm", get_alarm)?;
     host.define("setAlarm", |ctx: Ctx<'js>, time_ms: Option<f64>| {
-        count_writes(1);
-        use_turn(&ctx, |turn| turn.set_alarm_time_ms(time_ms.map(|time_ms| time_ms as u64)))
+        let time_ms = time_ms.map(|time_ms| time_ms as u64);
+        run_effect(&ctx, "change its alarm", || count_writes(1), |turn| turn.set_alarm_time_ms(time_ms))
     })?;
     // SAFETY: the context is alive.
     unsafe { pindb_quickjs::JS_SetClock(host.get_context().as_ptr(), get_time_ms) };
@@ -73,7 +74,6 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("setReadOnlyCall", |ctx: Ctx<'js>, call_id: Option<u64>| {
         use_turn(&ctx, |turn| turn.set_read_only_call(call_id.map(CallId)))
     })?;
-    host.define("hasRefusedEffect", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.has_refused_effect()))?;
     host.define("log", write_log)
 }
 

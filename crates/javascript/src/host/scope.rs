@@ -2,15 +2,17 @@
 
 use std::any::Any;
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::ptr::NonNull;
 use std::time::Instant;
 
-use pindb_runtime::{EntityError, ErrorCode, Turn};
+use pindb_runtime::{CallId, EntityError, ErrorCode, Turn};
 use rquickjs::function::Opt;
 use rquickjs::{Ctx, Exception, Result};
 
 use super::direct_call::DirectPhase;
 use super::jobs::UnhandledRejections;
+use super::read_only::record_refusal;
 use super::responses::TurnOutput;
 use super::writes::count_writes;
 use crate::allocator::HeapUsage;
@@ -38,6 +40,8 @@ pub(super) struct Scope<'a> {
     pub message_count: usize,
     /// See `host.getStorageVersion`. A write or a rollback clears it.
     pub storage_version: Option<u64>,
+    /// The read-only calls whose code has attempted an effect.
+    pub refused_call_ids: BTreeSet<CallId>,
     pub rejections: UnhandledRejections,
     pub direct_call: Option<DirectPhase>,
     panic_payload: Option<Box<dyn Any + Send>>,
@@ -95,6 +99,7 @@ pub(crate) fn run_in_scope<'a, T>(
         write_count: 0,
         message_count: 0,
         storage_version: None,
+        refused_call_ids: BTreeSet::new(),
         rejections: UnhandledRejections::default(),
         direct_call: None,
         panic_payload: None,
@@ -186,6 +191,9 @@ pub(super) fn with_raw_turn<T>(
         Some(Ok(value)) => Ok(value),
         Some(Err(_)) if context.to_ctx().has_exception() => Err(Thrown),
         Some(Err(error)) => {
+            if error.code == ErrorCode::Forbidden {
+                record_refusal();
+            }
             // If the statement was interrupted, a loop that catches the error must not start another one.
             should_stop();
             Err(context.throw_error(&error.message))

@@ -5,6 +5,7 @@ use rquickjs::convert::List;
 use rquickjs::{Array, Ctx, Result, Value};
 
 use super::entity::use_turn;
+use super::read_only::run_effect;
 use super::scope::{count_outgoing_message, with_raw_turn, with_turn};
 use super::writes::count_writes;
 use super::{HostObject, copy_bytes, copy_strings};
@@ -39,13 +40,17 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         "setWebSocketState",
         |ctx: Ctx<'js>, socket_id: u64, tags: Array<'js>, attachment: String, ends_with_instance: bool| {
             let tags = copy_strings(&tags, &mut 0)?;
-            count_writes(1);
-            use_turn(&ctx, |turn| {
-                turn.set_web_socket_state(WebSocketId(socket_id), tags, attachment.into());
-                if let Some(state) = turn.get_web_socket_state(WebSocketId(socket_id)) {
-                    state.ends_with_instance = ends_with_instance;
-                }
-            })
+            run_effect(
+                &ctx,
+                "change the state of a WebSocket",
+                || count_writes(1),
+                |turn| {
+                    turn.set_web_socket_state(WebSocketId(socket_id), tags, attachment.into());
+                    if let Some(state) = turn.get_web_socket_state(WebSocketId(socket_id)) {
+                        state.ends_with_instance = ends_with_instance;
+                    }
+                },
+            )
         },
     )?;
     host.define("sendWebSocketMessage", |ctx: Ctx<'js>, socket_id: u64, data: Value<'js>| {
@@ -53,14 +58,23 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
             Some(text) => WebSocketMessage::Text(text.to_string()?),
             None => WebSocketMessage::Binary(copy_bytes(&data.get()?).into()),
         };
-        count_outgoing_message(match &message {
+        let byte_count = match &message {
             WebSocketMessage::Text(text) => text.len(),
             WebSocketMessage::Binary(bytes) => bytes.len(),
-        });
-        use_turn(&ctx, |turn| turn.send_web_socket_message(WebSocketId(socket_id), message))
+        };
+        run_effect(
+            &ctx,
+            "send a WebSocket message",
+            || count_outgoing_message(byte_count),
+            |turn| turn.send_web_socket_message(WebSocketId(socket_id), message),
+        )
     })?;
     host.define("closeWebSocket", |ctx: Ctx<'js>, socket_id: u64, code: u16, reason: String| {
-        count_outgoing_message(reason.len());
-        use_turn(&ctx, |turn| turn.close_web_socket(WebSocketId(socket_id), code, &reason))
+        run_effect(
+            &ctx,
+            "close a WebSocket",
+            || count_outgoing_message(reason.len()),
+            |turn| turn.close_web_socket(WebSocketId(socket_id), code, &reason),
+        )
     })
 }

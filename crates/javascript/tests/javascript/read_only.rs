@@ -1,10 +1,10 @@
 //! Read-only calls.
 
-use pindb_runtime::ErrorCode;
+use pindb_runtime::{ErrorCode, Outcome};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
-use crate::support::{assert_contains, call_method, call_read_only, start_class};
+use crate::support::*;
 
 #[tokio::test]
 async fn every_effect_fails_the_call_and_commits_nothing() {
@@ -124,4 +124,106 @@ async fn a_read_only_call_can_fetch_only_with_a_safe_method() {
     let mut method = [0; 3];
     listener.accept().await.unwrap().0.read_exact(&mut method).await.unwrap();
     assert_eq!(&method, b"GET");
+}
+
+/// The loop of `enqueue` is the code of the call that has found the queue idle.
+const QUEUE_MEMBERS: &str = "jobs = []; queued = Promise.withResolvers();
+    alarm() {}
+    enqueue(job) {
+      return new Promise((resolve, reject) => { if (this.jobs.push({ job, resolve, reject }) === 1) this.runJobs(); });
+    }
+    async runJobs() {
+      for (let entry; (entry = this.jobs[0]); this.jobs.shift()) await entry.job().then(entry.resolve, entry.reject);
+    }
+    wait() { return this.enqueue(async () => { await this.queued.promise; }); }
+    write(job) { this.queued.resolve(); return this.enqueue(job); }";
+
+#[tokio::test]
+async fn a_call_whose_job_is_refused_in_the_queue_of_a_read_only_call_can_be_retried() {
+    for effect in [
+        "this.append(1)",
+        "await this.ctx.storage.setAlarm(Date.now() + 1e6)",
+        "await this.ctx.storage.deleteAll()",
+        "await this.env.Test.getByName('b').append(1)",
+    ] {
+        for wait in ["", "await scheduler.wait(1);"] {
+            let members = format!(
+                "{QUEUE_MEMBERS} run() {{
+                   return this.write(async () => {{
+                     {wait} try {{ {effect}; }} catch {{ {wait} return 'refused'; }}
+                     return 'applied';
+                   }});
+                 }}"
+            );
+            for host in [start_class(&members), start_durable_object(&members)] {
+                let run = || host.execute_json(create_keyed_request("run"));
+                let (_, result) = tokio::join!(biased; call_read_only(&host, "a", "wait"), run());
+                let error = result.expect_err(&members);
+                assert_eq!(
+                    (error.code, error.outcome),
+                    (ErrorCode::Unavailable, Outcome::NotApplied),
+                    "{members}"
+                );
+                assert_eq!(run().await.expect(&members), "applied");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_refused_change_of_the_alarm_throws() {
+    for effect in ["setAlarm(Date.now())", "deleteAlarm()"] {
+        let host = start_class(&format!(
+            "alarm() {{}}
+             async run() {{ try {{ await this.ctx.storage.{effect}; }} catch (error) {{ globalThis.message = error.message; }} }}
+             getMessage() {{ return globalThis.message; }}
+             wait() {{ return scheduler.wait(100); }}"
+        ));
+        let (_, _, message) = tokio::join!(biased; call_method(&host, "a", "wait"), call_read_only(&host, "a", "run"), call_method(&host, "a", "getMessage"));
+        assert_contains(&message.unwrap().to_string(), "tried to change its alarm");
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_under_a_lock_does_not_fail_the_next_holder() {
+    let host = start_class(
+        "queued = Promise.withResolvers();
+         async runLocked(callback) {
+           const previous = this.lock, { promise, resolve } = Promise.withResolvers();
+           this.lock = promise;
+           await previous;
+           try { await callback(); } finally { resolve(); }
+         }
+         first() { return this.runLocked(async () => { await this.queued.promise; this.append(1); }); }
+         second() { this.queued.resolve(); return this.runLocked(() => this.append(2)); }",
+    );
+    let (read, write) =
+        tokio::join!(biased; call_read_only(&host, "a", "first"), call_method(&host, "a", "second"));
+    assert_eq!((read.unwrap_err().code, write), (ErrorCode::Forbidden, Ok(Value::Null)));
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([2]));
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the log is []")]
+async fn a_job_that_its_call_does_not_await_can_write_in_the_queue_of_a_read_only_call() {
+    let host = start_class(&format!(
+        "{QUEUE_MEMBERS} run() {{ this.write(async () => this.append(1)).catch(() => {{}}); }}"
+    ));
+    let (_, result) =
+        tokio::join!(biased; call_read_only(&host, "a", "wait"), call_method(&host, "a", "run"));
+    result.unwrap();
+    let log = call_method(&host, "a", "readLog").await.unwrap();
+    assert_eq!(log, json!([1]), "the log is {log}");
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the log is [1]")]
+async fn the_job_of_a_read_only_call_cannot_write_in_the_queue_of_a_writing_call() {
+    let host =
+        start_class(&format!("{QUEUE_MEMBERS} run() {{ return this.write(async () => this.append(1)); }}"));
+    _ = tokio::join!(biased; call_method(&host, "a", "wait"), call_read_only(&host, "a", "run"));
+    let log = call_method(&host, "a", "readLog").await.unwrap();
+    assert_eq!(log, json!([]), "the log is {log}");
 }
