@@ -251,8 +251,8 @@ impl Archive {
             for log_run in runs {
                 let visit = self.visit_pieces(&log_run.run, |piece| {
                     let sequence = sequences.entry(piece.key.clone()).or_default();
-                    if piece.completes_commit() && piece.metadata.sequence == sequence.next() {
-                        *sequence = sequence.next();
+                    if piece.completes_commit() && piece.metadata.can_follow(&piece.key, *sequence) {
+                        *sequence = piece.metadata.sequence;
                     }
                 });
                 results.push(visit.await);

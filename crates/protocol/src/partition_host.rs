@@ -57,7 +57,8 @@ pub type EntityFilter = Arc<dyn Fn(&EntityKey) -> bool + Send + Sync>;
 /// The archived state of one owned partition. It advances as the owner's log is archived, so a cached
 /// database may be dropped once `get_metadata` reports its sequence.
 pub trait PartitionSource: Send + Sync + 'static {
-    /// Answers from memory. `None` means that no commit of the entity is archived.
+    /// Answers from memory. `None` means that no commit of the entity is archived, or that `key` is that of a cleared key
+    /// store which the archive has forgotten.
     fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata>;
 
     /// Visits every archived entity, deleted ones included, from memory.

@@ -34,13 +34,32 @@ pub struct EntityMetadata {
     pub page_count: u32,
     /// The rolling checksum: the XOR of the checksums of all pages.
     pub checksum: u64,
-    /// Unix time of the entity's next alarm, or a result of [`Self::encode_alarm`].
+    /// Unix time of the entity's next alarm, a result of [`Self::encode_alarm`], or [`Self::FIRST_KEY_STORE_COMMIT`].
     pub alarm_time_ms: Option<u64>,
     /// The owner's Unix time at the commit. It never decreases within an entity.
     pub commit_time_ms: u64,
 }
 
 impl EntityMetadata {
+    /// The `alarm_time_ms` of a commit that gives an empty key store its first pages. A key store has no alarm.
+    pub const FIRST_KEY_STORE_COMMIT: Option<u64> = Some(u64::MAX);
+
+    /// Whether this commit of `key` deletes the pages of a key store.
+    pub fn clears_key_store(&self, key: &EntityKey) -> bool {
+        key.is_key_store() && self.page_count == 0
+    }
+
+    /// Whether this commit of `key` needs none of its predecessors. The archive forgets a cleared key store, so such a
+    /// commit may follow any lower sequence (journal/key-stores.md).
+    pub fn resets_key_store(&self, key: &EntityKey) -> bool {
+        self.clears_key_store(key) || key.is_key_store() && self.alarm_time_ms == Self::FIRST_KEY_STORE_COMMIT
+    }
+
+    /// Whether this commit of `key` can be applied to the state at sequence `previous`.
+    pub fn can_follow(&self, key: &EntityKey, previous: Sequence) -> bool {
+        self.sequence == previous.next() || self.sequence > previous && self.resets_key_store(key)
+    }
+
     /// Whether the entity has a database.
     pub fn exists(&self) -> bool {
         self.page_count > 0 && !self.has_only_staged_pages()

@@ -1,7 +1,7 @@
 //! One owned partition at one epoch: its entity table and its lifecycle.
 
 use std::collections::{BTreeSet, HashMap};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -18,7 +18,7 @@ use crate::alarms::AlarmQueue;
 use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::drain::Drain;
 use crate::host::Host;
-use crate::idempotency::store_read_results;
+use crate::idempotency::{compute_key_store_base_sequence, store_read_results};
 use crate::retained_databases::RetainedSlots;
 use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
@@ -51,6 +51,8 @@ pub(crate) struct Partition {
     pub unstaged_checksums: Mutex<BTreeSet<u64>>,
     /// The slots that have kept results of reads in memory, because the cluster's version had no key stores.
     pub slots_with_read_results: Mutex<Vec<Weak<Slot>>>,
+    /// At least the sequence of every commit that has cleared one of the partition's key stores, in any epoch.
+    pub key_store_base_sequence: AtomicU64,
     /// Cancelled when the partition closes.
     pub tasks: TaskScope,
     pub drain: Arc<Drain>,
@@ -73,6 +75,7 @@ impl Partition {
         let slots = HashMap::with_hasher(SeededHasher::new(&*host.environment));
         Arc::new(Self {
             tasks: host.tasks.child(),
+            key_store_base_sequence: AtomicU64::new(compute_key_store_base_sequence(owned.epoch).0),
             host,
             owned,
             table: Mutex::new(EntityTable { slots, called_slots: Vec::new(), new_slots: Vec::new() }),

@@ -2,7 +2,7 @@
 //!
 //! A log's manifest does not record which pruned segments garbage collection has deleted, so the listing cannot tell
 //! that from a loss, such as by a lifecycle rule of the bucket. But every commit in a pruned segment is in a
-//! checkpoint, and sequences are consecutive.
+//! checkpoint, and sequences are consecutive. Those of key stores are not, but the feed does not report them.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -46,7 +46,7 @@ impl Archive {
         // `sequences` advances to the start of the hole. `unchecked` has the entities that have changed after that,
         // until their next commit is found.
         unchecked
-            .retain(|key, sequence| leaf.partition.contains(key) && sequences.get(key) < Some(&*sequence));
+            .retain(|key, sequence| leaf.partition.contains(key) && !key.is_key_store() && sequences.get(key) < Some(&*sequence));
         let mut inputs = self.list_retained_segments(leaf, earlier.replay_start).await?;
         // An earlier listing showed the hole, so the feed would skip a segment that has been put back since.
         inputs.retain(|(range, segment)| {

@@ -3,11 +3,11 @@
 //! The log of an idle partition is pruned past its `replay_start` without any loss. A segment with one of its commits
 //! is pruned only after a checkpoint, so a lost commit shows in a layer that is newer than the copied manifest.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::PartitionManifest;
-use pindb_protocol::{DecodeError, EntityKey, LogId, SegmentReference, Sequence};
+use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, LogId, SegmentReference, Sequence};
 
 use super::CONCURRENT_REQUESTS;
 use crate::Archive;
@@ -19,14 +19,16 @@ use crate::format::run::RunIndex;
 use crate::restore::reader::PartitionReader;
 use crate::restore::view::LogSource;
 
-/// The entity and the sequence of each piece in `frames`, which are blocks that an index may follow.
-fn list_commits(mut frames: &[u8]) -> Result<BTreeSet<(EntityKey, Sequence)>, DecodeError> {
-    let mut commits = BTreeSet::new();
+type Commits = BTreeMap<(EntityKey, Sequence), EntityMetadata>;
+
+/// The commit of each piece in `frames`, which are blocks that an index may follow.
+fn list_commits(mut frames: &[u8]) -> Result<Commits, DecodeError> {
+    let mut commits = Commits::new();
     while !frames.is_empty() {
         let frame = take_frame(&mut frames)?;
         match decode_block(frame) {
             Err(_) if frames.is_empty() && RunIndex::decode(frame).is_ok() => {}
-            pieces => commits.extend(pieces?.into_iter().map(|piece| (piece.key, piece.metadata.sequence))),
+            pieces => commits.extend(pieces?.into_iter().map(|piece| ((piece.key, piece.metadata.sequence), piece.metadata))),
         }
     }
     Ok(commits)
@@ -42,13 +44,14 @@ impl Archive {
         segments: &BTreeMap<LogId, Vec<SegmentReference>>,
     ) -> Result<()> {
         let reader = PartitionReader::open(self, leaf, LogSource::ObjectStore).await?;
-        let mut missing_commits = BTreeSet::new();
+        // For each key with a missing commit, the sequence before that commit.
+        let mut missing_commits = BTreeMap::new();
         for path in layer_paths {
             let commits = list_commits(&self.get_object(path).await?);
-            for (key, sequence) in commits.map_err(|error| ArchiveError::from_damage(path, error))? {
+            for ((key, sequence), metadata) in commits.map_err(|error| ArchiveError::from_damage(path, error))? {
                 let reached_sequence = reader.state.read().get_entity(&key).metadata.sequence;
-                if leaf.partition.contains(&key) && reached_sequence < sequence {
-                    missing_commits.insert((key, reached_sequence.next()));
+                if leaf.partition.contains(&key) && reached_sequence < sequence && !metadata.clears_key_store(&key) {
+                    missing_commits.insert(key, reached_sequence);
                 }
             }
         }
@@ -57,12 +60,16 @@ impl Archive {
         let mut reads = stream::iter(references.rev())
             .map(|(log_id, segment)| self.read_segment_commits(leaf, log_id, segment))
             .buffered(CONCURRENT_REQUESTS);
-        while let Some((key, sequence)) = missing_commits.first() {
+        while let Some((key, previous)) = missing_commits.first_key_value() {
             let Some(commits) = reads.try_next().await? else {
-                let problem = format!("the copy lacks the segment with sequence {sequence} of {key}");
+                let problem = format!("the copy lacks the segment with sequence {} of {key}", previous.next());
                 return Err(ArchiveError::from_damage(leaf.partition, problem));
             };
-            missing_commits.retain(|commit| !commits.contains(commit));
+            for ((key, _), metadata) in commits {
+                if missing_commits.get(&key).is_some_and(|&previous| metadata.can_follow(&key, previous)) {
+                    missing_commits.remove(&key);
+                }
+            }
         }
         Ok(())
     }
@@ -73,8 +80,8 @@ impl Archive {
         leaf: &PartitionManifest,
         log_id: LogId,
         segment: &SegmentReference,
-    ) -> Result<BTreeSet<(EntityKey, Sequence)>> {
-        let (path, mut commits) = (format_segment_path(log_id, segment), BTreeSet::new());
+    ) -> Result<Commits> {
+        let (path, mut commits) = (format_segment_path(log_id, segment), Commits::new());
         for section in self.read_directory(log_id, segment).await? {
             if section.header.partition.overlaps(&leaf.partition) && section.header.epoch >= leaf.epoch {
                 let blocks = self.get_object_range(&path, section.blocks).await?;

@@ -25,6 +25,7 @@ pub(crate) enum PieceKind {
     /// In a segment: the bytes from `offset` of one commit's deltas.
     Fragment { offset: u64, is_last: bool },
     /// In a layer: one chunk's merged deltas since `base_sequence`. An entity's chunk 0 is always present.
+    /// A key store that is reset within the layer has the `base_sequence` 0, even if an earlier layer has it.
     Chunk { chunk_index: u32, base_sequence: Sequence },
 }
 

@@ -195,6 +195,9 @@ impl CommitMerger {
         if metadata.sequence == base_sequence {
             return Ok(());
         }
+        // A concurrent compaction may remove a cleared key store from the earlier layers.
+        let has_reset = replay.has_reset || metadata.clears_key_store(&key);
+        let base_sequence = if has_reset { Sequence(0) } else { base_sequence };
         for (chunk_index, versions) in chunks {
             let data = merge_chunk(&key, chunk_index, &versions, metadata.page_count)?;
             if chunk_index == 0 || !data.is_empty() {

@@ -14,7 +14,7 @@ use crate::format::block::{Piece, PieceKind};
 use crate::restore::pieces::{IntactPieces, PieceQuery};
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::replay::{Replay, check_totals};
-use crate::restore::run::Run;
+use crate::restore::run::{LogRun, Run};
 use crate::restore::view::View;
 
 const MIN_MERGED_LAYERS: usize = 4;
@@ -78,7 +78,9 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
     let is_inherited =
         manifest.checkpoint.layers.iter().any(|layer| layer.id.partition != manifest.partition);
     let has_old_deletions = age_seconds >= config.retention_seconds.max(config.checkpoint_age_seconds)
-        && (is_inherited || newer.iter().any(|layer| layer.summary.has_deletions || is_rewrite_due));
+        && (is_inherited
+            || oldest.summary.has_cleared_key_stores
+            || newer.iter().any(|layer| layer.summary.has_deletions || is_rewrite_due));
     let has_garbage = sizes.iter().any(|&size| size > live_bytes / 2 * 3)
         || sizes.iter().sum::<u64>() > (3 * live_bytes).max(MAX_SMALL_MERGE_BYTES);
     if has_garbage || has_old_deletions || suspect_index.is_some() {
@@ -144,6 +146,8 @@ struct LayerMerger {
     /// Whether the inputs include the oldest layer, so that `finish` checks every entity as a whole.
     is_full: bool,
     deletions: BTreeMap<EntityKey, EntityMetadata>,
+    /// A replay needs the layers' sequence of each key in these runs, since they can repeat commits of the layers.
+    log_runs: Vec<LogRun>,
     current: Option<MergedEntity>,
 }
 
@@ -179,7 +183,7 @@ impl PieceTransform for LayerMerger {
                 let metadata = replay.metadata;
                 self.current = Some(MergedEntity {
                     key: key.clone(),
-                    base_sequence: if self.is_full { Sequence(0) } else { base_sequence },
+                    base_sequence: if self.is_full || replay.has_reset { Sequence(0) } else { base_sequence },
                     metadata,
                     page_count: 0,
                     checksum: 0,
@@ -193,7 +197,10 @@ impl PieceTransform for LayerMerger {
                 entity.page_count += u32::from(delta.has_zero_base);
                 entity.checksum ^= delta.checksum;
             }
-            if chunk_index == 0 || !data.is_empty() {
+            let is_forgotten = self.is_full
+                && entity.metadata.clears_key_store(key)
+                && !self.log_runs.iter().any(|log_run| log_run.run.may_contain(key));
+            if !is_forgotten && (chunk_index == 0 || !data.is_empty()) {
                 let kind = PieceKind::Chunk { chunk_index, base_sequence: entity.base_sequence };
                 writer.add_piece(&Piece { key: key.clone(), metadata: entity.metadata, kind, data });
             }
@@ -226,7 +233,7 @@ pub(crate) async fn compact_layers(reader: &PartitionReader, kind: LayerKind) ->
         deletions.retain(|key, deletion| deletion.sequence == state.get_entity(key).layer_sequence);
         (state.view.clone(), first_index, replaced, entities, deletions)
     };
-    let merger = LayerMerger { is_full: first_index == 0, deletions, current: None };
+    let merger = LayerMerger { is_full: first_index == 0, deletions, log_runs: view.log_runs.clone(), current: None };
     let id = view.manifest.body.create_layer_id(kind, archive.generate_random());
     let queries = entities.into_iter().flat_map(|(key, _)| plan_queries(key, &view.layers[first_index..]));
     let result = match archive.to_background().write_layer(id, Box::new(queries), merger).await {

@@ -36,16 +36,18 @@ pub(crate) struct PartitionReader {
     pub is_checkpoint_blocked: AtomicBool,
     /// Checkpoints and compactions assume a ready standby until this monotonic time.
     pub standby_expiry_time: Mutex<Duration>,
-    /// A sorted copy of the keys that `state.entities` had at the latest `visit_key_range`.
-    ordered_keys: Mutex<BTreeSet<EntityKey>>,
+    /// The `state.removal_count` and a sorted copy of the keys of `state.entities`, as of the latest `visit_key_range`.
+    ordered_keys: Mutex<(usize, BTreeSet<EntityKey>)>,
     update_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Clone)]
 pub(crate) struct ReaderState {
     pub view: Arc<View>,
-    /// Entries are only appended, so the order of iteration does not depend on the hasher.
+    /// Entries stay in the order of their insertion, so the order of iteration does not depend on the hasher.
     pub entities: IndexMap<EntityKey, ArchivedEntity>,
+    /// The number of key stores that were removed from `entities`.
+    removal_count: usize,
     /// For each database that is paged in on demand, the deltas from its layers up to its restored sequence.
     /// An entry is removed once the layers reach that sequence.
     pub overlays: BTreeMap<EntityKey, (Sequence, ChunkDeltas)>,
@@ -62,7 +64,7 @@ pub(crate) struct ArchivedEntity {
 
 impl ReaderState {
     pub fn new(partition: PartitionId) -> Self {
-        Self { view: Arc::new(View::new(partition)), entities: IndexMap::new(), overlays: BTreeMap::new() }
+        Self { view: Arc::new(View::new(partition)), entities: IndexMap::new(), removal_count: 0, overlays: BTreeMap::new() }
     }
 
     /// `view` and `updates` are the result of `load_successor` on the current view.
@@ -80,12 +82,27 @@ impl ReaderState {
                 }
             }
         }
-        self.overlays.retain(|key, (sequence, _)| self.entities[key].layer_sequence < *sequence);
+        self.remove_forgotten_key_stores(&view);
+        self.overlays.retain(|key, (sequence, _)| {
+            self.entities.get(key).is_some_and(|entity| entity.layer_sequence < *sequence)
+        });
         for (view, is_obsolete) in [(&*self.view, true), (&view, false)] {
             let parts = view.iterate_runs().flat_map(Run::iterate_cached_parts);
             parts.for_each(|part| part.is_obsolete.store(is_obsolete, Ordering::Relaxed));
         }
         self.view = Arc::new(view);
+    }
+
+    /// Removes the key stores that a full compaction before `view` has omitted. A standby may not have seen them cleared.
+    fn remove_forgotten_key_stores(&mut self, view: &View) {
+        let (previous, next) = (&self.view.manifest.body.checkpoint, &view.manifest.body.checkpoint);
+        if previous == next || next.layers.first().is_some_and(|layer| previous.layers.first() == Some(layer)) {
+            return;
+        }
+        let previous_count = self.entities.len();
+        self.entities.retain(|key, _| !key.is_key_store() || view.iterate_runs().any(|run| run.may_contain(key)));
+        self.entities.shrink_to(2 * self.entities.len());
+        self.removal_count += previous_count - self.entities.len();
     }
 
     pub fn get_view_and_entity(&self, key: &EntityKey) -> (Arc<View>, ArchivedEntity) {
@@ -166,8 +183,12 @@ impl PartitionReader {
         start: Bound<&EntityKey>,
         visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata) -> bool,
     ) {
-        let mut keys = self.ordered_keys.lock();
-        let new_keys = Vec::from_iter(self.state.read().entities[keys.len()..].keys().cloned());
+        let (removal_count, keys) = &mut *self.ordered_keys.lock();
+        let state = self.state.read();
+        let is_outdated = std::mem::replace(removal_count, state.removal_count) != state.removal_count;
+        let outdated_keys = is_outdated.then(|| std::mem::take(keys));
+        let new_keys = Vec::from_iter(state.entities[keys.len()..].keys().cloned());
+        drop((state, outdated_keys));
         keys.extend(new_keys);
         for key in keys.range::<EntityKey, _>((start, Bound::Unbounded)) {
             let metadata = self.state.read().get_entity(key).metadata;

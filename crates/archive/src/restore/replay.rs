@@ -27,6 +27,8 @@ pub(crate) struct Replay {
     incomplete_commit: Vec<u8>,
     /// Set while the pieces so far depend on a damaged block.
     pub damage: Option<ArchiveError>,
+    /// Whether the pieces so far include the reset of a key store, so that the result needs no earlier state.
+    pub has_reset: bool,
 }
 
 impl Replay {
@@ -44,6 +46,7 @@ impl Replay {
             log_deltas: Vec::new(),
             incomplete_commit: Vec::new(),
             damage: None,
+            has_reset: false,
         }
     }
 
@@ -82,7 +85,9 @@ impl Replay {
         let current = self.metadata.sequence;
         match kind {
             PieceKind::Chunk { chunk_index, base_sequence } => {
-                if current != if chunk_index == 0 { base_sequence } else { metadata.sequence } {
+                if chunk_index == 0 && base_sequence == Sequence(0) && self.key.is_key_store() {
+                    self.has_reset = true;
+                } else if current != if chunk_index == 0 { base_sequence } else { metadata.sequence } {
                     return Err(self.report_damage(format!(
                         "a layer from sequence {base_sequence} follows sequence {current}"
                     )));
@@ -95,7 +100,7 @@ impl Replay {
                 // The next epoch reuses the sequence of a commit that the end of a log cut short (R8), and
                 // retained segments can overlap.
                 self.incomplete_commit.truncate(offset as usize);
-                if metadata.sequence != current.next() || offset != self.incomplete_commit.len() as u64 {
+                if !metadata.can_follow(&self.key, current) || offset != self.incomplete_commit.len() as u64 {
                     let sequence = metadata.sequence;
                     return Err(self.report_damage(format!(
                         "offset {offset} of sequence {sequence} follows sequence {current}"
@@ -110,6 +115,7 @@ impl Replay {
                     }
                     self.log_deltas.push(std::mem::take(&mut self.incomplete_commit).into());
                 }
+                self.has_reset |= metadata.resets_key_store(&self.key);
             }
         }
         self.metadata = metadata;

@@ -35,6 +35,7 @@ pub(crate) struct RunSummary {
     /// The uncompressed size of all blocks.
     pub content_bytes: u64,
     pub has_deletions: bool,
+    pub has_cleared_key_stores: bool,
     /// The number of blocks that lie between the first and the last block of one entity.
     pub continuation_block_count: usize,
     /// Why the summary had to be rebuilt from the blocks.
@@ -82,6 +83,7 @@ impl RunSummary {
             time_ms,
             content_bytes: blocks.iter().map(|block| u64::from(block.content_bytes)).sum(),
             has_deletions: updates.iter().any(|(_, metadata)| metadata.page_count == 0),
+            has_cleared_key_stores: updates.iter().any(|(key, metadata)| metadata.clears_key_store(key)),
             continuation_block_count: spans.windows(3).filter(|window| window[0].0 == window[2].0).count(),
             index_damage: None,
             started_commits,
@@ -157,6 +159,11 @@ impl BlockAddress {
 }
 
 impl Run {
+    /// False only if the run has no piece of `key`.
+    pub fn may_contain(&self, key: &EntityKey) -> bool {
+        self.summary.find_spans(key).next().is_some()
+    }
+
     /// The blocks that can hold `key`'s pieces for `chunks`.
     pub fn find_blocks(
         &self,

@@ -256,7 +256,10 @@ impl Host {
             let mut entities: Vec<_> =
                 source.prefetch_entities(Arc::new(|_| true)).try_collect().await.unwrap();
             entities.sort_by(|left, right| left.key.cmp(&right.key));
-            let expected_keys = model.entities.keys().filter(|key| partition.contains(key));
+            // A cleared key store may have been forgotten.
+            let is_cleared = |key: &EntityKey| key.is_key_store() && model.entities[key].pages.is_empty();
+            entities.retain(|entity| !is_cleared(&entity.key) || entity.metadata.page_count > 0);
+            let expected_keys = model.entities.keys().filter(|key| partition.contains(key) && !is_cleared(key));
             assert!(entities.iter().map(|entity| &entity.key).eq(expected_keys), "keys of {partition}");
             for entity in entities {
                 assert_eq!(source.get_metadata(&entity.key), Some(entity.metadata));

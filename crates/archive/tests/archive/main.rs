@@ -7,6 +7,7 @@ mod damage;
 mod faulty_store;
 mod fixtures;
 mod host;
+mod key_stores;
 mod maintenance;
 mod manifest_damage;
 mod manifest_replicas;

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use pindb_protocol::commit_events::prepend_events;
 use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE, compute_image_checksum};
-use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages};
+use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -77,13 +77,20 @@ impl Model {
         {
             deltas.add_page(index as u32, entity.pages.get(index), page);
         }
-        let metadata = EntityMetadata {
+        let mut metadata = EntityMetadata {
             sequence: entity.history.last().copied().unwrap_or_default().sequence.next(),
             page_count: page_count as u32,
             checksum: compute_image_checksum(pages.as_flattened()),
             alarm_time_ms: self.random.random_bool(0.5).then_some(commit_time_ms + 1000),
             commit_time_ms,
         };
+        if key.is_key_store() {
+            metadata.alarm_time_ms = None;
+            if entity.pages.is_empty() && page_count > 0 {
+                metadata.alarm_time_ms = EntityMetadata::FIRST_KEY_STORE_COMMIT;
+                metadata.sequence = Sequence(metadata.sequence.0 + self.random.random_range(0..3));
+            }
+        }
         let (events, mut deltas) = (create_events(&metadata), deltas.finish());
         if self.has_events && !events.is_empty() {
             deltas = prepend_events(&events, &deltas);

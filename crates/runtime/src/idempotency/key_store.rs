@@ -6,13 +6,16 @@
 //! It is written only while the entity's confirmed commit has no database. The commit that creates the entity copies a
 //! store of up to `MAX_MERGED_PAGES`, which is then redundant. A larger one answers lookups until it expires.
 //! The log does not order the entity's commits with the store's, so that commit also copies the unconfirmed keys.
+//!
+//! The archive forgets a cleared store. The sequence of the name's next store is higher all the same, because it starts
+//! from the partition's `key_store_base_sequence`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
-use pindb_protocol::{EntityKey, EntityMetadata, ProtocolVersion, RestoredEntity, Sequence};
+use pindb_protocol::{EntityKey, EntityMetadata, Epoch, ProtocolVersion, RestoredEntity, Sequence};
 use pindb_storage::{Database, PreparedCommit, Session};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -31,6 +34,11 @@ use crate::slot::Slot;
 const MAX_MERGED_PAGES: u32 = 64;
 /// Later jobs wait for the commit of a larger result. A first commit in the same job copies only its key, as `STARTED`.
 const MAX_COPIED_BODY_BYTES: usize = 64 << 10;
+
+/// Leaves each epoch 2^40 sequences. No commit raises the highest sequence of a partition's key stores by more than 1.
+pub(crate) fn compute_key_store_base_sequence(epoch: Epoch) -> Sequence {
+    Sequence(epoch.0.min((1 << 23) - 1) << 40)
+}
 
 /// A row with this key follows the keys of the last database that was deleted up to the entity's `sequence`.
 pub(super) fn create_deletion_marker(sequence: Sequence) -> Fingerprint {
@@ -113,11 +121,20 @@ impl KeyStore {
     }
 
     fn append_commit(&mut self, slot: &Arc<Slot>, commit: PreparedCommit) -> Result<(), CallError> {
-        self.metadata = slot.append_record(&self.key, self.metadata, commit, None, Duration::ZERO)?;
+        let (base_sequence, mut previous, mut alarm_time_ms) =
+            (&slot.partition.key_store_base_sequence, self.metadata, None);
+        if previous.page_count == 0 {
+            previous.sequence = previous.sequence.max(Sequence(base_sequence.load(Ordering::SeqCst)));
+            alarm_time_ms = EntityMetadata::FIRST_KEY_STORE_COMMIT;
+        } else if commit.page_count == 0 {
+            base_sequence.fetch_max(previous.sequence.next().0, Ordering::SeqCst);
+        }
+        self.metadata = slot.append_record(&self.key, previous, commit, alarm_time_ms, Duration::ZERO)?;
         slot.gate.lock().require_key_store_commit(self.metadata.sequence);
         Ok(())
     }
 
+    /// The store must be archived. The archive's lack of it then implies that it has archived this commit too.
     fn delete_pages(&mut self, slot: &Arc<Slot>) -> Result<(), CallError> {
         if self.metadata.page_count > 0 {
             self.append_commit(
@@ -154,8 +171,10 @@ impl Slot {
 
     pub fn is_key_store_archived(&self) -> bool {
         self.key_store.lock().as_ref().is_none_or(|store| {
-            self.partition.owned.source.get_metadata(&store.key).unwrap_or_default().sequence
-                == store.metadata.sequence
+            match self.partition.owned.source.get_metadata(&store.key) {
+                Some(archived) => archived.sequence == store.metadata.sequence,
+                None => store.metadata.page_count == 0,
+            }
         })
     }
 
@@ -310,7 +329,7 @@ pub(crate) fn clear_unneeded_key_stores(
         slot.load_archived_metadata();
         let entity_exists = slot.gate.lock().get_confirmed_metadata().exists();
         let metadata = slot.get_key_store_metadata().or_else(|| source.get_metadata(&key.to_key_store()));
-        if metadata.is_some_and(|metadata| !host.is_key_store_needed(&metadata, entity_exists)) {
+        if metadata.is_some_and(|metadata| !host.is_key_store_needed(&metadata, entity_exists)) && slot.is_key_store_archived() {
             _ = slot.clear_key_store(&mut slot.key_store.lock());
         }
     }

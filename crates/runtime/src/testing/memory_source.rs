@@ -21,6 +21,8 @@ struct SourceState {
     entities: BTreeMap<EntityKey, (EntityMetadata, Vec<u8>)>,
     /// The state before each commit that leaves its entity without a database.
     deleted_entities: BTreeMap<(EntityKey, Sequence), RestoredEntity>,
+    /// The sequence of each key's latest record, even if `entities` has forgotten that key.
+    sequences: BTreeMap<EntityKey, Sequence>,
     error: Option<RestoreError>,
     restore_count: usize,
     has_disk_cache: bool,
@@ -77,13 +79,14 @@ impl MemorySource {
         {
             state.deleted_entities.insert((record.key.clone(), entity.metadata.sequence), entity);
         }
+        let previous = state.sequences.insert(record.key.clone(), record.metadata.sequence).unwrap_or_default();
+        assert!(record.metadata.can_follow(&record.key, previous), "{} has a gap in its records", record.key);
+        // The real archive does so in a later compaction.
+        if record.metadata.clears_key_store(&record.key) {
+            state.entities.remove(&record.key);
+            return;
+        }
         let (metadata, image) = state.entities.entry(record.key.clone()).or_default();
-        assert_eq!(
-            record.metadata.sequence,
-            metadata.sequence.next(),
-            "{} has a gap in its records",
-            record.key
-        );
         apply_deltas(image, &record.deltas, record.metadata.page_count).expect("the deltas must apply");
         *metadata = record.metadata;
     }

@@ -36,7 +36,7 @@ async fn count_pages_after_scan(host: &TestHost) -> u32 {
     host.archive_log();
     tokio::time::sleep(SCAN_DURATION).await;
     host.archive_log();
-    host.source.get_metadata(&create_key("a").to_key_store()).unwrap().page_count
+    host.source.get_metadata(&create_key("a").to_key_store()).unwrap_or_default().page_count
 }
 
 #[tokio::test(start_paused = true)]
@@ -299,7 +299,6 @@ async fn a_move_during_an_upgrade_keeps_the_results_of_reads() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the index still has the key store")]
 async fn an_expired_key_store_leaves_no_index_entry() {
     let host = start_simulated_host(HostConfig::default());
     host.runtime.execute(create_keyed_read(0, 8)).await.unwrap();
@@ -309,6 +308,23 @@ async fn an_expired_key_store_leaves_no_index_entry() {
     host.archive_log();
     let metadata = host.source.get_metadata(&create_key("a").to_key_store());
     assert_eq!(metadata, None, "the index still has the key store");
+}
+
+/// `archive_log` fails if a sequence of the key store does not rise.
+#[tokio::test(start_paused = true)]
+async fn the_key_store_of_a_forgotten_name_continues_with_a_higher_sequence() {
+    let (mut host, requests) = (start_simulated_host(HostConfig::default()), [create_keyed_read(0, 8)]);
+    for day_count in 1..=4 {
+        let expected = execute_all(&host, &requests).await;
+        assert_eq!(execute_all(&host, &requests).await, expected);
+        host.environment.set_wall_clock_offset_ms(day_count * 25 * HOUR_MS);
+        assert_eq!(count_pages_after_scan(&host).await, 0);
+        tokio::time::sleep(SCAN_DURATION).await;
+        assert_eq!(host.count_cached_entities(), 0);
+        if day_count == 2 {
+            host.fail_over();
+        }
+    }
 }
 
 /// The fixture has the key store's records after the keyed call `add(1)`, a deletion with a short retention and a keyed
