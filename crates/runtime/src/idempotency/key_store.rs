@@ -32,8 +32,11 @@ use crate::slot::Slot;
 
 /// A quarter of the lowest `log.max_commit_mib` and `host.max_database_mib`, which the copy counts towards.
 const MAX_MERGED_PAGES: u32 = 64;
-/// Later jobs wait for the commit of a larger result. A first commit in the same job copies only its key, as `STARTED`.
-const MAX_COPIED_BODY_BYTES: usize = 64 << 10;
+/// An unconfirmed result up to this size is always copied.
+const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
+/// The most that is copied of the larger ones. Later jobs wait for the commit of a result beyond that. A first commit in
+/// the same job copies only its key, as `STARTED`.
+const MAX_COPIED_LARGE_BYTES: u64 = 8 << 20;
 
 /// Leaves each epoch 2^40 sequences. No commit raises the highest sequence of a partition's key stores by more than 1.
 pub(crate) fn compute_key_store_base_sequence(epoch: Epoch) -> Sequence {
@@ -48,18 +51,13 @@ pub(super) fn create_deletion_marker(sequence: Sequence) -> Fingerprint {
 
 struct UnconfirmedCommit {
     previous_metadata: EntityMetadata,
-    /// The written rows, without results above `MAX_COPIED_BODY_BYTES`.
+    /// The written rows, without the results that are not copied.
     rows: Vec<ResultRow>,
 }
 
-impl UnconfirmedCommit {
-    fn new(previous_metadata: EntityMetadata, rows: &[ResultRow]) -> Self {
-        let copy_row = |row: &ResultRow| match row.body.len() {
-            ..=MAX_COPIED_BODY_BYTES => row.clone(),
-            _ => row.to_started_row(),
-        };
-        Self { previous_metadata, rows: rows.iter().map(copy_row).collect() }
-    }
+fn count_large_bytes<'a>(rows: impl IntoIterator<Item = &'a ResultRow>) -> u64 {
+    let byte_counts = rows.into_iter().map(|row| row.body.len());
+    byte_counts.filter(|&byte_count| byte_count > MAX_SMALL_BODY_BYTES).sum::<usize>() as u64
 }
 
 pub(crate) struct KeyStore {
@@ -105,6 +103,20 @@ impl KeyStore {
     fn remove_confirmed_commits(&mut self, slot: &Slot) {
         let confirmed_sequence = slot.gate.lock().get_confirmed_key_store_sequence();
         self.unconfirmed_commits.retain(|commit| commit.previous_metadata.sequence >= confirmed_sequence);
+    }
+
+    /// Keeps `rows` for the entity's first commit, and returns whether that includes all their results.
+    fn add_unconfirmed_commit(&mut self, host: &Host, previous_metadata: EntityMetadata, rows: &[ResultRow]) -> bool {
+        let limit_bytes = host.config.max_log_commit_bytes.min(host.config.max_database_mib << 20) / 4;
+        let copied_rows = self.unconfirmed_commits.iter().flat_map(|commit| &commit.rows);
+        let is_copied = count_large_bytes(rows) == 0
+            || count_large_bytes(copied_rows.chain(rows)) <= limit_bytes.min(MAX_COPIED_LARGE_BYTES);
+        let copy_row = |row: &ResultRow| match is_copied || row.body.len() <= MAX_SMALL_BODY_BYTES {
+            true => row.clone(),
+            false => row.to_started_row(),
+        };
+        self.unconfirmed_commits.push(UnconfirmedCommit { previous_metadata, rows: rows.iter().map(copy_row).collect() });
+        is_copied
     }
 
     /// Frees the rows of confirmed commits, and starts to free the archived pages.
@@ -286,8 +298,7 @@ impl Slot {
                 .inspect(|()| session.publish())
                 .inspect_err(|_| session.discard())
         })?;
-        store.unconfirmed_commits.push(UnconfirmedCommit::new(previous_metadata, rows));
-        if rows.iter().any(|row| row.body.len() > MAX_COPIED_BODY_BYTES) {
+        if !store.add_unconfirmed_commit(host, previous_metadata, rows) {
             self.defer_jobs_until_confirmation();
         }
         Ok(())

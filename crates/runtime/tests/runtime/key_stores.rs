@@ -246,6 +246,30 @@ async fn the_first_write_waits_for_the_commit_of_a_large_result() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn large_results_share_a_round_trip_as_far_as_the_first_commit_can_copy_them() {
+    for (max_database_mib, expected_commit_count) in [(1024, 21), (1, 4)] {
+        let mut host = start_simulated_host(HostConfig { max_database_mib, ..create_lease_config() });
+        let requests = Vec::from_iter((0..20).map(|index| create_keyed_read(index, 35_000)));
+        host.log.set_paused(true);
+        let _first_attempts = Vec::from_iter(requests.iter().map(|request| spawn_request(&host, request.clone())));
+        run_until_idle().await;
+        let write = spawn_request(&host, create_call("add", json!([1])));
+        run_until_idle().await;
+        assert_eq!(host.log.get_unconfirmed_count(), expected_commit_count);
+        if expected_commit_count > requests.len() {
+            host.log.confirm_last();
+        } else {
+            host.log.set_paused(false);
+            write.await.unwrap().unwrap();
+        }
+        host.fail_over();
+        assert_eq!(get_value(&host, "Counter", "a").await, 1);
+        // A second run would follow the write, and have a later sequence.
+        assert!(execute_all(&host, &requests).await.iter().all(|response| response.sequence.0 == 0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_key_store_above_the_database_limit_does_not_fail_the_first_write() {
     let host = start_simulated_host(HostConfig { max_database_mib: 1, ..Default::default() });
     let requests = Vec::from_iter((0..20).map(|index| create_keyed_read(index, 50_000)));
