@@ -20,8 +20,26 @@ The options were compared by reasoning, and only the last was built.
 - A deleted entity's keys stay in its history for their lifetime under the default retention, so a deletion normally writes no key store.
 - The store replaces the host-wide copy of read results and its transfer in a planned move.
 
-Costs: a commit per keyed read of an absent name, which backpressure can refuse; three pages per such name for 24 hours; and one index entry for ever,
-as for a deleted entity. Keyed reads of ever new names therefore make the index grow. Dropping those entries would restart a sequence, which the archive's replay does not allow.
+Costs: a commit per keyed read of an absent name, which backpressure can refuse; and three pages and an index entry per such name for 24 hours.
 
 Two runs on six local nodes sent keyed reads, writes and deletions to 150 names for 25 s, with a pin, two kills and a restart, at retentions of 24 hours and 8 s.
 All 5,893 calls were then resent. 4,931 got their first response. The other 962 were on deleted entities and got `call_interrupted`.
+
+## Forgetting a name
+
+A cleared store first kept its index entry for ever, as a deleted entity does, because the archive's replay needs consecutive sequences.
+These options were compared by reasoning, and only the last was built.
+
+| Option | Result |
+|---|---|
+| Remove the entry, and restart at sequence 1 | A standby's index, a restore point or a segment may still have the old store, and would hide the new commits as repetitions. |
+| A new key for each store of a name | A lookup has only the name. |
+| Start a new store at the time of day | A wrong clock reuses sequences. |
+| **Start it from the epoch times 2^40, or from the partition's highest clearing commit of that epoch** | Sequences only rise, without any record of the name. |
+
+- Two kinds of commit *reset* a store, and may follow any lower sequence: one that clears it, and one that gives it its first pages. The latter is marked in the
+  unused alarm field. Every other gap is still damage.
+- A layer that includes a reset has the base sequence 0, so it is valid whether or not a concurrent compaction has removed the store from the earlier layers.
+- A full compaction keeps a cleared store while the runs after `replay_start` have any piece of it, since those can repeat commits that need their predecessors.
+- An index removes each key store that no run of its view has, whatever its last known state: a standby can miss both the clearing and the compaction.
+- The runtime clears only a store whose latest commit is archived. It can therefore read a missing entry as proof that the clearing is archived too.

@@ -1,7 +1,10 @@
-# A keyed read of a new name leaves an index entry (open)
+# A keyed read of a new name left an index entry
 
 - **Found by:** the model that wrote key stores.
-- **Symptom:** Keyed reads of ever new names make the bucket and the owners' indexes grow, although there is no live data. 0.3.0 stored nothing.
-- **Cause:** An expired [key store](../key-stores.md) loses its pages, but keeps its sequence, as a deleted entity does.
-- **Not tried:** Removing the entry. The name's next read would restart the sequence, which the archive's replay does not allow. Without key stores, [a retry can delete acknowledged rows](failover_forgets_key_of_read.md).
-- **Test:** `an_expired_key_store_leaves_no_index_entry` is expected to fail.
+- **Symptom:** Keyed reads of ever new names made the bucket and the owners' indexes grow, although there was no live data. 0.3.0 stored nothing.
+- **Cause:** An expired [key store](../key-stores.md) lost its pages, but kept its sequence, as a deleted entity does.
+- **Fix:** A full compaction omits a cleared key store, and every index then drops it. The name's next store
+  [starts with a higher sequence](../key-stores.md#forgetting-a-name), so that no reader takes an old commit for a new one.
+- **Costs:** A key store's sequence takes 6 bytes instead of 1. A partition whose oldest layer has a cleared store is compacted once more, a retention window later.
+  The change feed no longer reports a lost segment that held only commits of key stores; `pindb archive verify` does, unless a reset of each store follows.
+- **Tests:** `an_expired_key_store_leaves_no_index_entry`, `the_key_store_of_a_forgotten_name_continues_with_a_higher_sequence`, and the archive's `key_stores.rs`.
