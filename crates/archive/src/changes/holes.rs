@@ -45,8 +45,9 @@ impl Archive {
             futures::try_join!(self.read_sequences(earlier), self.read_sequences(later))?;
         // `sequences` advances to the start of the hole. `unchecked` has the entities that have changed after that,
         // until their next commit is found.
-        unchecked
-            .retain(|key, sequence| leaf.partition.contains(key) && !key.is_key_store() && sequences.get(key) < Some(&*sequence));
+        unchecked.retain(|key, sequence| {
+            leaf.partition.contains(key) && !key.is_key_store() && sequences.get(key) < Some(&*sequence)
+        });
         let mut inputs = self.list_retained_segments(leaf, earlier.replay_start).await?;
         // An earlier listing showed the hole, so the feed would skip a segment that has been put back since.
         inputs.retain(|(range, segment)| {

@@ -28,7 +28,9 @@ fn list_commits(mut frames: &[u8]) -> Result<Commits, DecodeError> {
         let frame = take_frame(&mut frames)?;
         match decode_block(frame) {
             Err(_) if frames.is_empty() && RunIndex::decode(frame).is_ok() => {}
-            pieces => commits.extend(pieces?.into_iter().map(|piece| ((piece.key, piece.metadata.sequence), piece.metadata))),
+            pieces => commits.extend(
+                pieces?.into_iter().map(|piece| ((piece.key, piece.metadata.sequence), piece.metadata)),
+            ),
         }
     }
     Ok(commits)
@@ -48,9 +50,14 @@ impl Archive {
         let mut missing_commits = BTreeMap::new();
         for path in layer_paths {
             let commits = list_commits(&self.get_object(path).await?);
-            for ((key, sequence), metadata) in commits.map_err(|error| ArchiveError::from_damage(path, error))? {
+            for ((key, sequence), metadata) in
+                commits.map_err(|error| ArchiveError::from_damage(path, error))?
+            {
                 let reached_sequence = reader.state.read().get_entity(&key).metadata.sequence;
-                if leaf.partition.contains(&key) && reached_sequence < sequence && !metadata.clears_key_store(&key) {
+                if leaf.partition.contains(&key)
+                    && reached_sequence < sequence
+                    && !metadata.clears_key_store(&key)
+                {
                     missing_commits.insert(key, reached_sequence);
                 }
             }
@@ -62,7 +69,8 @@ impl Archive {
             .buffered(CONCURRENT_REQUESTS);
         while let Some((key, previous)) = missing_commits.first_key_value() {
             let Some(commits) = reads.try_next().await? else {
-                let problem = format!("the copy lacks the segment with sequence {} of {key}", previous.next());
+                let problem =
+                    format!("the copy lacks the segment with sequence {} of {key}", previous.next());
                 return Err(ArchiveError::from_damage(leaf.partition, problem));
             };
             for ((key, _), metadata) in commits {

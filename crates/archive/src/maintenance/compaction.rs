@@ -233,7 +233,8 @@ pub(crate) async fn compact_layers(reader: &PartitionReader, kind: LayerKind) ->
         deletions.retain(|key, deletion| deletion.sequence == state.get_entity(key).layer_sequence);
         (state.view.clone(), first_index, replaced, entities, deletions)
     };
-    let merger = LayerMerger { is_full: first_index == 0, deletions, log_runs: view.log_runs.clone(), current: None };
+    let merger =
+        LayerMerger { is_full: first_index == 0, deletions, log_runs: view.log_runs.clone(), current: None };
     let id = view.manifest.body.create_layer_id(kind, archive.generate_random());
     let queries = entities.into_iter().flat_map(|(key, _)| plan_queries(key, &view.layers[first_index..]));
     let result = match archive.to_background().write_layer(id, Box::new(queries), merger).await {

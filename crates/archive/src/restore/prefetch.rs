@@ -114,7 +114,8 @@ impl PartitionReader {
         let plan = move || {
             let (keys, busy_keys): (Vec<_>, Vec<_>) = {
                 let entities = &self.state.read().entities;
-                let busy_entities = entities.iter().filter(|(key, entity)| !key.is_key_store() && is_busy(entity));
+                let busy_entities =
+                    entities.iter().filter(|(key, entity)| !key.is_key_store() && is_busy(entity));
                 (entities.keys().cloned().collect(), busy_entities.map(|(key, _)| key.clone()).collect())
             };
             let view = self.get_view();

@@ -64,7 +64,12 @@ pub(crate) struct ArchivedEntity {
 
 impl ReaderState {
     pub fn new(partition: PartitionId) -> Self {
-        Self { view: Arc::new(View::new(partition)), entities: IndexMap::new(), removal_count: 0, overlays: BTreeMap::new() }
+        Self {
+            view: Arc::new(View::new(partition)),
+            entities: IndexMap::new(),
+            removal_count: 0,
+            overlays: BTreeMap::new(),
+        }
     }
 
     /// `view` and `updates` are the result of `load_successor` on the current view.
@@ -96,11 +101,13 @@ impl ReaderState {
     /// Removes the key stores that a full compaction before `view` has omitted. A standby may not have seen them cleared.
     fn remove_forgotten_key_stores(&mut self, view: &View) {
         let (previous, next) = (&self.view.manifest.body.checkpoint, &view.manifest.body.checkpoint);
-        if previous == next || next.layers.first().is_some_and(|layer| previous.layers.first() == Some(layer)) {
+        if previous == next || next.layers.first().is_some_and(|layer| previous.layers.first() == Some(layer))
+        {
             return;
         }
         let previous_count = self.entities.len();
-        self.entities.retain(|key, _| !key.is_key_store() || view.iterate_runs().any(|run| run.may_contain(key)));
+        self.entities
+            .retain(|key, _| !key.is_key_store() || view.iterate_runs().any(|run| run.may_contain(key)));
         self.entities.shrink_to(2 * self.entities.len());
         self.removal_count += previous_count - self.entities.len();
     }

@@ -259,7 +259,8 @@ impl Host {
             // A cleared key store may have been forgotten.
             let is_cleared = |key: &EntityKey| key.is_key_store() && model.entities[key].pages.is_empty();
             entities.retain(|entity| !is_cleared(&entity.key) || entity.metadata.page_count > 0);
-            let expected_keys = model.entities.keys().filter(|key| partition.contains(key) && !is_cleared(key));
+            let expected_keys =
+                model.entities.keys().filter(|key| partition.contains(key) && !is_cleared(key));
             assert!(entities.iter().map(|entity| &entity.key).eq(expected_keys), "keys of {partition}");
             for entity in entities {
                 assert_eq!(source.get_metadata(&entity.key), Some(entity.metadata));

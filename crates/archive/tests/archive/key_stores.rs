@@ -62,7 +62,9 @@ async fn a_cleared_key_store_stays_while_a_restore_replays_its_commits() {
     host.archive_tail().await;
     host.start_commit(&mut model, &create_key(1), 3);
     host.append_fragment(&mut model, &create_key(1), 10);
-    [3, 0].into_iter().for_each(|page_count| host.append_commit(&mut model, &create_store_key(0), page_count));
+    [3, 0]
+        .into_iter()
+        .for_each(|page_count| host.append_commit(&mut model, &create_store_key(0), page_count));
     host.archive_tail().await;
     host.start_commit(&mut model, &create_key(2), 3);
     sleep_seconds(100).await;

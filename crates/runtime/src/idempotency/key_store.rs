@@ -106,7 +106,12 @@ impl KeyStore {
     }
 
     /// Keeps `rows` for the entity's first commit, and returns whether that includes all their results.
-    fn add_unconfirmed_commit(&mut self, host: &Host, previous_metadata: EntityMetadata, rows: &[ResultRow]) -> bool {
+    fn add_unconfirmed_commit(
+        &mut self,
+        host: &Host,
+        previous_metadata: EntityMetadata,
+        rows: &[ResultRow],
+    ) -> bool {
         let limit_bytes = host.config.max_log_commit_bytes.min(host.config.max_database_mib << 20) / 4;
         let copied_rows = self.unconfirmed_commits.iter().flat_map(|commit| &commit.rows);
         let is_copied = count_large_bytes(rows) == 0
@@ -115,7 +120,8 @@ impl KeyStore {
             true => row.clone(),
             false => row.to_started_row(),
         };
-        self.unconfirmed_commits.push(UnconfirmedCommit { previous_metadata, rows: rows.iter().map(copy_row).collect() });
+        self.unconfirmed_commits
+            .push(UnconfirmedCommit { previous_metadata, rows: rows.iter().map(copy_row).collect() });
         is_copied
     }
 
@@ -340,7 +346,9 @@ pub(crate) fn clear_unneeded_key_stores(
         slot.load_archived_metadata();
         let entity_exists = slot.gate.lock().get_confirmed_metadata().exists();
         let metadata = slot.get_key_store_metadata().or_else(|| source.get_metadata(&key.to_key_store()));
-        if metadata.is_some_and(|metadata| !host.is_key_store_needed(&metadata, entity_exists)) && slot.is_key_store_archived() {
+        if metadata.is_some_and(|metadata| !host.is_key_store_needed(&metadata, entity_exists))
+            && slot.is_key_store_archived()
+        {
             _ = slot.clear_key_store(&mut slot.key_store.lock());
         }
     }

@@ -23,7 +23,9 @@ pub(crate) use erasure::{begin_erasure, finish_erasure};
 pub(crate) use first_format::convert_first_format;
 pub(crate) use flags::{StoredFlag, read_flag, write_flag};
 pub(crate) use key_index::Bucket;
-pub(crate) use key_store::{KeyStore, clear_unneeded_key_stores, compute_key_store_base_sequence, store_read_results};
+pub(crate) use key_store::{
+    KeyStore, clear_unneeded_key_stores, compute_key_store_base_sequence, store_read_results,
+};
 use pindb_protocol::ProtocolVersion;
 use pindb_storage::Session;
 pub(crate) use request_hash::{combine_hashes, hash_json_value};

@@ -79,7 +79,8 @@ impl MemorySource {
         {
             state.deleted_entities.insert((record.key.clone(), entity.metadata.sequence), entity);
         }
-        let previous = state.sequences.insert(record.key.clone(), record.metadata.sequence).unwrap_or_default();
+        let previous =
+            state.sequences.insert(record.key.clone(), record.metadata.sequence).unwrap_or_default();
         assert!(record.metadata.can_follow(&record.key, previous), "{} has a gap in its records", record.key);
         // The real archive does so in a later compaction.
         if record.metadata.clears_key_store(&record.key) {

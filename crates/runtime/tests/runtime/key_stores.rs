@@ -251,7 +251,8 @@ async fn large_results_share_a_round_trip_as_far_as_the_first_commit_can_copy_th
         let mut host = start_simulated_host(HostConfig { max_database_mib, ..create_lease_config() });
         let requests = Vec::from_iter((0..20).map(|index| create_keyed_read(index, 35_000)));
         host.log.set_paused(true);
-        let _first_attempts = Vec::from_iter(requests.iter().map(|request| spawn_request(&host, request.clone())));
+        let _first_attempts =
+            Vec::from_iter(requests.iter().map(|request| spawn_request(&host, request.clone())));
         run_until_idle().await;
         let write = spawn_request(&host, create_call("add", json!([1])));
         run_until_idle().await;
