@@ -13,6 +13,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
 use crate::host::Host;
+use crate::idempotency::store_keys_of_deleted_entities;
 use crate::job::Job;
 use crate::partition::Partition;
 use crate::slot::Slot;
@@ -83,8 +84,9 @@ pub(crate) enum Restore {
 }
 
 /// Fills the cache with a new partition's databases while it has room, at a low CPU priority. Those on the local disk are
-/// left out.
+/// left out. Also starts to restore the keys of its deleted entities.
 pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
+    partition.tasks.spawn(store_keys_of_deleted_entities(partition.clone()));
     let delay = partition.owned.source.get_prefetch_delay();
     // The partition starts with `MAX_RESTORES_DURING_PREFETCH` permits. It gets the others after the prefetch, or at
     // once if that is delayed.
@@ -300,7 +302,7 @@ impl EntityState {
         if restored.metadata.exists() {
             let database = host.storage.install(&restored)?;
             if stored.keep_deleted_keys(slot, &database)? {
-                stored.store_deleted_keys(slot, &database);
+                stored.try_store_deleted_keys(slot, &database);
             }
         }
         Ok(())

@@ -88,6 +88,8 @@ pub(crate) struct StoredEntity {
     pub may_lack_key_store: bool,
     /// Whether the latest commit may be a deletion whose idempotency keys only the archive has.
     pub lacks_deleted_keys: bool,
+    /// Whether the latest [`Self::try_store_deleted_keys`] has failed.
+    pub has_unstored_deleted_keys: bool,
     /// False once the entity is known to have no unexpired row from [`Self::record_lost_keys`].
     pub may_have_lost_keys: bool,
     /// False once the database is known to have no results that `deleteAll()` has yet to erase.
@@ -107,6 +109,7 @@ impl StoredEntity {
             unstored_results: None,
             may_lack_key_store: true,
             lacks_deleted_keys: false,
+            has_unstored_deleted_keys: false,
             may_have_lost_keys: true,
             may_have_pending_erasure: metadata.exists(),
             page_release: None,

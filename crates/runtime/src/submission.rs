@@ -131,6 +131,19 @@ impl Slot {
         self.submit_request(submission, |responder| Job::Action(Box::new(action), responder)).await
     }
 
+    /// Runs `action` as a job that no caller waits for. Its result does not pass the output gate.
+    pub async fn run_internal_action<T: Send + 'static>(
+        self: &Arc<Self>,
+        action: impl FnOnce(&mut EntityState, &Arc<Self>) -> T + Send + 'static,
+    ) -> Option<T> {
+        let (sender, mut receiver) = tokio::sync::oneshot::channel();
+        let run_action = |state: &mut EntityState, slot: &Arc<Self>, _responder: Responder| {
+            _ = sender.send(action(state, slot));
+        };
+        _ = self.submit_action(None, ReadPolicy::default(), run_action).await;
+        receiver.try_recv().ok()
+    }
+
     async fn charge_memory(
         self: &Arc<Self>,
         submission: &Submission,

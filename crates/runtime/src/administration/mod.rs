@@ -127,7 +127,7 @@ impl EntityState {
         };
         match &deletion.database {
             Some(database) if slot.find_uncached_key_store(false).is_none() => {
-                self.get_stored().store_deleted_keys(slot, database);
+                self.get_stored().try_store_deleted_keys(slot, database);
             }
             Some(_) => {
                 self.get_stored().lacks_deleted_keys = true;

@@ -2,6 +2,7 @@
 //!
 //! Inserts append a row, and expiry removes the first rows.
 
+mod deleted_entities;
 mod erasure;
 mod expiry;
 mod first_format;
@@ -19,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub(crate) use deleted_entities::store_keys_of_deleted_entities;
 pub(crate) use erasure::{begin_erasure, finish_erasure};
 pub(crate) use first_format::convert_first_format;
 pub(crate) use flags::{StoredFlag, read_flag, write_flag};

@@ -195,19 +195,53 @@ async fn the_key_store_is_not_written_before_a_deletion_is_confirmed() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "older than archive.retention_seconds")]
 async fn a_failover_right_after_a_deletion_keeps_the_keys_with_a_short_retention() {
     let mut host = start_simulated_host(HostConfig::default());
+    let write = with_key(create_call("add", json!([1])), "write");
     host.source.set_retention(Duration::from_secs(60));
-    call_counter(&host, "add", json!([1])).await.unwrap();
+    host.runtime.execute(write.clone()).await.unwrap();
     host.log.set_paused(true);
     let deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
     run_until_idle().await;
     host.log.confirm_next();
     deletion.await.unwrap().unwrap();
     host.fail_over();
+    // The name gets no request, and less than a thousandth of the retention window passes.
+    run_until_idle().await;
     host.source.delete_history();
-    host.runtime.execute(create_keyed_read(0, 8)).await.unwrap();
+    for _ in 0..2 {
+        host.runtime.execute(create_keyed_read(0, 8)).await.unwrap();
+        assert_error(host.execute_json(write.clone()).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+        host.fail_over();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_keys_of_a_deletion_are_stored_without_a_request_once_that_is_possible() {
+    for obstacle in ["refusal", "upgrade", "outage"] {
+        let mut host = start_simulated_host(HostConfig::default());
+        let write = with_key(create_call("add", json!([1])), "write");
+        host.source.set_retention(Duration::from_secs(60));
+        host.runtime.execute(write.clone()).await.unwrap();
+        host.log.set_paused(true);
+        let _deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
+        run_until_idle().await;
+        host.log.confirm_next();
+        host.fail_over();
+        match obstacle {
+            "refusal" => host.log.set_refusal(Some(AppendRefusal::NoQuorum)),
+            "upgrade" => *host.cluster_version.lock() = ProtocolVersion::V2,
+            _ => host.source.set_error(Some(pindb_protocol::RestoreError::Unavailable("injected".into()))),
+        }
+        tokio::time::sleep(2 * SCAN_DURATION).await;
+        host.log.set_refusal(None);
+        *host.cluster_version.lock() = ProtocolVersion::V3;
+        host.source.set_error(None);
+        tokio::time::sleep(SCAN_DURATION).await;
+        host.fail_over();
+        host.source.delete_history();
+        assert_error(host.execute_json(write).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+    }
 }
 
 #[tokio::test(start_paused = true)]
