@@ -35,6 +35,10 @@ pub trait Entity: Send {
     /// Ends a reservation or the wait for one, whether or not an event was delivered.
     fn release_reservation(&mut self) {}
 
+    /// Makes the reservation outlast the commit of the next event's turn. That commit is likely to fail, and
+    /// [`Self::find_remaining_code`] then does not have to wait for another entity.
+    fn extend_reservation(&mut self) {}
+
     /// Follows each wake-up. If it returns true, the instance gets a turn: the completion of a timer that it has not
     /// started.
     fn take_turn_request(&mut self) -> bool {

@@ -19,7 +19,7 @@ use crate::state::EntityState;
 use crate::store::Store;
 use crate::turn::ActiveTurn;
 use crate::{
-    CallError, CallId, Caller, ErrorCode, Event, OperationId, OperationOutput, RemainingCode, Turn,
+    CallError, CallId, Caller, Entity, ErrorCode, Event, OperationId, OperationOutput, RemainingCode, Turn,
     WebSocketEvent, compute_handler_id, migrations,
 };
 
@@ -67,6 +67,13 @@ fn select_final_progress(
             Some(Progress::Refused(error.clone()))
         }
         _ => None,
+    }
+}
+
+/// A full cache fails a turn with `unavailable`, after which even `RemainingCode::Probable` prevents a retry.
+fn extend_reservation_if_cache_is_full(slot: &Slot, entity: &mut dyn Entity) {
+    if slot.get_host().storage.get_excess_bytes() > 0 {
+        entity.extend_reservation();
     }
 }
 
@@ -303,6 +310,7 @@ impl EntityState {
         let read_only_call_id = call.is_read_only.then_some(call_id);
         activity.calls.insert(call_id, Box::new(call));
         activity.origin_call_id = Some(call_id);
+        extend_reservation_if_cache_is_full(slot, &mut *instance.entity);
         let mut turn = ActiveTurn::new(store, activity, &mut self.web_sockets, call_depth, Some(call_id));
         turn.set_read_only_call(read_only_call_id);
         turn.deliver_event(&mut *instance.entity, create_event(call_id)).map(|()| None)
@@ -320,6 +328,7 @@ impl EntityState {
         let (Some(instance), Some(stored)) = (self.instance.as_deref_mut(), &mut self.stored) else { return };
         let Some(operation) = instance.activity.operations.remove(&operation_id) else { return };
         instance.activity.origin_call_id = operation.origin_call_id;
+        extend_reservation_if_cache_is_full(slot, &mut *instance.entity);
         let cpu_time = Duration::from_millis(slot.get_host().config.max_turn_cpu_ms);
         let result = Store::open(slot, stored, &instance.class, cpu_time, None).and_then(|store| {
             let mut turn = ActiveTurn::new(

@@ -29,6 +29,10 @@ pub(crate) struct Instance {
     state: InstanceState,
     isolate_id: Option<u64>,
     reserved_isolate: Option<Box<Isolate>>,
+    /// See [`Entity::extend_reservation`].
+    is_reservation_extended: bool,
+    /// Whether a turn has run since the latest `release_reservation`.
+    has_run_turn: bool,
     /// The values of `state` that the isolate's entry counts.
     counted_heap_bytes: usize,
     is_counted_as_busy: bool,
@@ -49,6 +53,8 @@ impl Instance {
             state: InstanceState::new(pool.last_instance_id.fetch_add(1, Relaxed) + 1),
             isolate_id: None,
             reserved_isolate: None,
+            is_reservation_extended: false,
+            has_run_turn: false,
             counted_heap_bytes: 0,
             is_counted_as_busy: false,
             handler_hash: None,
@@ -294,14 +300,25 @@ impl Entity for Instance {
             self.reserved_isolate.as_mut().expect("the runtime reserves an instance before each event");
         let result = isolate.run_turn(&mut self.state, event, turn);
         self.handler_hash.take_if(|_| result.is_err());
-        // Other instances need not wait for the commit.
-        self.return_isolate();
+        self.has_run_turn = true;
+        // Other instances need not wait for the commit, unless a reset is likely to search the isolate after it.
+        let has_succeeded =
+            result.as_ref().is_ok_and(|answers| answers.iter().all(|answer| answer.result.is_ok()));
+        if has_succeeded && !self.is_reservation_extended {
+            self.return_isolate();
+        }
         turn.respond_to_all(&mut result?);
         Ok(())
     }
 
+    fn extend_reservation(&mut self) {
+        self.is_reservation_extended = true;
+    }
+
     fn release_reservation(&mut self) {
-        self.handler_hash = None;
+        // Only a turn shows whether the handler awaits.
+        self.handler_hash.take_if(|_| !self.has_run_turn);
+        (self.has_run_turn, self.is_reservation_extended) = (false, false);
         self.return_isolate();
         if self.is_waiting {
             let (pool, mut actions) = (self.pool.clone(), DeferredActions::default());

@@ -272,6 +272,48 @@ async fn cached_function_in_a_shared_isolate_admits_the_retry() {
     assert!(host.execute_json(create_keyed_request("run")).await.is_ok(), "the retry was refused");
 }
 
+/// The neighbor takes the isolate whenever it is free, and keeps it for longer than a reset waits.
+#[tokio::test]
+async fn call_that_a_full_cache_refuses_is_not_applied_in_a_contended_isolate() {
+    let members = format!(
+        "{NEIGHBOR_MEMBERS}
+        spin() {{ this.interval = setInterval(() => {{ for (let index = 0; index < 5e6; index++); }}); }}
+        stop() {{ clearInterval(this.interval); }}
+        run(rowCount) {{
+            const insert = (count) => count && (this.ctx.storage.sql.exec('INSERT INTO log VALUES (randomblob(1e5))'), insert(count - 1));
+            insert(rowCount);
+        }}"
+    );
+    // The smaller transaction stays in SQLite's own cache until its commit.
+    for row_count in [8, 40] {
+        let config = HostConfig { cache_mib: 8, spill_mib: 8, ..Default::default() };
+        let host = TestHost::start_with_config(load_class(&members, &JavaScriptConfig::default()), config);
+        let create_request = |index: usize| {
+            let mut request = create_call_request("Test", "a", "run", &json!([row_count]));
+            request.idempotency_key = Some(index.to_string());
+            request
+        };
+        call_method(&host, "other", "spin").await.unwrap();
+        call_method(&host, "other", "stop").await.unwrap();
+        let (mut index, mut refusal_count) = (0, 0);
+        while host.execute_json(create_request(index)).await.is_ok() {
+            index += 1;
+        }
+        while refusal_count < 3 {
+            call_method(&host, "a", "stayBusy").await.unwrap();
+            let neighbor = add_busy_neighbor(&host).await;
+            call_method(&host, &neighbor, "spin").await.unwrap();
+            if let Err(error) = host.execute_json(create_request(index)).await {
+                assert_eq!((error.code, error.outcome), (ErrorCode::Unavailable, Outcome::NotApplied));
+                refusal_count += 1;
+            } else {
+                index += 1;
+            }
+            call_method(&host, &neighbor, "stop").await.unwrap();
+        }
+    }
+}
+
 const WRITING_TASK: &str = "(entity) => { globalThis.task = undefined; entity.append(1); }";
 
 /// Makes a neighbor run the function of a waiting keyed call, which `end_call` then fails.
