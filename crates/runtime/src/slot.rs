@@ -72,6 +72,8 @@ pub(crate) struct Slot {
     pub key_store: Mutex<Option<Box<KeyStore>>>,
     /// The key store's unconfirmed commits with a result that the entity's first commit would not copy. Jobs wait for them.
     pub blocking_commit_count: AtomicUsize,
+    /// The argument of the latest [`Self::start_key_store_erasure`].
+    pub key_store_erasure_sequence: AtomicU64,
     /// The memory of the entity's unanswered requests.
     pub request_bytes: AtomicUsize,
     /// The sum of the entity's `TransferMemory`.
@@ -95,6 +97,7 @@ impl Slot {
             gate: Mutex::default(),
             key_store: Mutex::default(),
             blocking_commit_count: AtomicUsize::new(0),
+            key_store_erasure_sequence: AtomicU64::new(0),
             request_bytes: AtomicUsize::new(0),
             transfer_bytes: AtomicUsize::new(0),
             latest_slice_id: AtomicU64::new(0),

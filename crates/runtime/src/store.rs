@@ -186,6 +186,8 @@ pub(crate) struct Transaction {
     pub must_store_results: bool,
     /// Whether application code has requested a write that may have needed no SQL statement.
     pub has_requested_write: bool,
+    /// Whether `deleteAll()` has run.
+    pub has_erased_results: bool,
 }
 
 /// The part of a [`Store`] that can outlast a job.
@@ -338,7 +340,11 @@ impl<'a> Store<'a> {
             self.begin()?;
             insert_unstored_results(self, &unstored_rows).map_err(|error| self.abort(error))?;
         }
+        let has_erased_results = self.transaction.has_erased_results;
         abort_on_panic(|| self.try_commit(&claim)).map_err(|error| self.abort(error))?;
+        if has_erased_results && self.initial_database.is_none() {
+            self.slot.start_key_store_erasure(self.get_sequence());
+        }
         if self.initial_database.is_none() || unstored_rows.is_empty() {
             return Ok(());
         }

@@ -44,6 +44,7 @@ struct Savepoint {
     effect_count: usize,
     alarm_change: Option<Option<u64>>,
     event_bytes: usize,
+    has_erased_results: bool,
     /// The steps of durable calls that have begun inside it.
     steps: Vec<(CallId, String)>,
 }
@@ -638,6 +639,7 @@ impl Turn for ActiveTurn<'_> {
             effect_count: self.effects.len(),
             alarm_change,
             event_bytes,
+            has_erased_results: self.store.transaction.has_erased_results,
             steps: Vec::new(),
         });
         Ok(())
@@ -655,6 +657,7 @@ impl Turn for ActiveTurn<'_> {
     fn roll_back_savepoint(&mut self) -> Result<(), EntityError> {
         let savepoint = self.pop_savepoint()?;
         self.store.transaction.alarm_change = savepoint.alarm_change;
+        self.store.transaction.has_erased_results = savepoint.has_erased_results;
         self.store.transaction.events.truncate(savepoint.event_bytes);
         self.discard_effects(savepoint.effect_count);
         self.web_sockets.roll_back(self.savepoints.len() + 1);

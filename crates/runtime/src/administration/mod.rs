@@ -103,6 +103,7 @@ impl EntityState {
         if !exists {
             return;
         }
+        slot.start_key_store_erasure(sequence);
         // The response precedes the scan, which may wait for the object store.
         let deleted = self.get_stored();
         if let Some(StoredEntity { database, .. }) = previous {
@@ -133,7 +134,7 @@ impl EntityState {
                 self.get_stored().lacks_deleted_keys = true;
                 self.activate(slot);
             }
-            None if slot.has_short_history() => self.activate(slot),
+            None if slot.partition.has_short_history() => self.activate(slot),
             None => {}
         }
     }

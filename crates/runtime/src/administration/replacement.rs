@@ -217,6 +217,9 @@ impl EntityState {
                 let stored = self.get_stored();
                 (stored.unstored_results, stored.may_have_pending_erasure) = (None, true);
                 self.disconnect_from_old_database(slot);
+                if replacement.summary["previous_exists"] == true {
+                    slot.start_key_store_erasure(sequence);
+                }
                 let response = self.create_json_response(&replacement.summary);
                 return slot.send_output(
                     sequence,

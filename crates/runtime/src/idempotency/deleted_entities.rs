@@ -67,10 +67,7 @@ async fn store_keys(partition: &Arc<Partition>, key: &EntityKey) -> bool {
 pub(crate) async fn store_keys_of_deleted_entities(partition: Arc<Partition>) {
     let mut finished_deletions = Deletions::new();
     loop {
-        let retention_seconds = partition.owned.source.get_retention().as_secs();
-        if retention_seconds < partition.host.config.idempotency_lifetime_seconds
-            && partition.host.can_write_key_stores()
-        {
+        if partition.has_short_history() && partition.host.can_write_key_stores() {
             let scanned_partition = partition.clone();
             let deletions =
                 partition.host.tasks.run_blocking(move || list_deletions(&scanned_partition)).await;

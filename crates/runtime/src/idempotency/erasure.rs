@@ -36,6 +36,7 @@ pub(crate) fn begin_erasure(store: &mut Store<'_>) -> Result<(), CallError> {
         PENDING_ERASURE.delete_row(store)?;
         PENDING_ERASURE.insert_row(store, Progress::Started)?;
     }
+    store.transaction.has_erased_results = true;
     Ok(())
 }
 

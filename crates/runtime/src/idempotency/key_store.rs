@@ -3,7 +3,7 @@
 //! A *key store* is a second database with only the results table. Its commits are in the entity's log and partition
 //! under [`EntityKey::to_key_store`], with sequences of their own, so the entity still does not exist.
 //!
-//! It is written only while the entity's confirmed commit has no database. The commit that creates the entity copies a
+//! It gets keys only while the entity's confirmed commit has no database. The commit that creates the entity copies a
 //! store of up to `MAX_MERGED_PAGES`, which is then redundant. A larger one answers lookups until it expires.
 //! The log does not order the entity's commits with the store's, so that commit also copies the unconfirmed keys.
 //!
@@ -209,7 +209,9 @@ impl Slot {
             let row_id = fingerprint.find_row_id_in(session, &bucket)?;
             Ok(row_id.map(|row_id| ResultRow::read(session, row_id)).transpose()?)
         };
-        Ok(run_in_transaction(host, &store.database, find_row)?.1)
+        Ok(run_in_transaction(host, &store.database, find_row)?
+            .1
+            .map(|row| self.apply_key_store_erasure(row)))
     }
 
     /// Whether the key store has the keys of the last database that was deleted up to the entity's `sequence`.
@@ -222,6 +224,7 @@ impl Slot {
         &self,
         mut visit_row: impl FnMut(ResultRow) -> Result<(), CallError>,
     ) -> Result<(), CallError> {
+        let mut visit_row = |row| visit_row(self.apply_key_store_erasure(row));
         let mut store = self.key_store.lock();
         let Some(store) = store.as_mut().filter(|store| store.metadata.page_count > 0) else { return Ok(()) };
         let is_merged = |metadata: &EntityMetadata| (1..=MAX_MERGED_PAGES).contains(&metadata.page_count);
@@ -274,10 +277,9 @@ impl Slot {
             self.clear_key_store(&mut store)?;
         }
         let store = store.as_mut().expect("a cleared key store is cached");
-        store.database.remove_size_limit();
-        store.release_memory(self);
-        let (session, commit) = run_in_transaction(host, &store.database, |session| {
-            if store.metadata.page_count == 0 {
+        let is_empty = store.metadata.page_count == 0;
+        self.commit_to_key_store(store, rows, |session| {
+            if is_empty {
                 create_table(session)?;
             }
             for row in rows {
@@ -294,9 +296,36 @@ impl Slot {
                 }
                 row.insert_into(session, None)?;
             }
-            Ok(session.prepare_commit()?)
-        })?;
-        let Some(commit) = commit else { return Ok(()) };
+            Ok(())
+        })
+    }
+
+    /// Commits `update`, which must add no key, unless lookups ignore the key store.
+    pub(super) fn update_needed_key_store<T>(
+        self: &Arc<Self>,
+        entity_exists: bool,
+        update: impl FnOnce(&Session) -> Result<T, CallError>,
+    ) -> Result<Option<T>, CallError> {
+        let mut store = self.key_store.lock();
+        let store = store
+            .as_mut()
+            .filter(|store| self.get_host().is_key_store_needed(&store.metadata, entity_exists));
+        store.map(|store| self.commit_to_key_store(store, &[], update)).transpose()
+    }
+
+    /// `rows` are those that `update` adds.
+    fn commit_to_key_store<T>(
+        self: &Arc<Self>,
+        store: &mut KeyStore,
+        rows: &[ResultRow],
+        update: impl FnOnce(&Session) -> Result<T, CallError>,
+    ) -> Result<T, CallError> {
+        let host = self.get_host();
+        store.database.remove_size_limit();
+        store.release_memory(self);
+        let prepare_commit = |session: &Session| Ok((update(session)?, session.prepare_commit()?));
+        let (session, (result, commit)) = run_in_transaction(host, &store.database, prepare_commit)?;
+        let Some(commit) = commit else { return Ok(result) };
         let previous_metadata = store.metadata;
         abort_on_panic(|| {
             store
@@ -307,7 +336,7 @@ impl Slot {
         if !store.add_unconfirmed_commit(host, previous_metadata, rows) {
             self.defer_jobs_until_confirmation();
         }
-        Ok(())
+        Ok(result)
     }
 }
 

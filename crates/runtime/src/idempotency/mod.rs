@@ -9,6 +9,7 @@ mod first_format;
 mod flags;
 mod key_index;
 mod key_store;
+mod key_store_erasure;
 mod lost_keys;
 mod request_hash;
 mod reset_results;
@@ -267,9 +268,11 @@ pub(crate) fn insert_unstored_results(store: &Store<'_>, new_rows: &[ResultRow])
     new_rows.iter_mut().for_each(|row| row.sequence = store.get_sequence().next().0 as i64);
     let insert_row = |row: &ResultRow| row.insert_into(&store.session, None).map_err(CallError::from);
     store.stored.unstored_results.iter().flat_map(|results| results.list_rows()).try_for_each(insert_row)?;
-    store.slot.visit_merged_rows(|row| match row.fingerprint.find_unstored_row(store.stored) {
-        Some(_) => Ok(()),
-        None => insert_row(&row),
+    store.slot.visit_merged_rows(|mut row| {
+        if store.transaction.has_erased_results {
+            row.erase_result();
+        }
+        if row.fingerprint.find_unstored_row(store.stored).is_some() { Ok(()) } else { insert_row(&row) }
     })?;
     new_rows.iter().try_for_each(insert_row)
 }

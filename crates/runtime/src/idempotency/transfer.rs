@@ -15,6 +15,7 @@ use super::{ERASED, Progress, ResultRow, UnstoredResults};
 use crate::CallError;
 use crate::durable::list_call_fingerprints;
 use crate::host::Host;
+use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::store::{Store, StoredEntity};
 
@@ -131,7 +132,7 @@ impl StoredEntity {
             });
         rows.reverse();
         self.keep_rows(host, rows, UnstoredResults::insert_deleted_row);
-        Ok(!result? || slot.has_short_history())
+        Ok(!result? || slot.partition.has_short_history())
     }
 
     /// Commits all keys of `deleted_database` to the key store. The deletion must be confirmed. After a failure, the
@@ -174,10 +175,9 @@ impl StoredEntity {
     }
 }
 
-impl Slot {
+impl Partition {
     /// Whether a deleted database can leave the archive before its idempotency keys expire.
     pub fn has_short_history(&self) -> bool {
-        self.partition.owned.source.get_retention().as_secs()
-            < self.get_host().config.idempotency_lifetime_seconds
+        self.owned.source.get_retention().as_secs() < self.host.config.idempotency_lifetime_seconds
     }
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use pindb_executor::Environment;
 use pindb_protocol::{
-    AppendRefusal, LogRecord, PartitionHost, PartitionSource, ProtocolVersion, decode_versioned,
+    AppendRefusal, LogRecord, PartitionHost, PartitionSource, ProtocolVersion, RestoredPages,
+    decode_versioned,
 };
 
 use crate::fixtures::*;
@@ -311,6 +312,104 @@ async fn a_key_store_above_the_database_limit_does_not_fail_the_first_write() {
     let expected = execute_all(&host, &requests).await;
     call_counter(&host, "add", json!([1])).await.unwrap();
     assert!(execute_all(&host, &requests).await == expected);
+}
+
+/// Whether the archived entity or its key store has the result of `response`.
+async fn is_result_archived(host: &TestHost, response: &Response) -> bool {
+    host.archive_log();
+    let result = serde_json::from_slice::<serde_json::Value>(&response.body).unwrap()[0]["rows"][0][0].take();
+    let prefix = &result.as_str().unwrap().as_bytes()[..16];
+    let mut is_found = false;
+    for key in [create_key("a"), create_key("a").to_key_store()] {
+        let RestoredPages::Complete(image) = host.source.restore_entity(&key).await.unwrap().pages else {
+            panic!("the pages of {key} are not complete");
+        };
+        is_found |= image.windows(prefix.len()).any(|window| window == prefix);
+    }
+    is_found
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_operations_that_erase_results_include_those_in_the_key_store() {
+    for operation in ["deleteAll", "first deleteAll", "restore", "deletion", "uncached deletion"] {
+        for byte_count in [8, 50_000] {
+            let mut host = start_simulated_host(HostConfig::default());
+            let requests = Vec::from_iter((0..8).map(|index| create_keyed_read(index, byte_count)));
+            let responses = execute_all(&host, &requests).await;
+            if operation != "first deleteAll" {
+                call_counter(&host, "add", json!([1])).await.unwrap();
+            }
+            assert!(is_result_archived(&host, &responses[0]).await);
+            match operation {
+                "deleteAll" | "first deleteAll" => {
+                    host.runtime.execute(with_key(create_call("deleteAll", json!([])), "key")).await.unwrap();
+                }
+                "restore" => {
+                    host.call_method("Counter", "source", "add", json!([1])).await.unwrap();
+                    host.archive_log();
+                    let restored = host.source.restore_entity(&create_key("source")).await.unwrap();
+                    host.runtime
+                        .restore_database(&create_key("a"), restored, Default::default())
+                        .await
+                        .unwrap();
+                }
+                _ => {
+                    if operation == "uncached deletion" {
+                        host.source.set_prefetch_delay(Duration::from_secs(3600));
+                        host.fail_over();
+                    }
+                    host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+                }
+            }
+            host.log.set_refusal(Some(AppendRefusal::NoQuorum));
+            run_until_idle().await;
+            host.log.set_refusal(None);
+            let later_requests = [create_keyed_read(8, 8)];
+            let later_responses = execute_all(&host, &later_requests).await;
+            for _ in 0..2 {
+                for request in &requests {
+                    let result = host.runtime.execute(request.clone()).await.map(drop);
+                    assert_error(result, ErrorCode::CallInterrupted, Outcome::Unknown);
+                }
+                host.archive_log();
+                tokio::time::sleep(SCAN_DURATION).await;
+                host.fail_over();
+            }
+            for response in &responses {
+                assert!(!is_result_archived(&host, response).await, "{operation}, {byte_count}");
+            }
+            assert_eq!(execute_all(&host, &later_requests).await, later_responses);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_delete_all_that_is_rolled_back_erases_no_result_in_the_key_store() {
+    for byte_count in [8, 300_000] {
+        let (host, requests) =
+            (start_simulated_host(HostConfig::default()), [create_keyed_read(0, byte_count)]);
+        let expected = execute_all(&host, &requests).await;
+        call_counter(&host, "undoDeleteAll", json!([])).await.unwrap();
+        run_until_idle().await;
+        assert!(execute_all(&host, &requests).await == expected);
+    }
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the result is still archived")]
+async fn a_failover_right_after_a_deletion_erases_the_results_in_the_key_store() {
+    let mut host = start_simulated_host(HostConfig::default());
+    let response = host.runtime.execute(create_keyed_read(0, 300_000)).await.unwrap();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    host.log.set_paused(true);
+    let deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
+    run_until_idle().await;
+    host.log.confirm_next();
+    deletion.await.unwrap().unwrap();
+    host.fail_over();
+    tokio::time::sleep(SCAN_DURATION).await;
+    assert!(!is_result_archived(&host, &response).await, "the result is still archived");
 }
 
 #[tokio::test(start_paused = true)]
