@@ -50,6 +50,8 @@ class ScriptedNode:
     is_silent: bool = False
     # As behind a TCP load balancer, these stay silent while new connections are served.
     paused_connections: list[H2Connection] = field(default_factory=list)
+    # Whether each connection writes at most 100 kB/s.
+    has_slow_output: bool = False
     # These are read at 160 KiB/s.
     slow_connections: list[H2Connection] = field(default_factory=list)
 
@@ -105,7 +107,11 @@ async def start_node(
                     elif isinstance(event, events.StreamEnded):
                         handle_request(calls[event.stream_id])
                 if not node.is_silent and connection not in node.paused_connections:
-                    writer.write(connection.data_to_send())
+                    output = connection.data_to_send()
+                    for start in range(0, len(output), 10_000):
+                        writer.write(output[start : start + 10_000])
+                        if node.has_slow_output:
+                            await asyncio.sleep(0.1)
                 if connection in node.slow_connections:
                     await asyncio.sleep(len(data) / (160 * 1024))
 
@@ -380,6 +386,42 @@ async def test_a_large_body_is_copied_from_a_paused_node_behind_a_load_balancer(
         node.paused_connections.append(node.calls[0].connection)
         # The upload time is 61 s.
         assert await asyncio.wait_for(entity.call("upload", "x" * 2_000_000), 30) == 7
+
+
+def send_padded_result(call: Call) -> None:
+    call.send_response(200, {"result": "x" * 40_000, "sequence": 1})
+
+
+@run_in_event_loop
+async def test_a_response_that_is_queued_behind_others_is_not_copied() -> None:
+    async with (
+        start_node(send_padded_result) as node,
+        node.create_client(attempt_timeout_seconds=3) as client,
+    ):
+        entity = client.get_entity("Flight", "a")
+        await entity.call("connect")
+        node.has_slow_output = True
+        # The responses take 6 s.
+        await asyncio.gather(*[entity.call("download") for _ in range(15)])
+    assert len(node.calls) == 16
+
+
+@run_in_event_loop
+async def test_a_call_is_copied_beside_downloads_that_are_not_queued() -> None:
+    def ignore_first_call(call: Call) -> None:
+        if len(node.calls) > 1:
+            send_padded_result(call)
+
+    async with (
+        start_node(ignore_first_call) as node,
+        node.create_client(attempt_timeout_seconds=1) as client,
+    ):
+        entity = client.get_entity("Flight", "a")
+        call = asyncio.create_task(entity.call("hold"))
+        while not (await asyncio.wait([call], timeout=0.01))[0]:
+            if node.calls:
+                await entity.call("download")
+        assert call.result() == "x" * 40_000
 
 
 @run_in_event_loop

@@ -113,11 +113,35 @@ async fn upload_body(stream: &mut SendStream<Bytes>, mut body: Bytes, _permit: O
     }
 }
 
-impl Connection {
+/// What one attempt can learn about the queues of its connection.
+pub(crate) struct QueueProbe {
+    activity: Arc<Mutex<Activity>>,
+    pings: Arc<Mutex<Pings>>,
+    /// What the connection had received when the attempt was sent.
+    initial_bytes: u64,
+}
+
+impl QueueProbe {
+    /// Returns whether the connection has received over `min_bytes`, and a response may be queued behind further ones.
+    pub fn probe_backlog(&self, min_bytes: usize) -> bool {
+        let activity = self.activity.lock();
+        let is_receiving = activity.received_bytes - self.initial_bytes > min_bytes as u64
+            && activity.quiet_since.is_some_and(|time| time.elapsed() < MAX_SILENCE);
+        drop(activity);
+        is_receiving && self.pings.lock().probe_backlog()
+    }
+
     /// Returns the time after which no upload explains the server's silence, if that is known.
     pub fn get_silence_deadline(&self) -> Option<Instant> {
         let ping_time = self.pings.lock().get_undelayed_ping_time()?;
         Some(ping_time.max(self.activity.lock().quiet_since?) + MAX_QUEUE_DELAY)
+    }
+}
+
+impl Connection {
+    pub fn create_queue_probe(&self) -> QueueProbe {
+        let initial_bytes = self.activity.lock().received_bytes;
+        QueueProbe { activity: self.activity.clone(), pings: self.pings.clone(), initial_bytes }
     }
 
     /// Fails with the outcome `not_applied` if the server has stopped accepting streams. `record_progress` gets the

@@ -29,6 +29,7 @@ const FIRST_LOOKUP_AGE: Duration = Duration::from_millis(500);
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
 /// The standby learns of a failover first. After this age it may be isolated together with the owner.
 const MAX_STANDBY_LOOKUP_AGE: Duration = Duration::from_secs(2);
+const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
 
@@ -378,6 +379,10 @@ impl<'a> Delivery<'a> {
         let progress_time = send_time.max(receive_time.unwrap_or(send_time));
         if now - progress_time < self.attempt_timeout {
             return self.schedule_copy(progress_time);
+        }
+        if attempt.times.progress.lock().probe_backlog() {
+            self.copy_time = now + BACKLOG_CHECK_INTERVAL;
+            return;
         }
         // The probe would hold back every call to the only usable URL, although that may be a load balancer.
         if self.shared.routes.read().find_usable_node(None, |node| Arc::ptr_eq(node, &attempt.node)).is_some()

@@ -16,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::connection::{
-    Connection, Driver, Monitor, PING_DELAY, PING_TIMEOUT, STREAM_RESET_CODE, open_connection,
+    Connection, Driver, Monitor, PING_DELAY, PING_TIMEOUT, QueueProbe, STREAM_RESET_CODE, open_connection,
 };
 use crate::network::Network;
 use crate::stream_queue::StreamQueue;
@@ -47,10 +47,16 @@ pub(crate) struct Progress {
     upload_bytes: usize,
     /// The longest period that the upload may get.
     upload_period: Option<Range<Instant>>,
-    upload_connection: Option<Connection>,
+    /// Present once the attempt is sent over HTTP/2.
+    queue_probe: Option<QueueProbe>,
 }
 
 impl Progress {
+    /// Returns whether the response may be queued behind others that its connection is receiving.
+    pub fn probe_backlog(&self) -> bool {
+        self.queue_probe.as_ref().is_some_and(|probe| probe.probe_backlog(MAX_SMALL_TRANSFER_BYTES))
+    }
+
     fn record_part(&mut self, byte_count: usize) {
         self.receive_time = Some(Instant::now());
         self.received_bytes += byte_count;
@@ -65,7 +71,7 @@ impl Progress {
             let min_seconds = self.upload_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
             upload_time = upload_time.max(Duration::from_secs_f64(min_seconds));
         }
-        let silence_deadline = self.upload_connection.as_ref().and_then(Connection::get_silence_deadline);
+        let silence_deadline = self.queue_probe.as_ref().and_then(QueueProbe::get_silence_deadline);
         Some(period.end.min(period.start + upload_time).min(silence_deadline.unwrap_or(period.end)))
     }
 }
@@ -254,9 +260,6 @@ impl Node {
             let mut progress = times.progress.lock();
             progress.upload_bytes = body_bytes;
             progress.upload_period = Some(send_time..send_time + (lifetime.end - send_time) * 2 / 3);
-            if let Transport::Http2(connection) = &transport {
-                progress.upload_connection = Some(connection.clone());
-            }
             self.network.uploads.start_upload(body_bytes)
         });
         let mut request = build_request(send_time);
@@ -264,6 +267,8 @@ impl Node {
         let record_progress = |byte_count| times.progress.lock().record_part(byte_count);
         let result = match transport {
             Transport::Http2(connection) => {
+                let queue_probe = connection.create_queue_probe();
+                times.progress.lock().queue_probe = Some(queue_probe);
                 connection.send_request(request, upload_permit, record_progress).await
             }
             Transport::Http1 => {

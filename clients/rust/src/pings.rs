@@ -1,4 +1,4 @@
-//! A connection's pings, and whether an upload can explain that one is unanswered.
+//! A connection's pings, and what they show about its queues.
 //!
 //! h2 allows one ping at a time, and writes it before any data that it has buffered.
 
@@ -7,6 +7,9 @@ use std::time::Duration;
 
 use h2::{Ping, PingPong};
 use tokio::time::Instant;
+
+/// For this long, a prompt answer shows that the server's output is not queued.
+const PROMPT_ANSWER_LIFETIME: Duration = Duration::from_secs(1);
 
 struct UnansweredPing {
     send_time: Instant,
@@ -21,11 +24,18 @@ pub(crate) struct Pings {
     /// Whether a body may still be queued between the client and the server.
     may_have_queued_upload: bool,
     unanswered_ping: Option<UnansweredPing>,
+    prompt_answer_time: Option<Instant>,
 }
 
 impl Pings {
     pub fn new(ping_pong: PingPong, timeout: Duration) -> Self {
-        Self { ping_pong, timeout, may_have_queued_upload: false, unanswered_ping: None }
+        Self {
+            ping_pong,
+            timeout,
+            may_have_queued_upload: false,
+            unanswered_ping: None,
+            prompt_answer_time: None,
+        }
     }
 
     /// Does nothing if the previous ping is still unanswered, since that serves as well.
@@ -51,9 +61,21 @@ impl Pings {
     }
 
     pub fn poll_answer(&mut self, context: &mut Context<'_>) {
-        if let Some(ping) = self.unanswered_ping.take_if(|_| self.ping_pong.poll_pong(context).is_ready()) {
-            self.may_have_queued_upload &= ping.has_later_upload || ping.send_time.elapsed() > self.timeout;
+        if let Some(ping) = self.unanswered_ping.take_if(|_| self.ping_pong.poll_pong(context).is_ready())
+            && ping.send_time.elapsed() <= self.timeout
+        {
+            self.may_have_queued_upload &= ping.has_later_upload;
+            self.prompt_answer_time = Some(Instant::now());
         }
+    }
+
+    /// Returns whether the server's output may be queued, and sends a ping if no recent one has told.
+    pub fn probe_backlog(&mut self) -> bool {
+        let has_backlog = self.prompt_answer_time.is_none_or(|time| time.elapsed() > PROMPT_ANSWER_LIFETIME);
+        if has_backlog {
+            self.send_ping();
+        }
+        has_backlog
     }
 
     /// Returns the send time of an unanswered ping that no upload delays.

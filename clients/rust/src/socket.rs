@@ -30,6 +30,7 @@ pub(crate) struct Activity {
     latency: Option<Duration>,
     /// Since when the client has expected bytes from the server and received none.
     pub quiet_since: Option<Instant>,
+    pub received_bytes: u64,
     next_write_time: Option<Instant>,
     /// Present while a write is delayed.
     pub delayed_writer: Option<Waker>,
@@ -110,6 +111,7 @@ impl AsyncRead for Socket {
         ready!(Pin::new(&mut self.stream).poll_read(context, buffer))?;
         if buffer.filled().len() > initial_length {
             let mut activity = self.activity.lock();
+            activity.received_bytes += (buffer.filled().len() - initial_length) as u64;
             activity.quiet_since = activity.has_open_requests().then(Instant::now);
         }
         Poll::Ready(Ok(()))

@@ -14,6 +14,8 @@ export interface Connection {
   readonly defaultMaxConcurrentAttempts: number;
   /** When the server last showed that it reads the connection. Absent without pings. */
   readonly progressTime?: number;
+  /** Absent if responses cannot queue behind each other. */
+  readonly receivedBytes?: number;
   /**
    * Returns a function that cancels the request. It never calls `handleResult` synchronously. `recordProgress` gets
    * the size of each part of the response's body.
@@ -24,6 +26,8 @@ export interface Connection {
     handleResult: ResultHandler,
     recordProgress: (byteCount: number) => void,
   ): () => void;
+  /** Returns whether the server's output may be queued, and sends a ping if no recent one has told. */
+  probeBacklog?(): boolean;
   /** Reports that an attempt has had no response for `attemptTimeoutMs`. */
   recordTimeout?(): void;
   /** Lets the open requests finish, and sends further ones on a new connection. */

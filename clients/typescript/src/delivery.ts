@@ -18,6 +18,7 @@ const FIRST_LOOKUP_AGE_MS = 500;
 const MIN_LOOKUP_INTERVAL_MS = 250;
 /** The standby learns of a failover first. After this age it may be isolated together with the owner. */
 const MAX_STANDBY_LOOKUP_AGE_MS = 2000;
+const BACKLOG_CHECK_INTERVAL_MS = 100;
 
 /** Whether the attempt's node is silent outside a transfer, or has been replaced as the owner. */
 function isStalled({ node, isDirect, isSilenceExpected }: Attempt, route: Route | undefined): boolean {
@@ -255,6 +256,10 @@ export class Delivery {
     this.#copyTime = progressTime + this.#attemptTimeoutMs;
     if (!attempt || now < this.#copyTime) return;
     this.#copyTime = now + this.#attemptTimeoutMs;
+    if (attempt.probeBacklog()) {
+      this.#copyTime = now + BACKLOG_CHECK_INTERVAL_MS;
+      return;
+    }
     // The probe would hold back every call to the only usable URL, although that may be a load balancer.
     if (this.#transport.routes.findUsableNode(undefined, (node) => node === attempt.node))
       attempt.node.recordTimeout();

@@ -41,6 +41,9 @@ const MAX_SILENCE_MS = 2000;
 /** Closing idle connections frees the sockets of a client that is no longer referenced. */
 const IDLE_TIMEOUT_MS = 10_000;
 const EMPTY_BUFFER: Buffer = Buffer.alloc(0);
+/** For this long, a prompt answer to a ping shows that the server's output is not queued. */
+const PROMPT_ANSWER_LIFETIME_MS = 1000;
+const BACKLOG_PAYLOAD = Buffer.from("backlog?");
 const PROGRESS_PAYLOAD = Buffer.from("progress");
 const PROGRESS_ANSWER = Buffer.from([0, 0, 8, FrameType.PING, Flag.ACK, 0, 0, 0, 0, ...PROGRESS_PAYLOAD]);
 
@@ -73,6 +76,7 @@ class Http2Connection implements Connection {
   streamLimit = 4096;
   readonly defaultMaxConcurrentAttempts = Infinity;
   progressTime = 0;
+  receivedBytes = 0;
   readonly #url: string;
   readonly #listener: ConnectionListener;
   readonly #socket: Socket;
@@ -88,6 +92,8 @@ class Http2Connection implements Connection {
   #initialStreamWindow = DEFAULT_WINDOW_BYTES;
   #unacknowledgedBytes = 0;
   #bytesSinceProgressPing = 0;
+  #backlogPingTime: number | undefined;
+  #promptAnswerTime = -Infinity;
   #unparsedBytes = EMPTY_BUFFER;
   #headerBlock = EMPTY_BUFFER;
   #headerFlags = 0;
@@ -156,6 +162,28 @@ class Http2Connection implements Connection {
     return () => this.#removeStream(stream, true);
   }
 
+  probeBacklog(): boolean {
+    const now = performance.now();
+    const isReceiving = now - this.#activityTime < MAX_SILENCE_MS;
+    if (!isReceiving || now - this.#promptAnswerTime < PROMPT_ANSWER_LIFETIME_MS) return false;
+    if (this.#backlogPingTime === undefined) {
+      this.#backlogPingTime = now;
+      this.#writer.writeFrame(FrameType.PING, 0, 0, BACKLOG_PAYLOAD);
+    }
+    return true;
+  }
+
+  get #pingTimeoutMs(): number {
+    return PING_TIMEOUT_MS + 2 * Math.min(this.#roundTripMs, MAX_HANDSHAKE_STEP_MS);
+  }
+
+  #handlePingAnswer(payload: Buffer): void {
+    if (this.#backlogPingTime === undefined || !payload.equals(BACKLOG_PAYLOAD)) return;
+    if (this.#activityTime - this.#backlogPingTime < this.#pingTimeoutMs)
+      this.#promptAnswerTime = this.#activityTime;
+    this.#backlogPingTime = undefined;
+  }
+
   #sendPreface(canUseHttp2: boolean): void {
     this.#state = "awaiting_settings";
     this.#listener.onHandshakeStep();
@@ -222,6 +250,7 @@ class Http2Connection implements Connection {
     // Such answers leave the connection silent, so that new requests do not queue behind its upload.
     if (this.#unparsedBytes.length === 0 && hasOnlyProgressAnswers(data)) return;
     this.#activityTime = this.progressTime;
+    this.receivedBytes += data.length;
     if (this.#liveness !== "responsive") {
       if (this.#liveness === "silent") this.#listener.onReady(this);
       this.#liveness = "responsive";
@@ -263,8 +292,8 @@ class Http2Connection implements Connection {
         if (!(flags & Flag.ACK)) this.#handleSettings(payload);
         return;
       case FrameType.PING:
-        if (!(flags & Flag.ACK)) this.#writer.writeFrame(FrameType.PING, Flag.ACK, 0, payload);
-        return;
+        if (flags & Flag.ACK) return this.#handlePingAnswer(payload);
+        return this.#writer.writeFrame(FrameType.PING, Flag.ACK, 0, payload);
       case FrameType.GOAWAY:
         return this.#handleGoaway(payload.readUInt32BE() & MAX_STREAM_ID, payload.readUInt32BE(4));
       case FrameType.WINDOW_UPDATE: {
@@ -378,9 +407,7 @@ class Http2Connection implements Connection {
     this.#liveness = "pinged";
     this.#writer.writeFrame(FrameType.PING, 0, 0, Buffer.alloc(8));
     // The timeout starts after the write.
-    setImmediate(() =>
-      this.#scheduleCheck(PING_TIMEOUT_MS + 2 * Math.min(this.#roundTripMs, MAX_HANDSHAKE_STEP_MS)),
-    );
+    setImmediate(() => this.#scheduleCheck(this.#pingTimeoutMs));
   }
 
   /** Accepts no more requests, and closes the socket when the open streams have ended. */

@@ -51,7 +51,9 @@ export class Attempt {
   #cancelStream: (() => void) | undefined;
   /** The size of the body once it is sent, unless it is small. */
   #uploadBytes = 0;
-  #uploadConnection: Connection | undefined;
+  #connection: Connection | undefined;
+  /** What the connection had received when the attempt was sent. */
+  #initialConnectionBytes = 0;
 
   /** `handleDownload` follows each further part of a large response. */
   constructor(node: Node, request: Request, handleResult: ResultHandler, handleDownload?: () => void) {
@@ -71,11 +73,11 @@ export class Attempt {
   /** Until this time, an upload or a large response counts as being transferred. */
   get transferDeadline(): number {
     if (this.receivedBytes > MAX_SMALL_TRANSFER_BYTES) return this.receiveTime + MAX_DOWNLOAD_PAUSE_MS;
-    if (this.sendTime === undefined || !this.#uploadConnection) return -Infinity;
+    if (this.sendTime === undefined || this.#uploadBytes === 0) return -Infinity;
     let uploadTimeMs = this.node.uploads.estimateTimeMs();
     if (this.#uploadBytes > MAX_SMALL_TRANSFER_BYTES)
       uploadTimeMs = Math.max(uploadTimeMs, this.#uploadBytes / MIN_UPLOAD_BYTES_PER_MS);
-    const progressTime = Math.max(this.sendTime, this.#uploadConnection.progressTime ?? Infinity);
+    const progressTime = Math.max(this.sendTime, this.#connection?.progressTime ?? Infinity);
     return Math.min(
       this.sendTime + Math.min(uploadTimeMs, ((this.#request.deadline - this.sendTime) * 2) / 3),
       progressTime + this.node.uploads.estimateSilenceMs(),
@@ -89,14 +91,19 @@ export class Attempt {
     return (isUploading || isDownloading) && performance.now() < this.transferDeadline;
   }
 
+  /** Returns whether the response may be queued behind others that its connection is receiving. */
+  probeBacklog(): boolean {
+    const byteCount = (this.#connection?.receivedBytes ?? 0) - this.#initialConnectionBytes;
+    return byteCount > MAX_SMALL_TRANSFER_BYTES && this.#connection?.probeBacklog?.() === true;
+  }
+
   send(connection: Connection): void {
+    this.#connection = connection;
+    this.#initialConnectionBytes = connection.receivedBytes ?? 0;
     this.sendTime = performance.now();
     const remainingMs = this.#request.deadline - this.sendTime;
     this.#uploadBytes = countUploadBytes(this.#request.body);
-    if (this.#uploadBytes > 0) {
-      this.#uploadConnection = connection;
-      this.node.uploads.addUpload(connection, this.#uploadBytes);
-    }
+    if (this.#uploadBytes > 0) this.node.uploads.addUpload(connection, this.#uploadBytes);
     this.#cancelStream = connection.sendRequest(
       this.node.isAdvertised ? this.#request : removeOutcomeHeader(this.#request),
       remainingMs,
@@ -126,8 +133,8 @@ export class Attempt {
   }
 
   #releasePermit(isRefused: boolean): boolean {
-    if (this.#uploadConnection && this.#permit.state !== "released")
-      this.node.uploads.removeUpload(this.#uploadConnection, this.#uploadBytes);
+    if (this.#connection && this.#uploadBytes > 0 && this.#permit.state !== "released")
+      this.node.uploads.removeUpload(this.#connection, this.#uploadBytes);
     const now = performance.now();
     const remainingMs = this.#request.deadline - now;
     const windowGrowth = computeWindowGrowth(now - (this.sendTime ?? now), remainingMs);

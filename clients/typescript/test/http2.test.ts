@@ -334,18 +334,48 @@ test(
   },
 );
 
+/** Replaces the pipe from `source` to `destination` by one that carries 160 kB/s. */
+function pipeSlowly(source: Socket, destination: Socket): void {
+  const forwardData = async (): Promise<void> => {
+    for await (const data of source.unpipe().removeAllListeners("data") as AsyncIterable<Buffer>) {
+      destination.write(data);
+      await setTimeout(data.length / 160);
+    }
+  };
+  forwardData().catch(() => destination.destroy());
+}
+
+const sendPaddedResult: Handler = (stream) =>
+  respond(stream, 200, { result: "x".repeat(40_000), sequence: 1 });
+
+test("a response that is queued behind others is not copied", async (context) => {
+  const node = await startNode(context, sendPaddedResult);
+  const entity = createClient(node, { attemptTimeoutMs: 3000 }).getEntity("Flight", "a");
+  await entity.call("connect");
+  pipeSlowly(node.links[0].serverSocket, node.links[0].clientSocket);
+  // The responses take 12 s, and the last one starts after 5 s.
+  await Promise.all(Array.from({ length: 50 }, () => entity.call("download")));
+  assert.equal(node.calls.length, 51);
+});
+
+test("a call is copied beside downloads that are not queued", async (context) => {
+  const node = await startNode(
+    context,
+    (...request) => node.calls.length > 1 && sendPaddedResult(...request),
+  );
+  const entity = createClient(node, { attemptTimeoutMs: 1000 }).getEntity("Flight", "a");
+  const call = entity.call("hold");
+  while (!(await Promise.race([call, setTimeout(10)])))
+    if (node.calls.length > 0) await entity.call("download");
+  assert.equal(await call, "x".repeat(40_000));
+});
+
 test("a slow upload without window updates is not copied", async (context) => {
   const node = await startNode(context, succeedAfterUpload, { settings: { initialWindowSize: 2 ** 24 } });
   const entity = createClient(node, { timeoutMs: 90_000, attemptTimeoutMs: 1000 }).getEntity("Flight", "a");
   await entity.call("connect");
-  const [{ clientSocket, serverSocket }] = node.links;
   // The upload takes 6 s.
-  clientSocket.unpipe().on("data", (data) => {
-    serverSocket.write(data);
-    clientSocket.pause();
-    void setTimeout(data.length / 160).then(() => clientSocket.resume());
-  });
-  clientSocket.resume();
+  pipeSlowly(node.links[0].clientSocket, node.links[0].serverSocket);
   await entity.call("upload", "x".repeat(1_000_000));
   assert.equal(node.calls.length, 2);
 });

@@ -31,6 +31,8 @@ class Connection(Protocol):
     default_max_concurrent_attempts: float
     # When the server last showed that it reads the connection. It is infinite without pings.
     progress_time: float
+    # It stays 0 if responses cannot queue behind each other.
+    received_bytes: int
 
     def send_request(
         self,
@@ -44,6 +46,9 @@ class Connection(Protocol):
         ``handle_result`` is never called synchronously. ``record_progress`` gets the size of each part of
         the response's body.
         """
+
+    def probe_backlog(self) -> bool:
+        """Return whether the server's output may be queued, and send a ping if no recent one has told."""
 
     def record_timeout(self) -> None:
         """Report that an attempt has had no response for ``attempt_timeout_seconds``."""

@@ -30,6 +30,7 @@ _FIRST_LOOKUP_AGE_SECONDS = 0.5
 _MIN_LOOKUP_INTERVAL_SECONDS = 0.25
 # The standby learns of a failover first. After this age it may be isolated together with the owner.
 _MAX_STANDBY_LOOKUP_AGE_SECONDS = 2
+_BACKLOG_CHECK_INTERVAL_SECONDS = 0.1
 
 
 class Transport:
@@ -303,6 +304,9 @@ class _Delivery:
         overdue_time = progress_time + self._attempt_timeout_seconds
         if now < overdue_time:
             self._copy_time = overdue_time
+            return
+        if attempt.probe_backlog():
+            self._copy_time = now + _BACKLOG_CHECK_INTERVAL_SECONDS
             return
         # The probe would hold back every call to the only usable URL, although that may be a load balancer.
         if self._transport.routes.find_usable_node(NO_ROUTE, [attempt.node]):

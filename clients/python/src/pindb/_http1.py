@@ -24,6 +24,7 @@ class Http1Connection:
     def __init__(self, url: str, listener: ConnectionListener, network: Network) -> None:
         self.stream_limit = 4096
         self.progress_time = math.inf
+        self.received_bytes = 0
         # Each attempt needs a socket, and the cost of httpx's pool is quadratic in their number.
         self.default_max_concurrent_attempts: float = 16
         self._url = url
@@ -50,6 +51,9 @@ class Http1Connection:
         return self._network.start_task(
             self._fetch_response(request, headers, handle_result, record_progress)
         ).cancel
+
+    def probe_backlog(self) -> bool:
+        return False
 
     def record_timeout(self) -> None:
         """There are no pings, so only the next handshake shows whether the server is silent."""

@@ -52,6 +52,9 @@ _PING_TIMEOUT_SECONDS = 0.15
 # A connection that stays silent this long is replaced, since a firewall may have dropped it.
 _MAX_SILENCE_SECONDS = 2
 _IDLE_TIMEOUT_SECONDS = 10
+# For this long, a prompt answer to a ping shows that the server's output is not queued.
+_PROMPT_ANSWER_LIFETIME_SECONDS = 1
+_BACKLOG_PAYLOAD = b"backlog?"
 _PROGRESS_PAYLOAD = b"progress"
 _PROGRESS_ANSWER = _FRAME_HEADER.pack(len(_PROGRESS_PAYLOAD) << 8 | _PING, _ACK, 0) + _PROGRESS_PAYLOAD
 _PROGRESS_ANSWERS = re.compile(b"(?:%s)+" % re.escape(_PROGRESS_ANSWER))
@@ -81,6 +84,7 @@ class Http2Connection(asyncio.Protocol):
         self.stream_limit = 4096
         self.default_max_concurrent_attempts = math.inf
         self.progress_time = 0.0
+        self.received_bytes = 0
         self.closed: asyncio.Future[bool] = self._loop.create_future()
         self._url = url
         self._listener = listener
@@ -94,6 +98,8 @@ class Http2Connection(asyncio.Protocol):
         self._send_window = self._initial_stream_window = _DEFAULT_WINDOW_BYTES
         self._unacknowledged_bytes = 0
         self._bytes_since_progress_ping = 0
+        self._backlog_ping_time: float | None = None
+        self._prompt_answer_time = -math.inf
         self._output: list[bytes | memoryview] = []
         self._unparsed_bytes = self._header_block = b""
         self._header_flags = 0
@@ -102,6 +108,10 @@ class Http2Connection(asyncio.Protocol):
         self._activity_time = 0.0
         self._liveness: Literal["idle", "responsive", "pinged", "silent"] = "idle"
         self._timer: asyncio.TimerHandle | None = None
+
+    @property
+    def _ping_timeout_seconds(self) -> float:
+        return _PING_TIMEOUT_SECONDS + 2 * self._round_trip_seconds
 
     def send_request(
         self,
@@ -129,6 +139,16 @@ class Http2Connection(asyncio.Protocol):
         if self._next_stream_id > _MAX_STREAM_ID:
             self.drain()
         return partial(self._remove_stream, stream, needs_reset=True)
+
+    def probe_backlog(self) -> bool:
+        now = time.monotonic()
+        is_receiving = now - self._activity_time < _MAX_SILENCE_SECONDS
+        if not is_receiving or now - self._prompt_answer_time < _PROMPT_ANSWER_LIFETIME_SECONDS:
+            return False
+        if self._backlog_ping_time is None:
+            self._backlog_ping_time = now
+            self._write_frame(_PING, 0, 0, _BACKLOG_PAYLOAD)
+        return True
 
     def record_timeout(self) -> None:
         """Do nothing, because pings show whether the server is silent."""
@@ -170,6 +190,7 @@ class Http2Connection(asyncio.Protocol):
         if not self._unparsed_bytes and _PROGRESS_ANSWERS.fullmatch(data):
             return
         self._activity_time = self.progress_time
+        self.received_bytes += len(data)
         if self._liveness in ("pinged", "silent"):
             self._liveness = "responsive"
             self._schedule_check(_PING_DELAY_SECONDS)
@@ -260,6 +281,10 @@ class Http2Connection(asyncio.Protocol):
             self._handle_settings(payload)
         elif frame_type == _PING and not flags & _ACK:
             self._write_frame(_PING, _ACK, 0, payload)
+        elif frame_type == _PING and payload == _BACKLOG_PAYLOAD and self._backlog_ping_time is not None:
+            if self._activity_time - self._backlog_ping_time < self._ping_timeout_seconds:
+                self._prompt_answer_time = self._activity_time
+            self._backlog_ping_time = None
         elif frame_type == _GOAWAY:
             self._handle_goaway(*struct.unpack_from("!II", payload))
         elif frame_type == _WINDOW_UPDATE:
@@ -361,7 +386,7 @@ class Http2Connection(asyncio.Protocol):
             self._liveness = "pinged"
             self._write_frame(_PING, 0, 0, bytes(8))
             self._flush_output()
-            self._schedule_check(_PING_TIMEOUT_SECONDS + 2 * self._round_trip_seconds)
+            self._schedule_check(self._ping_timeout_seconds)
 
     def drain(self) -> None:
         """Accept no more requests, and close the socket when the open streams have ended."""

@@ -64,7 +64,9 @@ class Attempt:
         self._deadline = deadline
         # The size of the body once it is sent, unless it is small.
         self._upload_bytes = 0
-        self._upload_connection: Connection | None = None
+        self._connection: Connection | None = None
+        # What the connection had received when the attempt was sent.
+        self._initial_connection_bytes = 0
         self._handle_result = handle_result
         self._handle_download = handle_download
         self._cancel_stream: Callable[[], object] | None = None
@@ -81,12 +83,12 @@ class Attempt:
         """Until this time, an upload or a large response counts as being transferred."""
         if self.received_bytes > _MAX_SMALL_TRANSFER_BYTES:
             return self.receive_time + _MAX_DOWNLOAD_PAUSE_SECONDS
-        if self.send_time is None or self._upload_connection is None:
+        if self.send_time is None or self._connection is None or not self._upload_bytes:
             return -math.inf
         upload_seconds = self.node.uploads.estimate_seconds()
         if self._upload_bytes > _MAX_SMALL_TRANSFER_BYTES:
             upload_seconds = max(upload_seconds, self._upload_bytes / MIN_UPLOAD_BYTES_PER_SECOND)
-        progress_time = max(self.send_time, self._upload_connection.progress_time)
+        progress_time = max(self.send_time, self._connection.progress_time)
         return min(
             self.send_time + min(upload_seconds, (self._deadline - self.send_time) * 2 / 3),
             progress_time + self.node.uploads.estimate_silence_seconds(),
@@ -99,11 +101,20 @@ class Attempt:
         is_downloading = self.received_bytes > _MAX_SMALL_TRANSFER_BYTES
         return (is_uploading or is_downloading) and time.monotonic() < self.transfer_deadline
 
+    def probe_backlog(self) -> bool:
+        """Return whether the response may be queued behind others that its connection is receiving."""
+        return (
+            self._connection is not None
+            and self._connection.received_bytes - self._initial_connection_bytes > _MAX_SMALL_TRANSFER_BYTES
+            and self._connection.probe_backlog()
+        )
+
     def send(self, connection: Connection, authorization: str) -> None:
+        self._connection, self._initial_connection_bytes = connection, connection.received_bytes
         self.send_time = time.monotonic()
         remaining_seconds = self._deadline - self.send_time
         if (body_bytes := len(self._request.body or b"")) > MAX_SMALL_BODY_BYTES:
-            self._upload_bytes, self._upload_connection = body_bytes, connection
+            self._upload_bytes = body_bytes
             self.node.uploads.add_upload(connection, body_bytes)
         headers = build_headers(
             self._request, authorization, remaining_seconds, is_advertised_url=self.node.is_advertised
@@ -134,8 +145,8 @@ class Attempt:
     def _leave_queue(self, *, is_refused: bool) -> None:
         self._has_ended = True
         self._cancel_stream = None
-        if self._upload_connection:
-            self.node.uploads.remove_upload(self._upload_connection, self._upload_bytes)
+        if self._connection and self._upload_bytes:
+            self.node.uploads.remove_upload(self._connection, self._upload_bytes)
         now = time.monotonic()
         self.node.queue.remove_item(
             self._request.target.path,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use pindb_client::{
     ChangeQuery, Client, ClientConfig, Entity, Error, ErrorKind, Idempotency, Outcome, RequestOptions,
 };
@@ -208,7 +208,7 @@ async fn a_large_body_is_copied_once_its_node_fails_a_handshake() {
 }
 
 /// Returns an entity whose calls have a timeout of an hour, and its open connection.
-async fn connect_for_upload(url: &str) -> Entity {
+async fn connect_with_long_timeout(url: &str) -> Entity {
     let config = ClientConfig { timeout: Duration::from_hours(1), ..ClientConfig::new([url], "token") };
     let client = Client::new(ClientConfig { attempt_timeout: Duration::from_secs(1), ..config }).unwrap();
     let entity = client.get_entity("Flight", "a").unwrap();
@@ -226,7 +226,7 @@ async fn upload_large_body(entity: &Entity, timeout: Duration) {
 async fn a_large_body_is_copied_from_a_paused_node_behind_a_load_balancer() {
     let node = start_node(&[Reply::Success]).await;
     node.has_load_balancer.store(true, Ordering::Relaxed);
-    let entity = connect_for_upload(&node.url).await;
+    let entity = connect_with_long_timeout(&node.url).await;
     entity.call::<u32>("upload", ["x".repeat(100_000)]).await.unwrap();
     node.is_paused.send_replace(true);
     upload_large_body(&entity, Duration::from_secs(30)).await;
@@ -236,7 +236,7 @@ async fn a_large_body_is_copied_from_a_paused_node_behind_a_load_balancer() {
 async fn a_large_body_is_copied_from_a_node_that_pauses_after_the_upload() {
     let node = start_node(&[Reply::Success, Reply::None, Reply::Success]).await;
     node.has_load_balancer.store(true, Ordering::Relaxed);
-    let entity = connect_for_upload(&node.url).await;
+    let entity = connect_with_long_timeout(&node.url).await;
     let pause_node = async {
         wait_until(|| node.count_requests() == 2).await;
         tokio::time::sleep(Duration::from_secs(2)).await;
@@ -250,13 +250,42 @@ async fn a_large_body_is_copied_from_a_node_that_pauses_after_the_upload() {
 #[should_panic(expected = "no copy was answered")]
 async fn a_large_body_is_copied_from_a_paused_node_behind_an_http_proxy() {
     let node = start_node(&[Reply::Success, Reply::None, Reply::Success]).await;
-    upload_large_body(&connect_for_upload(&node.url).await, Duration::from_secs(6)).await;
+    upload_large_body(&connect_with_long_timeout(&node.url).await, Duration::from_secs(6)).await;
+}
+
+#[tokio::test]
+async fn a_response_that_is_queued_behind_others_is_not_copied() {
+    let node = start_node(&[Reply::Success, Reply::PaddedSuccess]).await;
+    let config = ClientConfig::new([start_slow_proxy(&node).await], "token");
+    let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
+    entity.call::<u32>("connect", ()).await.unwrap();
+    // The responses take 10 s, and the last one starts after 4 s.
+    try_join_all((0..25).map(|_| entity.call::<u32>("download", ()))).await.unwrap();
+    assert_eq!(node.count_requests(), 26);
+}
+
+#[tokio::test]
+async fn a_call_is_copied_beside_downloads_that_are_not_queued() {
+    let node = start_node(&[Reply::Success, Reply::None, Reply::PaddedSuccess]).await;
+    let entity = connect_with_long_timeout(&node.url).await;
+    let download_repeatedly = async {
+        wait_until(|| node.count_requests() == 2).await;
+        while entity.call::<u32>("download", ()).await.is_ok() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::select! {
+        () = download_repeatedly => panic!("a download has failed"),
+        result = tokio::time::timeout(Duration::from_secs(30), entity.call::<u32>("hold", ())) => {
+            assert_eq!(result.unwrap().unwrap(), 7);
+        }
+    }
 }
 
 #[tokio::test]
 async fn a_slow_upload_without_window_updates_is_not_copied() {
     let node = start_node(&[Reply::Success]).await;
-    let entity = connect_for_upload(&start_slow_proxy(&node).await).await;
+    let entity = connect_with_long_timeout(&start_slow_proxy(&node).await).await;
     entity.call::<u32>("upload", ["x".repeat(500_000)]).await.unwrap();
     // The node records a cancelled copy when it reads the cancellation.
     tokio::time::sleep(Duration::from_secs(4)).await;

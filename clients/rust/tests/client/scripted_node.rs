@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use pindb_client::{Client, ClientConfig, Entity};
 use serde_json::{Value, json};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{oneshot, watch};
 
@@ -27,6 +28,8 @@ pub const STREAM_LIMIT: u32 = 200;
 #[derive(Clone)]
 pub enum Reply {
     Success,
+    /// Succeeds with a body of 40 kB.
+    PaddedSuccess,
     Forwarded {
         owner_url: String,
     },
@@ -99,6 +102,7 @@ impl ScriptedNode {
         let cancellation = wait_until(move || calls.lock().iter().any(oneshot::Sender::is_closed));
         match reply {
             Reply::Success => success.into_response(),
+            Reply::PaddedSuccess => (" ".repeat(40_000) + r#"{"result": 7, "sequence": 1}"#).into_response(),
             Reply::Forwarded { owner_url } => ([("pindb-owner-url", owner_url)], success).into_response(),
             Reply::Error(status, outcome) => {
                 let exception = json!({"name": "SoldOutError"});
@@ -195,24 +199,26 @@ async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc
     node
 }
 
-/// Returns the URL of a proxy to `node`, whose connections upload 100 kB/s each.
+async fn copy_slowly(mut reader: OwnedReadHalf, mut writer: OwnedWriteHalf) {
+    let mut buffer = [0; 10_000];
+    while let Ok(length @ 1..) = reader.read(&mut buffer).await
+        && writer.write_all(&buffer[..length]).await.is_ok()
+    {
+        tokio::time::sleep(Duration::from_micros(10 * length as u64)).await;
+    }
+}
+
+/// Returns the URL of a proxy to `node`, whose connections each carry 100 kB/s in either direction.
 pub async fn start_slow_proxy(node: &ScriptedNode) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (url, address) =
         (format!("http://{}", listener.local_addr().unwrap()), node.url.replace("http://", ""));
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
-            let (mut client_reader, mut client_writer) = client.into_split();
-            let (mut node_reader, mut node_writer) = TcpStream::connect(&address).await.unwrap().into_split();
-            tokio::spawn(async move { tokio::io::copy(&mut node_reader, &mut client_writer).await });
-            tokio::spawn(async move {
-                let mut buffer = [0; 10_000];
-                while let Ok(length @ 1..) = client_reader.read(&mut buffer).await
-                    && node_writer.write_all(&buffer[..length]).await.is_ok()
-                {
-                    tokio::time::sleep(Duration::from_micros(10 * length as u64)).await;
-                }
-            });
+            let (client_reader, client_writer) = client.into_split();
+            let (node_reader, node_writer) = TcpStream::connect(&address).await.unwrap().into_split();
+            tokio::spawn(copy_slowly(node_reader, client_writer));
+            tokio::spawn(copy_slowly(client_reader, node_writer));
         }
     });
     url
