@@ -8,8 +8,9 @@ use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
 use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
 
 /// The PEM parser skips a section that follows a byte order mark. Concatenated files can have one before each section.
+/// They can also lack the line break between two sections, with the same effect.
 pub fn strip_byte_order_marks(pem: &[u8]) -> Vec<u8> {
-    String::from_utf8_lossy(pem).replace('\u{feff}', "").into()
+    String::from_utf8_lossy(pem).replace('\u{feff}', "").replace("----------BEGIN", "-----\n-----BEGIN").into()
 }
 
 pub fn parse_certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
@@ -94,6 +95,14 @@ mod tests {
     fn byte_order_marks_hide_no_certificate() {
         let pem = create_authority_pem(&KeyPair::generate().unwrap()).replace('\n', "\r\n");
         assert_eq!(parse_certificates(format!("\u{feff}{pem}").repeat(2).as_bytes()).unwrap().len(), 2);
+    }
+
+    #[test]
+    fn a_missing_line_break_hides_no_certificate() {
+        let pem = create_authority_pem(&KeyPair::generate().unwrap());
+        for prefix in ["", "\u{feff}"] {
+            assert_eq!(parse_certificates(format!("{prefix}{}", pem.trim_end()).repeat(3).as_bytes()).unwrap().len(), 3);
+        }
     }
 
     #[test]
