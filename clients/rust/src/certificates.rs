@@ -10,7 +10,10 @@ use rustls::{CertificateError, DigitallySignedStruct, Error, SignatureScheme};
 /// The PEM parser skips a section that follows a byte order mark. Concatenated files can have one before each section.
 /// They can also lack the line break between two sections, with the same effect.
 pub fn strip_byte_order_marks(pem: &[u8]) -> Vec<u8> {
-    String::from_utf8_lossy(pem).replace('\u{feff}', "").replace("----------BEGIN", "-----\n-----BEGIN").into()
+    String::from_utf8_lossy(pem)
+        .replace('\u{feff}', "")
+        .replace("----------BEGIN", "-----\n-----BEGIN")
+        .into()
 }
 
 pub fn parse_certificates(pem: &[u8]) -> Result<Vec<CertificateDer<'static>>, pem::Error> {
@@ -101,7 +104,10 @@ mod tests {
     fn a_missing_line_break_hides_no_certificate() {
         let pem = create_authority_pem(&KeyPair::generate().unwrap());
         for prefix in ["", "\u{feff}"] {
-            assert_eq!(parse_certificates(format!("{prefix}{}", pem.trim_end()).repeat(3).as_bytes()).unwrap().len(), 3);
+            assert_eq!(
+                parse_certificates(format!("{prefix}{}", pem.trim_end()).repeat(3).as_bytes()).unwrap().len(),
+                3
+            );
         }
     }
 

@@ -1,6 +1,7 @@
 //! JavaScript applications on the real runtime and storage, with an in-memory log.
 
 mod allocation_failures;
+mod awaited_alarms;
 mod background_fields;
 mod block_conflicts;
 mod call_order;

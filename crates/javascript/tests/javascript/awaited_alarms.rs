@@ -1,0 +1,78 @@
+//! Handlers that await their entity's alarm during a deploy, a planned move or a client's SQL.
+
+use std::time::Duration;
+
+use pindb_protocol::{EntityKey, PartitionHost};
+use pindb_runtime::testing::{TEST_PARTITION, TestHost};
+use pindb_runtime::{WebSocketFrame, WebSocketMessage};
+use serde_json::json;
+
+use crate::support::*;
+
+const REPLY_TIMEOUT: Duration = Duration::from_secs(15);
+
+/// The alarm repeats, and each one starts work that outlasts the next.
+const MEMBERS: &str = "started = Promise.withResolvers(); flushed = Promise.withResolvers();
+    waitForStart() { return this.started.promise; }
+    async add() { this.ctx.storage.setAlarm(Date.now() + 500); this.started.resolve(); await this.flushed.promise; }
+    alarm() {
+      this.flushed.resolve();
+      this.ctx.storage.setAlarm(Date.now() + 100);
+      this.ctx.waitUntil(scheduler.wait(300));
+    }
+    fetch() {
+      const [client, server] = Object.values(new WebSocketPair());
+      this.ctx.acceptWebSocket(server);
+      return new Response(null, { status: 101, webSocket: client });
+    }
+    async webSocketMessage(socket) { await this.add(); socket.send('saved'); }";
+
+#[derive(Clone, Copy, Debug)]
+enum Interruption {
+    Deploy,
+    Move,
+    Sql,
+}
+
+async fn interrupt_handler(host: &TestHost, interruption: Interruption) {
+    call_method(host, "a", "waitForStart").await.unwrap();
+    match interruption {
+        Interruption::Deploy => {
+            host.runtime.set_application(load_class("ping() {}", &Default::default()));
+            call_method(host, "a", "ping").await.unwrap();
+        }
+        Interruption::Move => drop(host.runtime.close_partition(TEST_PARTITION).await.unwrap()),
+        Interruption::Sql => drop(host.run_sql("Test", "a", "INSERT INTO log VALUES (1)").await.unwrap()),
+    }
+}
+
+#[tokio::test]
+async fn a_call_that_awaits_the_alarm_finishes() {
+    for interruption in [Interruption::Deploy, Interruption::Move, Interruption::Sql] {
+        let host = start_durable_object(MEMBERS);
+
+        let (result, ()) =
+            tokio::join!(call_method(&host, "a", "add"), interrupt_handler(&host, interruption));
+
+        assert_eq!(result.unwrap(), json!(null), "{interruption:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_socket_handler_that_awaits_the_alarm_finishes() {
+    for interruption in [Interruption::Deploy, Interruption::Move, Interruption::Sql] {
+        let host = start_durable_object(MEMBERS);
+        let key = EntityKey::new("Test", "a").unwrap();
+        let (input, mut output) = host.runtime.open_web_socket(&key, "/".into(), Vec::new()).await.unwrap();
+        input.deliver_message(WebSocketMessage::Text(String::new())).await.unwrap();
+
+        interrupt_handler(&host, interruption).await;
+
+        let frame = tokio::time::timeout(REPLY_TIMEOUT, output.receive_frame()).await.ok();
+        assert_eq!(
+            frame,
+            Some(WebSocketFrame::Message(WebSocketMessage::Text("saved".into()))),
+            "{interruption:?}"
+        );
+    }
+}
