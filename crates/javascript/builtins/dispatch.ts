@@ -35,7 +35,9 @@ export { closeSession, hasUntrackedFunctionsOfCalls, listFunctionsOfCalls } from
 export { clearTurn, findCodeOutsideInstance, recordAbortedFunctions } from "./turn.ts";
 
 export function createSession(id: number, className: string, name: string): Session {
-  const session = { id, entityClass: getClass(className), name, instance: undefined, unansweredCallCount: 0 };
+  const entityClass = getClass(className);
+  const session: Session = { id, entityClass, name, instance: undefined, unansweredCallCount: 0 };
+  if ("durableMethods" in entityClass.construct) session.hasDurableMethods = true;
   enterSession(session);
   // If the constructor is aborted, the functions of another instance's turn must not count as its own.
   host.resetUnresolvedPromiseCount();

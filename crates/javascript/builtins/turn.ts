@@ -10,6 +10,7 @@ import {
   endHandlerTracking,
   enqueueJob,
   type Handler,
+  recordOwnFunctions,
   setContext,
   trackDirectCall,
   turnHandlers,
@@ -294,6 +295,7 @@ function commitTurn(session: Session, turnDelta: number): void {
 export function finishTurn(session: Session, hasRunConstructor: boolean): boolean {
   runJobs(session);
   if (refusedWakers.length > 0) resetIfWriterWasRefused();
+  if (session.hasDurableMethods) recordOwnFunctions();
   if (session.isHandlerWaiting) host.endConstructor();
   if (openSavepoints.length > 0) rejectOpenSavepoint();
   if (host.hasUnhandledRejections())

@@ -17,6 +17,7 @@ mod limits;
 mod modules;
 mod nesting;
 mod outcomes;
+mod queued_steps;
 mod random_fields;
 mod random_programs;
 mod read_copies;
