@@ -174,12 +174,15 @@ async fn a_call_whose_job_is_refused_in_the_queue_of_a_read_only_call_can_be_ret
 async fn a_refused_change_of_the_alarm_throws() {
     for effect in ["setAlarm(Date.now())", "deleteAlarm()"] {
         let host = start_class(&format!(
-            "alarm() {{}}
-             async run() {{ try {{ await this.ctx.storage.{effect}; }} catch (error) {{ globalThis.message = error.message; }} }}
-             getMessage() {{ return globalThis.message; }}
-             wait() {{ return scheduler.wait(100); }}"
+            "alarm() {{}} caught = Promise.withResolvers();
+             async run() {{
+               try {{ await this.ctx.storage.{effect}; }} catch (error) {{ this.caught.resolve(error.message); }}
+               this.caught.resolve('no exception');
+             }}
+             getMessage() {{ return this.caught.promise; }}"
         ));
-        let (_, _, message) = tokio::join!(biased; call_method(&host, "a", "wait"), call_read_only(&host, "a", "run"), call_method(&host, "a", "getMessage"));
+        let (message, _) =
+            tokio::join!(biased; call_read_only(&host, "a", "getMessage"), call_read_only(&host, "a", "run"));
         assert_contains(&message.unwrap().to_string(), "tried to change its alarm");
     }
 }
