@@ -32,8 +32,7 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
   After a restore, a result [would report an undone write](bugs/restore_keeps_undone_result.md) (`retry_does_not_get_first_result`).
 - **GP10, calls finish in moves and deploys.** Moves, deploys and shutdowns now also wait for WebSocket handlers and `waitUntil`. The waits
   stay at 5 s and 20 s, which docs/placement.md and docs/deployment.md now name. A shutdown needs a bound, since its supervisor kills the process.
-  A move or deploy could wait until each running call's deadline, which is at most an hour. That was not tried: calls that are held back during
-  the wait would time out instead, unless the move were postponed (`planned_move_ends_long_call`).
+  Any other move [is postponed](bugs/planned_move_ends_long_call.md) for its running calls. A deploy is not, since the calls that it holds back would time out instead.
 - **GP13, erasure.** [`deleteAll()` erases all stored results](bugs/known_stored_results_outlast_delete_all.md).
   [Full-text terms](bugs/known_deleted_fts_terms_stay_in_bucket.md) and the other remnants in docs/archive.md stay
   (`large_fts4_index_keeps_deleted_terms`). [R-tree cells are erased](bugs/rtree_keeps_deleted_entry.md). Patching SQLite to overwrite the copies that

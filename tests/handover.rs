@@ -295,3 +295,13 @@ async fn sql_writes_without_a_key_keep_their_order_on_a_former_owner() {
     let body: serde_json::Value = response.json().await.unwrap();
     assert_eq!(body["results"][0]["rows"], json!(Vec::from_iter((0..WRITE_COUNT).map(|index| [index]))));
 }
+
+#[tokio::test]
+async fn a_drain_waits_for_a_call_that_outlasts_the_drain_timeout() {
+    let arguments = ["--nodes", "5", "--sites", "5", "--set", "host.partition_drain_timeout_ms=100"];
+    let cluster = TestCluster::start_with_source(APPLICATION, &arguments).await;
+    let call = start_transfer(&cluster, 8000).await;
+    cluster.run_command(&["node", "drain", "node-2"]).await.expect_success();
+    let (status, body) = call.await.unwrap();
+    assert_eq!(status, 200, "{body}");
+}

@@ -141,6 +141,12 @@ pub trait RetainedPartition: Send {
 pub trait PartitionHost: Send + Sync + 'static {
     fn open_partition(&self, partition: OwnedPartition);
 
+    /// Precedes a move that nothing forces. It waits for a few seconds at most, while the partition is served as usual.
+    /// Returns `false` if work is still running that the move would fail, so that the caller must try again later.
+    fn wait_before_move(&self, _partition: PartitionId) -> BoxFuture<'static, bool> {
+        Box::pin(async { true })
+    }
+
     /// Precedes [`Self::close_partition`].
     fn retain_databases(&self, _partition: PartitionId) -> Option<Box<dyn RetainedPartition>> {
         None

@@ -308,14 +308,6 @@ impl Runtime {
     }
 }
 
-impl Runtime {
-    pub fn wait_before_move(&self, partition_id: PartitionId) -> BoxFuture<'static, bool> {
-        let drain = self.partitions.read().get(&partition_id).map(|partition| partition.drain.clone());
-        let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
-        async move { drain.unwrap_or_default().wait_before_move(drain_timeout).await }.boxed()
-    }
-}
-
 impl PartitionHost for Runtime {
     fn open_partition(&self, owned: OwnedPartition) {
         let partition_id = owned.partition;
@@ -324,6 +316,12 @@ impl PartitionHost for Runtime {
         alarms::start_alarms(&partition);
         partition.tasks.spawn(activation::prefetch_partition(partition.clone()));
         self.partitions.write().insert(partition_id, partition);
+    }
+
+    fn wait_before_move(&self, partition_id: PartitionId) -> BoxFuture<'static, bool> {
+        let drain = self.partitions.read().get(&partition_id).map(|partition| partition.drain.clone());
+        let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
+        async move { drain.unwrap_or_default().wait_before_move(drain_timeout).await }.boxed()
     }
 
     fn retain_databases(&self, partition_id: PartitionId) -> Option<Box<dyn RetainedPartition>> {

@@ -105,6 +105,9 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
         while let Ok(Some(next)) = timeout_at(deadline, closing.next()).await {
             closed.extend(next);
         }
+        if closed.is_empty() {
+            continue;
+        }
         let Ok(last_batch) = owned.log.archive_all().await else { return };
         for ((ServedPartition { partition, epoch, source, .. }, fallback), successor) in closed {
             let (cluster, task_owned, archive_duration) =
@@ -226,12 +229,17 @@ pub(crate) async fn split_partition(
     let _ = task.await;
 }
 
-/// Locks a partition and stops serving it. Returns `None` if it was not being served, or if the log has ended.
+/// Locks a partition and stops serving it. Returns `None` if it was not being served, if its running work postpones
+/// the move, or if the log has ended.
 async fn close_partition(
     cluster: Arc<Cluster>,
     owned: Arc<OwnedLog>,
     partition: PartitionId,
 ) -> Option<(ServedPartition, Option<ReadFallback>)> {
+    if !cluster.is_shutting_down() && !owned.host.wait_before_move(partition).await {
+        tracing::debug!(%partition, "postponing a move or a split until the partition's running work has ended");
+        return None;
+    }
     let served = owned.lock_for_release(partition)?;
     let retained = owned.host.retain_databases(partition);
     // The route stays until then, because the running calls may call entities of the same partition.

@@ -178,6 +178,13 @@ impl PartitionHost for RuntimeHost {
         self.get_runtime().inspect(|runtime| runtime.open_partition(self.observer.observe_partition(owned)));
     }
 
+    fn wait_before_move(&self, partition: PartitionId) -> BoxFuture<'static, bool> {
+        match self.get_runtime() {
+            Some(runtime) => runtime.wait_before_move(partition),
+            None => Box::pin(async { true }),
+        }
+    }
+
     fn retain_databases(&self, partition: PartitionId) -> Option<Box<dyn pindb_protocol::RetainedPartition>> {
         self.get_runtime()?.retain_databases(partition)
     }
