@@ -19,6 +19,7 @@ export class Ledger extends Entity {
     await scheduler.wait(delayMs);
     await this.env.Ledger.getByName(name).appendValue("credit");
   }
+  transferInBackground(name, delayMs) { this.ctx.waitUntil(this.transfer(name, delayMs)); }
 }
 "#;
 /// An entity of node-2.
@@ -128,7 +129,13 @@ async fn a_shutdown_answers_the_first_request_of_a_new_connection() {
 
 /// Returns once the partition of `NAME` has closed, and its move waits for the failing object store.
 async fn stall_move(cluster: &TestCluster) {
-    let call = start_transfer(cluster, 8000).await;
+    // The drain waits for this work. An unanswered call would postpone the drain instead.
+    let call = build_entity_request(cluster, Method::POST, "/call/transferInBackground");
+    assert_eq!(send_request(call.json(&json!([NAME, 8000]))).await.0, 200);
+    let entity = cluster.get_entity("Ledger", NAME);
+    let count_entries =
+        async || Some(entity.query_sql(&[Statement::new("SELECT * FROM entries")]).await.ok()?[0].rows.len());
+    assert_eq!(count_entries().await, Some(1));
     send_request(cluster.build_request("node-1", Method::PUT, "/v1/nodes/node-2/drain")).await;
     // A draining partition starts no export, and has passed the check of the object store.
     wait_until("the drain has started", async || {
@@ -138,7 +145,7 @@ async fn stall_move(cluster: &TestCluster) {
     })
     .await;
     cluster.set_object_store_faults(json!({ "error_fraction": 1 })).await;
-    assert_eq!(call.await.unwrap().0, 200);
+    wait_until("the transfer has ended", async || (count_entries().await? == 2).then_some(())).await;
     wait_until("the partition has closed", async || {
         let path = format!("/v1/entities/Ledger/{NAME}/sql");
         let write = cluster.build_request("node-2", Method::POST, &path).header("pindb-timeout-ms", "500");
