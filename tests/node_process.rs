@@ -8,7 +8,8 @@ use std::process::Stdio;
 use pindb_client::Method;
 use pindb_test_support::{Signal, TestCluster, run_command, send_request, wait_until};
 use serde_json::json;
-use tokio::process::Command;
+use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::{Child, Command};
 
 const APPLICATION: &str = r#"import { Entity } from "pindb:runtime"; export class Empty extends Entity {}"#;
 
@@ -53,17 +54,38 @@ async fn a_node_serves_while_its_standard_error_blocks() {
     cluster.wait_until_ready("node-1").await;
 }
 
+/// Starts a second process with the id `node-1`, on other ports.
+fn start_duplicate(cluster: &TestCluster) -> Child {
+    let mut command = create_node_command(cluster, "node-1");
+    command.args(["--set", "node.listen=127.0.0.1:0", "--set", "node.peer_listen=127.0.0.1:0"]);
+    command.arg("--data-directory").arg(cluster.get_data_directory().join("duplicate"));
+    command.stderr(Stdio::null()).spawn().unwrap()
+}
+
+#[tokio::test]
+async fn a_superseded_node_waits_for_the_exit_of_its_successor() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
+    let mut later = start_duplicate(&cluster);
+    cluster.wait_until_exited("node-1").await;
+    let mut earlier = create_node_command(&cluster, "node-1").stderr(Stdio::piped()).spawn().unwrap();
+    let mut log_lines = BufReader::new(earlier.stderr.take().unwrap()).lines();
+    while !log_lines.next_line().await.unwrap().unwrap().contains("may still run") {}
+
+    later.kill().await.unwrap();
+
+    tokio::select! {
+        status = earlier.wait() => panic!("the earlier node ended with {status:?}"),
+        () = cluster.wait_until_ready("node-1") => {}
+    }
+}
+
 #[tokio::test]
 async fn a_superseded_node_starts_again_only_after_its_successor_has_stopped() {
     let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
     cluster.stop_process("node-1", Signal::KILL).await;
     let mut earlier = create_node_command(&cluster, "node-1").stderr(Stdio::null()).spawn().unwrap();
     cluster.wait_until_ready("node-1").await;
-    let directory = tempfile::tempdir().unwrap();
-    let mut command = create_node_command(&cluster, "node-1");
-    command.args(["--set", "node.listen=127.0.0.1:0", "--set", "node.peer_listen=127.0.0.1:0"]);
-    let mut later =
-        command.arg("--data-directory").arg(directory.path()).stderr(Stdio::null()).spawn().unwrap();
+    let mut later = start_duplicate(&cluster);
 
     assert_eq!(earlier.wait().await.unwrap().code(), Some(3));
     run_command(&mut create_node_command(&cluster, "node-1"), "").await.expect_failure("superseded.json");

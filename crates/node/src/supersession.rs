@@ -9,10 +9,15 @@ use pindb_cluster::read_registered_address;
 use pindb_protocol::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 use crate::data_directory::{DirectoryRecord, read_record, write_record};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(8);
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// A successor that was just killed or stopped still accepts connections. The wait is limited, because a process that
+/// kept waiting would take the id at the successor's next restart.
+const SUCCESSOR_EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, thiserror::Error)]
 #[error("{0}")]
@@ -43,7 +48,8 @@ pub(crate) fn record_supersession(directory: &Path, node_id: &NodeId) -> Superse
     SupersededError(format!("another process has started as node {node_id}"))
 }
 
-/// Fails if the last process with `directory` was superseded, unless its successor is known to have stopped.
+/// Fails if the last process with `directory` was superseded, unless its successor is known to have stopped within
+/// `SUCCESSOR_EXIT_TIMEOUT`.
 pub(crate) async fn check_supersession(
     archive: &Archive,
     directory: &Path,
@@ -54,20 +60,31 @@ pub(crate) async fn check_supersession(
         return Ok(());
     }
     let path = directory.join(Supersession::FILE_NAME);
-    if let Some(address) =
-        read_registered_address(archive, node_id).await?.filter(|address| address != own_address)
+    let deadline = Instant::now() + SUCCESSOR_EXIT_TIMEOUT;
+    let mut has_waited = false;
+    // The address is read for each probe, since the successor can restart with another one.
+    while let Some(address) = read_registered_address(archive, node_id).await?
+        && address != own_address
+        && !is_connection_refused(&address).await
     {
-        let probe = tokio::time::timeout(PROBE_TIMEOUT, TcpStream::connect(&address)).await;
-        if !matches!(probe, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused) {
-            let message = format!(
-                "another process has started as node {node_id}, and may still run at {address}; to replace that \
-                 process with this one, delete {}",
-                path.display()
-            );
+        let problem =
+            format!("another process has started as node {node_id}, and may still run at {address}");
+        if Instant::now() >= deadline {
+            let message =
+                format!("{problem}; to replace that process with this one, delete {}", path.display());
             return Err(SupersededError(message).into());
         }
+        if !std::mem::replace(&mut has_waited, true) {
+            tracing::warn!("{problem}; waiting up to {SUCCESSOR_EXIT_TIMEOUT:?} for its exit");
+        }
+        tokio::time::sleep(PROBE_INTERVAL).await;
     }
     Ok(std::fs::remove_file(path)?)
+}
+
+async fn is_connection_refused(address: &str) -> bool {
+    let probe = tokio::time::timeout(PROBE_TIMEOUT, TcpStream::connect(address)).await;
+    matches!(probe, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
 }
 
 #[cfg(test)]
