@@ -362,3 +362,37 @@ async fn a_group_that_its_creator_never_published_blocks_neither_backups_nor_lis
     })
     .await;
 }
+
+#[tokio::test]
+async fn a_missing_segment_stops_the_change_feed_with_damaged_data_until_it_is_put_back() {
+    let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
+    execute_sql(&cluster, "site:site-2:a", "CREATE TABLE notes (note)").await;
+    export_all(&cluster, &config_path).await.expect_success();
+    let (archive, mut segments) = (open_archive(&config_path), Vec::new());
+    for path in archive.list_paths("segments").await.unwrap() {
+        let content = archive.get_object(&path).await.unwrap();
+        archive.delete_object(&path).await.unwrap();
+        segments.push((path, content));
+    }
+    // A node that has the segments in its cache would still serve them.
+    cluster.destroy_nodes(&["node-1"]).await;
+    cluster.start_process("node-1");
+    cluster.wait_until_ready("node-1").await;
+    let read_feed = async || {
+        send_request(cluster.build_request("node-1", Method::GET, "/v1/changes?start=earliest")).await
+    };
+
+    let (status, body) = read_feed().await;
+
+    assert_eq!(status, 500, "{body}");
+    assert_eq!(
+        (&body["error"]["code"], &body["error"]["reason"]),
+        (&json!("internal"), &json!("damaged_data"))
+    );
+    for (path, content) in segments {
+        archive.put_object(&path, content).await.unwrap();
+    }
+    let (status, body) = read_feed().await;
+    assert_eq!(status, 200, "{body}");
+    assert_eq!(body["changes"].as_array().unwrap().len(), 1, "{body}");
+}

@@ -5,4 +5,5 @@
 - **Cause:** The API had one code for both.
 - **Fix:** Such an error also has `"reason": "damaged_data"`, as has that of a damaged entity. The code stays, because 0.3.0 documents it for the feed. Between nodes the reason is a
   suffix of the message, so no message format changes.
-- **Test:** `an_internal_error_tells_damaged_data_from_a_bug`. The case `missing_segment_is_reported_as_bug` requires another code, and stays an expected failure.
+- **Test:** `an_internal_error_tells_damaged_data_from_a_bug`, and on a cluster
+  `a_missing_segment_stops_the_change_feed_with_damaged_data_until_it_is_put_back`. The case `missing_segment_is_reported_as_bug` requires another code, and stays an expected failure.
