@@ -100,10 +100,24 @@ impl MemoryDisk {
     }
 
     /// Inverts one byte in a random sector that is not all zero.
-    pub fn corrupt_random_byte(&self, mut generate_random: impl FnMut() -> u64) {
+    pub fn corrupt_random_byte(&self, generate_random: impl FnMut() -> u64) {
+        self.corrupt_sector(generate_random, |_| true);
+    }
+
+    /// Like [`Self::corrupt_random_byte`], but never inverts padding, which is zero up to the end of its sector.
+    pub fn corrupt_random_data_byte(&self, generate_random: impl FnMut() -> u64) {
+        self.corrupt_sector(generate_random, |sector| sector[SECTOR_BYTES - 1] != 0);
+    }
+
+    fn corrupt_sector(
+        &self,
+        mut generate_random: impl FnMut() -> u64,
+        is_candidate: impl Fn(&Sector) -> bool,
+    ) {
         let mut state = self.state.lock();
         let mut sectors: Vec<_> =
             state.files.values_mut().flat_map(|file| file.sectors.values_mut()).collect();
+        sectors.retain(|sector| is_candidate(sector));
         if let Some(index) = (generate_random() as usize).checked_rem(sectors.len()) {
             Arc::make_mut(sectors[index])[generate_random() as usize % SECTOR_BYTES] ^= 0xFF;
         }

@@ -35,6 +35,9 @@ struct Arguments {
     /// Also overwrites manifests, which the nodes must repair from their replicas.
     #[arg(long, conflicts_with = "runtime")]
     manifest_damage: bool,
+    /// Stores neither manifest replicas nor progress records, as during an upgrade.
+    #[arg(long, conflicts_with = "manifest_damage")]
+    no_replicas: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_replay: bool,
@@ -44,11 +47,12 @@ struct Arguments {
 fn run_seed_with_timeout(seed: u64, arguments: &Arguments) -> Report {
     let run_simulation = match arguments {
         Arguments { runtime: true, .. } => run_runtime_seed,
-        Arguments { manifest_damage: true, .. } => run_manifest_damage_seed,
+        Arguments { manifest_damage: true, .. } => |seed, _| run_manifest_damage_seed(seed),
         _ => run_seed,
     };
     let (sender, receiver) = std::sync::mpsc::channel();
-    std::thread::spawn(move || sender.send(run_simulation(seed)));
+    let has_manifest_replicas = !arguments.no_replicas;
+    std::thread::spawn(move || sender.send(run_simulation(seed, has_manifest_replicas)));
     let report_error = |error| Report { violation: Some(format!("to end: {error}")), ..Report::default() };
     receiver.recv_timeout(SEED_TIMEOUT).unwrap_or_else(report_error)
 }

@@ -45,21 +45,23 @@ fn install_panic_hook() {
 }
 
 /// Runs a cluster with random settings through random faults.
-pub fn run_seed(seed: u64) -> Report {
+pub fn run_seed(seed: u64, has_manifest_replicas: bool) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
-    run_random_faults(seed, Settings::generate(&mut random), random)
+    let settings = Settings { has_manifest_replicas, ..Settings::generate(&mut random) };
+    run_random_faults(seed, settings, random)
 }
 
 /// Like [`run_seed`], with the production entity runtime on every host.
-pub fn run_runtime_seed(seed: u64) -> Report {
+pub fn run_runtime_seed(seed: u64, has_manifest_replicas: bool) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
-    run_random_faults(seed, Settings::generate_with_runtime(&mut random), random)
+    let settings = Settings { has_manifest_replicas, ..Settings::generate_with_runtime(&mut random) };
+    run_random_faults(seed, settings, random)
 }
 
 /// Like [`run_seed`], while another program overwrites manifests.
 pub fn run_manifest_damage_seed(seed: u64) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
-    let settings = Settings { has_manifest_replicas: true, ..Settings::generate(&mut random) };
+    let settings = Settings { has_manifest_damage: true, ..Settings::generate(&mut random) };
     run_random_faults(seed, settings, random)
 }
 
@@ -75,7 +77,7 @@ fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -
         let runtime_faults =
             world.settings.runtime.is_some().then(|| tokio::spawn(inject_runtime_faults(world.clone())));
         let manifest_faults =
-            world.settings.has_manifest_replicas.then(|| tokio::spawn(inject_manifest_damage(world.clone())));
+            world.settings.has_manifest_damage.then(|| tokio::spawn(inject_manifest_damage(world.clone())));
         inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
         runtime_faults.iter().chain(&manifest_faults).for_each(|task| task.abort());
         *world.traffic.lock() = sustainable_traffic;

@@ -105,8 +105,12 @@ impl World {
     }
 
     pub fn corrupt_disk(&self, node_index: usize, generate_random: impl FnMut() -> u64) {
+        self.damage_disk(node_index, |disk| disk.corrupt_random_byte(generate_random));
+    }
+
+    pub fn damage_disk(&self, node_index: usize, damage: impl FnOnce(&MemoryDisk)) {
         let machine = &mut self.machines.lock()[node_index];
-        machine.disk.corrupt_random_byte(generate_random);
+        damage(&machine.disk);
         machine.is_damaged = true;
     }
 

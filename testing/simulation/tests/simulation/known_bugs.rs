@@ -78,10 +78,11 @@ fn bug_05_every_copy_is_corrupt_in_the_middle() {
             target.relays[2..].iter().map(|&relay| (relay, world.get_disk(relay).copy_disk())).collect();
         let mut random = world.simulator.fork_random();
         for &relay in &target.relays[2..] {
-            world.corrupt_disk(relay, || random.u64(..));
+            world.damage_disk(relay, |disk| disk.corrupt_random_data_byte(|| random.u64(..)));
             world.start_process(relay);
         }
         sleep_ms(8000).await;
+        assert_eq!(world.simulator.get_count("relay_corruptions"), 3);
         let observer = world.get_process(target.relays[0]);
         let reports = list_blocked_recoveries(&observer.context, &observer.archive).await.unwrap();
         assert!(

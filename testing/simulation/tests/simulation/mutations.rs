@@ -84,7 +84,8 @@ const RUNTIME_CASES: [(Mutation, &str); 4] = [
 fn each_broken_rule_of_the_runtime_is_caught_by_a_random_seed() {
     for (mutation, expected) in RUNTIME_CASES {
         Mutation::set_active(Some(mutation));
-        let mut violations = (0..100).filter_map(|seed| Some((seed, run_runtime_seed(seed).violation?)));
+        let mut violations =
+            (0..100).filter_map(|seed| Some((seed, run_runtime_seed(seed, false).violation?)));
         let violation = violations.find(|(_, violation)| violation.contains(&format!("{expected}: ")));
         println!("{mutation:?}: {violation:?}");
         assert!(violation.is_some(), "no seed catches {mutation:?}");
@@ -98,7 +99,7 @@ fn each_rule_has_a_mutation_that_random_seeds_catch() {
     let find_failing_seed = |mutation| {
         Mutation::set_active(Some(mutation));
         let run = if mutation == Mutation::R6AnswerWithoutLease { run_runtime_seed } else { run_seed };
-        (0..SEED_COUNT).find(|&seed| run(seed).violation.is_some())
+        (0..SEED_COUNT).find(|&seed| run(seed, false).violation.is_some())
     };
     let mut caught_rules = std::collections::BTreeSet::new();
     for cases in CASES.chunks(8) {

@@ -22,12 +22,22 @@ pub fn superseded_runtime_answers_no_read() {
 
 #[test]
 fn random_calls_and_faults_break_no_promise_and_reach_every_outcome() {
+    check_random_calls_and_faults(true);
+}
+
+#[test]
+fn random_calls_and_faults_break_no_promise_without_manifest_replicas() {
+    check_random_calls_and_faults(false);
+}
+
+fn check_random_calls_and_faults(has_manifest_replicas: bool) {
+    let option = if has_manifest_replicas { "" } else { " --no-replicas" };
     let mut counter_names = BTreeSet::new();
     for seed in 0..40 {
-        let report = run_runtime_seed(seed);
+        let report = run_runtime_seed(seed, has_manifest_replicas);
         assert_eq!(
             report.violation, None,
-            "replay with `pindb-simulation --runtime --seed {seed} --trace info`"
+            "replay with `pindb-simulation --runtime --seed {seed}{option} --trace info`"
         );
         counter_names.extend(report.counters.into_keys());
     }
@@ -57,7 +67,7 @@ fn random_calls_and_faults_break_no_promise_and_reach_every_outcome() {
 
 #[test]
 fn seed_replays_exactly() {
-    let reports: Vec<_> = (100..106).map(run_runtime_seed).collect();
-    assert_eq!(reports, (100..106).map(run_runtime_seed).collect::<Vec<_>>());
+    let reports: Vec<_> = (100..106).map(|seed| run_runtime_seed(seed, true)).collect();
+    assert_eq!(reports, (100..106).map(|seed| run_runtime_seed(seed, true)).collect::<Vec<_>>());
     assert_ne!(reports[0].trace_digest, reports[1].trace_digest);
 }
