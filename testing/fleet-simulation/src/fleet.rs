@@ -224,6 +224,12 @@ impl Fleet {
         Process { cluster, host, tasks }
     }
 
+    /// Connects to the bucket as a command does, which repairs nothing.
+    pub fn open_archive(&self) -> Archive {
+        let store = Arc::new(NodeStore { bucket: self.bucket.clone(), request_count: Arc::default() });
+        Archive::new(store, ArchiveConfig::default(), self.environment.clone(), TaskScope::new())
+    }
+
     /// The node falls silent. Its peers get no connection reset.
     pub fn crash_node(&mut self, index: usize) {
         if let Some(process) = self.nodes[index].process.take() {

@@ -8,18 +8,21 @@
 //! The first version with `is_replicated` gets its replica after its put has applied. Until then the writer cannot know
 //! that no later version without a replica exists.
 
+use std::collections::BTreeSet;
+use std::convert::Infallible;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use object_store::path::Path;
-use object_store::{PutMode, PutPayload};
+use object_store::{ObjectMeta, PutMode, PutPayload};
+use serde_json::value::RawValue;
 
 use super::epoch_records::EpochRecord;
 use super::log_manifests::ProgressRecord;
 use super::manifests::{Envelope, has_other_format, parse_envelope};
 use crate::Archive;
-use crate::error::{ArchiveError, Result};
+use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::paths::{
     LOG_DIRECTORY, PARTITION_DIRECTORY, REPLICA_DIRECTORY, format_replica_directory, format_replica_path,
     parse_log_path, parse_partition_path, parse_replica_version,
@@ -66,6 +69,28 @@ impl Archive {
     /// Deletes every replica from a copy of a bucket, in which they are not of the same instant as their manifests.
     pub async fn delete_manifest_replicas(&self) -> Result<()> {
         self.delete_directory(REPLICA_DIRECTORY).await
+    }
+
+    /// The paths of the manifests in `directory` that have a replica, whether or not they exist.
+    pub async fn list_replicated_manifests(&self, directory: &str) -> Result<BTreeSet<String>> {
+        let prefix = format_replica_directory(&format!("{directory}/"));
+        let bounds = format!("{prefix}0")..format!("{prefix}g");
+        let replicas = self.list_objects(REPLICA_DIRECTORY, Some(bounds)).await?;
+        let parse_manifest_path = |replica: &ObjectMeta| {
+            let (name, _) = replica.location.as_ref().strip_prefix(&prefix)?.split_once('/')?;
+            Some(format!("{directory}/{name}"))
+        };
+        Ok(replicas.iter().filter_map(parse_manifest_path).collect())
+    }
+
+    /// Repairs the manifest at `path` if it is unreadable or missing, and starts its replication if it is from before
+    /// protocol version 3. It sends no request if this process manages no replicas.
+    pub async fn maintain_manifest(&self, path: &str) -> Result<()> {
+        if !self.manages_replicas(&path.into()) {
+            return Ok(());
+        }
+        let update = self.update_manifest::<Box<RawValue>, Infallible>(path, |body| Ok(body.clone()));
+        update.await.map(drop).map_err(|UpdateError::Archive(error)| error)
     }
 
     /// Stores the replica of an applied put that had none.

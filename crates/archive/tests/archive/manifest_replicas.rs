@@ -194,6 +194,24 @@ async fn a_manifest_of_a_later_format_is_not_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn maintenance_gives_a_manifest_from_before_the_upgrade_a_replica_once() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let (outdated_node, archive) = (cluster.create_archive(), create_node_archive(&cluster));
+    outdated_node.create_manifest(COUNTER_PATH, 1).await.unwrap();
+    outdated_node.maintain_manifest(COUNTER_PATH).await.unwrap();
+    assert_eq!(store.state.lock().put_count, 1);
+    for _ in 0..3 {
+        archive.maintain_manifest(COUNTER_PATH).await.unwrap();
+        sleep_seconds(1).await;
+    }
+    assert_eq!(store.state.lock().put_count, 3);
+    damage_counter(&store).await;
+    archive.maintain_manifest(COUNTER_PATH).await.unwrap();
+    assert_eq!(outdated_node.read_manifest(COUNTER_PATH).await, Ok(Some(1)));
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_change_costs_one_more_put_and_leaves_one_replica() {
     let (store, cluster, archive) = create_counter().await;
     interrupt_addition(&store, &cluster, 10).await;

@@ -2,6 +2,7 @@
 //! acknowledged write is missing and that no other owner holds a lease.
 
 mod failover;
+mod group_manifests;
 mod membership;
 mod outages;
 mod placement;
