@@ -144,7 +144,7 @@ impl Cluster {
         tasks.spawn(synchronize_clock(self.clone()));
         tasks.spawn(request_missing_vouchers(membership.clone()));
         tasks.spawn(update_gauges(self.clone()));
-        tasks.spawn(self.clone().suspend_duplicates_in_overload());
+        tasks.spawn(self.clone().limit_requests_in_overload());
         tasks.spawn(track_absent_nodes(self.clone()));
         if let Some(relay) = relay {
             tasks.spawn(handle_relay_events(self.clone(), relay));
@@ -188,10 +188,10 @@ impl Cluster {
         }
     }
 
-    /// In an overloaded cluster every log is suspected, and no duplicate request would shorten a failover.
-    async fn suspend_duplicates_in_overload(self: Arc<Self>) {
+    /// In an overloaded cluster every log is suspected, and no duplicate request or frequent poll would shorten a failover.
+    async fn limit_requests_in_overload(self: Arc<Self>) {
         loop {
-            self.archive.set_duplicates_suspended(self.membership.is_overloaded());
+            self.archive.set_overloaded(self.membership.is_overloaded());
             tokio::time::sleep(self.membership.config.get_heartbeat_interval()).await;
         }
     }

@@ -218,9 +218,10 @@ impl Relay {
         let find_own_index =
             |manifest: &LogManifest| manifest.ensemble.find_node(&self.context.instance.node_id);
         let own_index = self.manifests.lock().get(&log_id).and_then(find_own_index);
-        // The first member usually closes the log, which would need a further read after a poll.
+        // The first member usually closes the log, which would need a further read after a poll. In an overload, most
+        // suspicions are false.
         let result = match own_index {
-            Some(0) => self.archive.read_log_manifest(log_id).await,
+            Some(0) if !self.archive.is_overloaded() => self.archive.read_log_manifest(log_id).await,
             _ => self.archive.poll_log_manifest(log_id).await,
         };
         let mut manifest = result.ok().flatten();

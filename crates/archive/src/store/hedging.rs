@@ -126,13 +126,18 @@ impl Archive {
         !self.is_background && Arc::strong_count(&self.shared.upload_urgency) > 1
     }
 
-    /// While this is set, no slow request is duplicated. Failed requests are still retried.
-    pub fn set_duplicates_suspended(&self, are_suspended: bool) {
-        self.shared.are_duplicates_suspended.store(are_suspended, Ordering::Relaxed);
+    /// While this is set, no slow request is duplicated, and polls of logs and deletes of replicas are less frequent. Failed
+    /// requests are still retried.
+    pub fn set_overloaded(&self, is_overloaded: bool) {
+        self.shared.is_overloaded.store(is_overloaded, Ordering::Relaxed);
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.shared.is_overloaded.load(Ordering::Relaxed)
     }
 
     pub(super) fn try_pay_for_duplicate(&self) -> bool {
-        if self.shared.are_duplicates_suspended.load(Ordering::Relaxed) {
+        if self.is_overloaded() {
             return false;
         }
         // Half of the budget is kept for retries, without which a request fails.

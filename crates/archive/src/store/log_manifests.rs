@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pindb_protocol::{BatchIndex, LogChange, LogId, LogManifest, LogRejection};
 use tokio::sync::Notify;
 
-pub(super) use self::records::ProgressRecord;
+pub(super) use self::records::{ProgressRecord, is_progress_record};
 use super::manifests::Versioned;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
@@ -19,6 +19,9 @@ use crate::format::paths::format_log_path;
 
 const UNUSED_ENTRY_LIFETIME: Duration = Duration::from_secs(30);
 const RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// In an overload every log is suspected again and again, and each suspicion would poll the log's manifest and record.
+const OVERLOAD_RECORD_CHECK_INTERVAL: Duration = Duration::from_secs(30);
+const OVERLOAD_POLL_INTERVAL: Duration = Duration::from_secs(3);
 
 /// Each entry has the time of its last update.
 #[derive(Default)]
@@ -30,8 +33,10 @@ pub(crate) struct KnownLog {
     is_local: AtomicBool,
     /// The end of the latest segment of `MIN_LARGE_SEGMENT_BYTES` that this process has uploaded as the log's writer.
     pub large_segment_end: Mutex<BatchIndex>,
-    /// Until this monotonic time, a poll does not read the progress record again.
-    next_check_time: Mutex<Duration>,
+    /// The monotonic time at which the last read with the progress record started.
+    check_time: Mutex<Option<Duration>>,
+    /// Until this monotonic time, a poll of an overloaded process waits.
+    next_poll_time: Mutex<Duration>,
     /// Whether a poll has omitted the progress record since its last read.
     has_unchecked_poll: AtomicBool,
     pub changed: Notify,
@@ -62,20 +67,30 @@ impl Archive {
 
     /// Returns `None` for a log that was never created. Fails if the manifest was deleted or rolled back.
     pub async fn read_log_manifest(&self, log_id: LogId) -> Result<Option<LogManifest>> {
-        let next_check_time = self.get_monotonic_time() + RECORD_CHECK_INTERVAL;
+        let start_time = self.get_monotonic_time();
         let Some(manifest) = self.read_checked_log_manifest(log_id).await? else { return Ok(None) };
         let log = self.register_log_manifest(&manifest);
-        *log.next_check_time.lock() = next_check_time;
+        *log.check_time.lock() = Some(start_time);
+        *log.next_poll_time.lock() = start_time + OVERLOAD_POLL_INTERVAL;
         log.has_unchecked_poll.store(false, Ordering::Relaxed);
         Ok(Some(manifest.body))
     }
 
     /// Like [`Self::read_log_manifest`], but within `RECORD_CHECK_INTERVAL` of that, the lower bound is the latest version
-    /// that this process has seen instead of the progress record. This halves the requests of polls.
+    /// that this process has seen instead of the progress record. This halves the requests of polls. In an overload,
+    /// the poll of an open log also waits until `OVERLOAD_POLL_INTERVAL` has passed since the last one.
     pub async fn poll_log_manifest(&self, log_id: LogId) -> Result<Option<LogManifest>> {
-        if let Some(log) = self.get_known_log(log_id)
-            && self.get_monotonic_time() < *log.next_check_time.lock()
-        {
+        let Some(log) = self.get_known_log(log_id) else { return self.read_log_manifest(log_id).await };
+        let is_overloaded = self.is_overloaded();
+        if is_overloaded && !log.get_manifest().is_closed() {
+            let delay = log.next_poll_time.lock().saturating_sub(self.get_monotonic_time());
+            tokio::time::sleep(delay).await;
+        }
+        let now = self.get_monotonic_time();
+        *log.next_poll_time.lock() = now + OVERLOAD_POLL_INTERVAL;
+        let check_interval =
+            if is_overloaded { OVERLOAD_RECORD_CHECK_INTERVAL } else { RECORD_CHECK_INTERVAL };
+        if log.check_time.lock().is_some_and(|check_time| now < check_time + check_interval) {
             let min_version = log.latest.lock().version;
             let manifest = self.read_versioned(&format_log_path(log_id)).await?;
             if let Some(manifest) = manifest.filter(|manifest| manifest.version >= min_version) {
@@ -166,7 +181,8 @@ impl Archive {
                     latest,
                     is_local: AtomicBool::new(false),
                     large_segment_end: Mutex::default(),
-                    next_check_time: Mutex::default(),
+                    check_time: Mutex::default(),
+                    next_poll_time: Mutex::default(),
                     has_unchecked_poll: AtomicBool::new(false),
                     changed: Notify::new(),
                 }),

@@ -33,6 +33,8 @@ const REPLICATED_DIRECTORIES: [&str; 3] = [PARTITION_DIRECTORY, LOG_DIRECTORY, "
 const VERSIONS_PER_CLEANUP: u64 = 32;
 /// The time for which the deletes of replicas are collected. A failover changes many manifests within it.
 const DELETE_BATCH_DELAY: Duration = Duration::from_millis(900);
+/// In an overload, the replicas of earlier versions are deleted together at the multiples of this interval.
+const OVERLOAD_DELETE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// The record that a repaired manifest must reach.
 enum LowerBound {
@@ -112,6 +114,13 @@ impl Archive {
         let (archive, directory) = (self.to_background(), format_replica_directory(path.as_ref()));
         let cleanup = async move {
             if let Some(obsolete_path) = obsolete_path {
+                // The replica of a put that has lost has `version` too, and prevents a repair until it is deleted.
+                if archive.is_overloaded() && parse_replica_version(obsolete_path.as_ref()) < Some(version) {
+                    let elapsed_ms =
+                        archive.get_monotonic_time().as_millis() % OVERLOAD_DELETE_INTERVAL.as_millis();
+                    tokio::time::sleep(OVERLOAD_DELETE_INTERVAL - Duration::from_millis(elapsed_ms as u64))
+                        .await;
+                }
                 archive.enqueue_replica_delete(obsolete_path).await?;
             }
             if version.is_multiple_of(VERSIONS_PER_CLEANUP) {

@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
+use super::log_manifests::is_progress_record;
 use super::manifest_replicas::find_replica_path;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
@@ -28,6 +29,8 @@ const MAX_CACHED_MANIFESTS: usize = 256;
 /// About 25 s of backoff. A node has no such limit, since it must learn each outcome.
 const MAX_FENCED_PUT_FAILURES: u32 = 40;
 const CACHE_LIFETIME: Duration = Duration::from_secs(3);
+/// Longer than the interval between a log's segments. Only the log's writer raises its progress record until the log ends.
+const WRITTEN_RECORD_CACHE_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -300,7 +303,12 @@ impl Archive {
             };
             let error = match result {
                 Ok(precondition) => {
-                    self.cache_manifest(path, StoredManifest { envelope, precondition });
+                    let lifetime = if is_progress_record(path.as_ref()) {
+                        WRITTEN_RECORD_CACHE_LIFETIME
+                    } else {
+                        CACHE_LIFETIME
+                    };
+                    self.cache_manifest(path, StoredManifest { envelope, precondition }, lifetime);
                     return Ok(PutOutcome::Applied);
                 }
                 Err(_) if Mutation::R11AssumeFailedPutApplied.is_active() => return Ok(PutOutcome::Applied),
@@ -368,7 +376,7 @@ impl Archive {
             response => response?,
         };
         let stored = StoredManifest { envelope: parse_envelope(path, &text)?, precondition };
-        self.cache_manifest(path, stored.clone());
+        self.cache_manifest(path, stored.clone(), CACHE_LIFETIME);
         Ok(Some(stored))
     }
 
@@ -381,12 +389,12 @@ impl Archive {
         (self.get_monotonic_time() < expiry_time).then_some(stored)
     }
 
-    fn cache_manifest(&self, path: &Path, stored: StoredManifest) {
+    fn cache_manifest(&self, path: &Path, stored: StoredManifest, lifetime: Duration) {
         let now = self.get_monotonic_time();
         let mut manifests = self.shared.manifests.0.lock();
         manifests.retain(|_, (expiry_time, _)| now < *expiry_time);
         if manifests.len() < MAX_CACHED_MANIFESTS || manifests.contains_key(path) {
-            manifests.insert(path.clone(), (now + CACHE_LIFETIME, stored));
+            manifests.insert(path.clone(), (now + lifetime, stored));
         }
     }
 }

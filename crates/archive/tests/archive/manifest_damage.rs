@@ -207,6 +207,32 @@ async fn a_rollback_that_a_poll_has_missed_is_detected_before_the_log_is_closed(
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_overloaded_node_polls_less_often_but_closes_no_log_that_was_rolled_back() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    let (archive, path) = (cluster.create_archive(), format!("logs/{}", host.log_id).into());
+    let earlier_version = store.read_object(&path).await;
+    archive.set_overloaded(true);
+    archive.poll_log_manifest(host.log_id).await.unwrap();
+    host.append_commit(&mut model, &create_key(0), 1);
+    host.archive_tail().await;
+    sleep_seconds(1).await;
+    store.objects.put(&path, earlier_version.into()).await.unwrap();
+    store.state.lock().get_count = 0;
+    let start_time = tokio::time::Instant::now();
+    for _ in 0..4 {
+        archive.poll_log_manifest(host.log_id).await.unwrap();
+    }
+    assert!(start_time.elapsed().as_secs() >= 9, "{:?}", start_time.elapsed());
+    assert_eq!(store.state.lock().get_count, 4);
+    let closure =
+        LogChange::Close { generation: Generation(1), segments: Vec::new(), end_index: Default::default() };
+    let error = archive.change_log_manifest(host.log_id, closure).await.unwrap_err();
+    assert!(error.to_string().contains(&format!("{path}: the manifest is")), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_idle_log_from_before_the_upgrade_gets_a_progress_record() {
     let store = FaultyStore::new(1);
     let cluster = TestCluster::new(store.clone(), Default::default(), 1);

@@ -130,6 +130,22 @@ async fn two_replicas_of_the_latest_version_prevent_a_repair() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_overload_delays_the_deletion_of_earlier_replicas_but_no_repair() {
+    let (store, cluster, archive) = create_counter().await;
+    let other_node = create_node_archive(&cluster);
+    [&archive, &other_node].iter().for_each(|node| node.set_overloaded(true));
+    add_to_counter(&other_node, 10).await.unwrap();
+    // The cached version is stale, so the first put loses and leaves a second replica of version 2.
+    archive.update_manifest(COUNTER_PATH, |count: &u64| Ok::<_, ()>(*count.max(&5))).await.unwrap();
+    sleep_seconds(2).await;
+    assert_eq!(store.list_objects("replicas").await.len(), 2);
+    damage_counter(&store).await;
+    assert_eq!(archive.read_manifest(COUNTER_PATH).await, Ok(Some(11)));
+    sleep_seconds(11).await;
+    assert_eq!(store.list_objects("replicas").await.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_earlier_replica_never_replaces_a_damaged_later_one() {
     let (store, _, archive) = create_counter().await;
     let earlier_path = store.list_objects("replicas").await.remove(0).location;
@@ -186,14 +202,6 @@ async fn a_node_that_has_not_seen_the_upgrade_keeps_the_replica_current() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_manifest_of_a_later_format_is_not_replaced() {
-    let (store, _, archive) = create_counter().await;
-    write_object(&store, &COUNTER_PATH.into(), Some(r#"{"format_version":2}"#.into())).await;
-    let error = archive.read_manifest::<u64>(COUNTER_PATH).await.unwrap_err();
-    assert!(error.to_string().contains("format version 2"), "{error}");
-}
-
-#[tokio::test(start_paused = true)]
 async fn maintenance_gives_a_manifest_from_before_the_upgrade_a_replica_once() {
     let store = FaultyStore::new(1);
     let cluster = TestCluster::new(store.clone(), Default::default(), 1);
@@ -209,6 +217,14 @@ async fn maintenance_gives_a_manifest_from_before_the_upgrade_a_replica_once() {
     damage_counter(&store).await;
     archive.maintain_manifest(COUNTER_PATH).await.unwrap();
     assert_eq!(outdated_node.read_manifest(COUNTER_PATH).await, Ok(Some(1)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_of_a_later_format_is_not_replaced() {
+    let (store, _, archive) = create_counter().await;
+    write_object(&store, &COUNTER_PATH.into(), Some(r#"{"format_version":2}"#.into())).await;
+    let error = archive.read_manifest::<u64>(COUNTER_PATH).await.unwrap_err();
+    assert!(error.to_string().contains("format version 2"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -34,6 +34,8 @@ use crate::node_record::{NodeRecord, NodeState};
 const MAX_OUTBOX_FACTS: usize = 16_384;
 
 const MIN_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
+/// A longer round trip to a site includes queueing. A coordinator that is elected in an overload measures only such ones.
+const MAX_IDLE_ROUND_TRIP: Duration = Duration::from_millis(350);
 
 /// Deletes the nodes, boot ids and coordinators from a bucket that no node uses.
 pub async fn delete_membership(archive: &Archive) -> Result<(), ArchiveError> {
@@ -283,7 +285,8 @@ impl Membership {
     /// Like [`Self::is_congested`], but the distance to other sites does not count.
     pub fn is_overloaded(&self) -> bool {
         let idle_round_trip = self.directory.read().site_view().round_trips.values().max().copied();
-        *self.recent_round_trip.lock() > MIN_REPLY_TIMEOUT + idle_round_trip.unwrap_or_default()
+        *self.recent_round_trip.lock()
+            > MIN_REPLY_TIMEOUT + idle_round_trip.unwrap_or_default().min(MAX_IDLE_ROUND_TRIP)
     }
 
     /// Whether messages are so slow that a short silence says nothing about a node's health.

@@ -82,8 +82,12 @@ pub(crate) async fn sweep_partitions(
         let is_failover_progressing = now < progress_time + GRACE_PERIOD / 2
             && previous_count > MAX_HOST_CLAIMS
             && membership.read_directory().is_mostly_served();
-        let extension =
-            if is_failover_progressing && was_fully_served { MAX_GRACE_EXTENSION } else { Duration::ZERO };
+        // In an overload, the route of a claim takes seconds to arrive.
+        let extension = if (is_failover_progressing || membership.is_overloaded()) && was_fully_served {
+            MAX_GRACE_EXTENSION
+        } else {
+            Duration::ZERO
+        };
         was_fully_served |= previous_count == 0;
         let schedule_entry = |entry: RouteEntry| {
             let key = (entry.partition, entry.epoch);

@@ -276,26 +276,14 @@ fn partition_between_two_sites_moves_nothing() {
 
 #[test]
 fn cluster_recovers_after_an_overload_of_all_nodes() {
-    check_overload_of_all_nodes(false);
-}
-
-#[test]
-#[ignore = "only about one run in three exceeds the limit, so this can take minutes"]
-#[should_panic(expected = "requests are over 20 per node and second")]
-fn an_overload_with_replicas_stays_within_the_request_limit() {
-    for _ in 0..10 {
-        check_overload_of_all_nodes(true);
-    }
-}
-
-fn check_overload_of_all_nodes(stores_replicas: bool) {
-    run_configured_scenario(FleetConfig { stores_replicas, ..build_config(24, 8, 0) }, async |fleet| {
+    run_scenario(24, 8, async |fleet| {
         fleet.take_usage();
         for max_jitter_ms in [2_000, 20_000, 1_000] {
             fleet.set_jitter(Duration::from_millis(max_jitter_ms));
             sleep(Duration::from_secs(10)).await;
         }
         let request_count: u64 = fleet.take_usage().iter().map(|usage| usage.store_request_count).sum();
+        println!("{:.1} requests per node and second", request_count as f64 / (24.0 * 30.0));
         assert!(request_count < 24 * 30 * 20, "{request_count} requests are over 20 per node and second");
         fleet.set_jitter(Duration::ZERO);
         assert_within(fleet, 15, "the recovery", is_converged).await;

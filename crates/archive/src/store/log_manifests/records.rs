@@ -24,6 +24,10 @@ fn format_record_path(log_id: LogId) -> String {
     format!("{EPOCH_DIRECTORY}/{}", format_log_path(log_id))
 }
 
+pub(in crate::store) fn is_progress_record(path: &str) -> bool {
+    path.split('/').take(2).eq([EPOCH_DIRECTORY, LOG_DIRECTORY])
+}
+
 impl ProgressRecord {
     pub fn from_manifest(manifest: &LogManifest) -> Self {
         Self {
