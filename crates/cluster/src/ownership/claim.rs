@@ -14,6 +14,7 @@ use tokio::sync::OnceCell;
 use super::owned_log::{OwnedLog, ServedPartition};
 use super::read_fallback::end_remote_split_reads;
 use super::stalled_claim::{monitor_claim, open_or_hand_over};
+use super::warm_up::read_speculatively;
 use crate::Cluster;
 use crate::fact::{Fact, RouteFact};
 use crate::failover::close_if_silent;
@@ -24,9 +25,6 @@ use crate::routing_table;
 
 /// How long the calls that waited for a failover, and the first calls to the other entities, keep a successor busy.
 pub(crate) const FIRST_CALL_PERIOD: Duration = Duration::from_millis(2500);
-/// A claim that has taken this long reads no data before it succeeds. Other hosts' sweeps compete with a slow claim,
-/// and each would download the same partition.
-const SPECULATIVE_READ_PERIOD: Duration = Duration::from_secs(1);
 const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 /// A claim with a release has no such limit, since the lock's holder may be waiting for a slow object store.
 const MAX_LOCK_RETRIES: u32 = 100;
@@ -227,7 +225,7 @@ impl ClaimBatch {
     /// Returns the manifest once it names this host's log, or `None` if the partition cannot be claimed now.
     async fn record_claim(&self, partition: PartitionId) -> Result<Option<PartitionManifest>, ArchiveError> {
         let cluster = &self.cluster;
-        let data_read_deadline = cluster.membership.get_time() + SPECULATIVE_READ_PERIOD;
+        let start_time = cluster.membership.get_time();
         loop {
             let Some(manifest) = self.load_manifest(partition).await? else { return Ok(None) };
             let previous_log_end = match &manifest.ownership {
@@ -248,7 +246,7 @@ impl ClaimBatch {
                 }
             };
             let claim = self.build_claim(manifest.epoch, previous_log_end);
-            self.start_segment_reads(manifest, data_read_deadline);
+            self.start_segment_reads(manifest, start_time);
             match cluster.archive.change_partition_manifest(partition, claim).await {
                 Ok(manifest) => return Ok(Some(manifest)),
                 Err(UpdateError::Rejected(_)) => {}
@@ -279,19 +277,12 @@ impl ClaimBatch {
     }
 
     /// Reads the partition while the claim's put is in flight, unless this host has it as its standby.
-    /// If the indexes arrive after `data_read_deadline`, nothing else is read.
-    fn start_segment_reads(&self, manifest: PartitionManifest, data_read_deadline: Duration) {
+    fn start_segment_reads(&self, manifest: PartitionManifest, start_time: Duration) {
         if self.cluster.followers.is_seeded(manifest.partition) {
             return;
         }
         let (cluster, known_logs) = (self.cluster.clone(), self.get_known_logs());
-        self.owned.tasks.spawn(async move {
-            if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &known_logs).await
-                && cluster.membership.get_time() < data_read_deadline
-            {
-                read_data.await;
-            }
-        });
+        self.owned.tasks.spawn(read_speculatively(cluster, manifest, known_logs, start_time));
     }
 
     /// The last batch of `log_id` that can hold records of `epoch`, if the request shows that the epoch is over.

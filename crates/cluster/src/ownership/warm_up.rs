@@ -21,6 +21,11 @@ const WARM_UP_INTERVAL: Duration = Duration::from_secs(1);
 const WARM_UP_BURST: u32 = 32;
 /// A suspected owner has this long to answer before its data is read, so that a short pause costs only index reads.
 const DATA_READ_DELAY: Duration = Duration::from_millis(140);
+/// After a warm-up or a claim has taken this long, the partition's data is read only once a claim has succeeded. Other
+/// hosts compete with a slow claim, and each would download the same partition.
+const SPECULATIVE_READ_PERIOD: Duration = Duration::from_secs(1);
+/// A later claim finds the manifest and the indexes in memory, so its own duration does not show that the store is slow.
+const SLOW_READ_LIFETIME: Duration = Duration::from_secs(60);
 /// A planned move waits this long for its reads. The manifests that it read must still be cached afterwards.
 const MOVE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -30,6 +35,8 @@ pub(crate) struct WarmManifests {
     manifests: BTreeMap<PartitionId, (Duration, Option<PartitionManifest>)>,
     /// The predicted logs that arrived while their partition's manifest was being read.
     early_tails: BTreeMap<PartitionId, Arc<LogManifest>>,
+    /// When a warm-up or a claim of each partition last exceeded `SPECULATIVE_READ_PERIOD`.
+    slow_read_times: BTreeMap<PartitionId, Duration>,
     /// The time at which the whole burst is available again.
     refill_time: Duration,
 }
@@ -43,6 +50,15 @@ impl WarmManifests {
     fn insert_manifest(&mut self, manifest: PartitionManifest, now: Duration) {
         self.remove_expired(now);
         self.manifests.insert(manifest.partition, (now, Some(manifest)));
+    }
+
+    /// Records the duration of the reads since `start_time`, and returns whether the partition's data may be read too.
+    fn record_reads(&mut self, partition: PartitionId, start_time: Duration, now: Duration) -> bool {
+        self.slow_read_times.retain(|_, time| now < *time + SLOW_READ_LIFETIME);
+        if now >= start_time + SPECULATIVE_READ_PERIOD {
+            self.slow_read_times.insert(partition, now);
+        }
+        !self.slow_read_times.contains_key(&partition)
     }
 
     /// Stops warm-ups for half a minute. A running host that lost its log has seen that suspicions are false.
@@ -85,7 +101,11 @@ pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions
 /// Ends as soon as the partition's owner answers.
 async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
     let data_read_time = tokio::time::Instant::now() + DATA_READ_DELAY;
+    let start_time = cluster.membership.get_time();
+    let record_reads =
+        || cluster.warm_manifests.lock().record_reads(partition, start_time, cluster.membership.get_time());
     let Some(manifest) = read_manifest(cluster, partition).await else { return };
+    record_reads();
     if cluster.followers.is_seeded(partition) {
         // A standby needs only the manifest's ETag, so that its claim is a single put.
         return;
@@ -98,7 +118,9 @@ async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
     let early_tail = cluster.warm_manifests.lock().early_tails.remove(&partition);
     let known_logs = Vec::from_iter(early_tail.map(Arc::unwrap_or_clone));
     let warm_up = async {
-        if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &known_logs).await {
+        if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &known_logs).await
+            && record_reads()
+        {
             tokio::time::sleep_until(data_read_time).await;
             read_data.await;
         }
@@ -112,7 +134,10 @@ async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
 
 /// Downloads the tail for the partitions of which this host is the standby, and continues the other warm-ups that
 /// `start_warm_up` has admitted.
-pub(crate) fn start_tail_warm_up(cluster: &Cluster, WarmUpTail { partitions, predicted_log }: WarmUpTail) {
+pub(crate) fn start_tail_warm_up(
+    cluster: &Arc<Cluster>,
+    WarmUpTail { partitions, predicted_log }: WarmUpTail,
+) {
     let mut warm = cluster.warm_manifests.lock();
     for partition in partitions {
         if let Some(standby) = cluster.followers.get_standby(partition).filter(|standby| standby.is_seeded())
@@ -128,7 +153,8 @@ pub(crate) fn start_tail_warm_up(cluster: &Cluster, WarmUpTail { partitions, pre
         match warm.manifests.get(&partition) {
             Some((_, Some(manifest))) => {
                 let known_logs = vec![LogManifest::clone(&predicted_log)];
-                let read = read_partition(cluster.archive.clone(), manifest.clone(), known_logs);
+                let now = cluster.membership.get_time();
+                let read = read_speculatively(cluster.clone(), manifest.clone(), known_logs, now);
                 cluster.membership.context.tasks.spawn(read);
             }
             Some((_, None)) => drop(warm.early_tails.insert(partition, predicted_log.clone())),
@@ -188,6 +214,21 @@ pub(crate) async fn prepare_move(cluster: &Cluster, partitions: &[PartitionId]) 
         cluster.membership.context.tasks.spawn(read).await.ok()
     });
     _ = tokio::time::timeout(MOVE_PREPARATION_TIMEOUT, join_all(reads)).await;
+}
+
+/// Like [`read_partition`], for a warm-up or a claim that began at `start_time`. On a slow store it reads only the indexes.
+pub(super) async fn read_speculatively(
+    cluster: Arc<Cluster>,
+    manifest: PartitionManifest,
+    known_logs: Vec<LogManifest>,
+    start_time: Duration,
+) {
+    let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &known_logs).await else { return };
+    let now = cluster.membership.get_time();
+    let is_fast = cluster.warm_manifests.lock().record_reads(manifest.partition, start_time, now);
+    if is_fast {
+        read_data.await;
+    }
 }
 
 /// Reads a partition's indexes and data into the read cache. A failure only leaves more for the claim to read.
