@@ -6,6 +6,7 @@ import {
   abortingHandler,
   addTurnHandler,
   attributeWrites,
+  currentSession,
   currentTurnId,
   getContext,
   type Handler,
@@ -46,6 +47,9 @@ export let turnFailures: TurnFailures | undefined;
 
 /** The handler that began in the current turn. */
 export let newHandler: Handler | undefined;
+
+/** The greatest `callId` of the handlers that have begun. */
+let maxBegunCallId = 0;
 
 export function endFailureTracking(): void {
   turnFailures = newHandler = undefined;
@@ -89,6 +93,7 @@ export function continueHandler(hasThrown: boolean, value: unknown, respond: Res
 function beginHandler(respond?: Responder): Handler {
   newHandler = getContext().handler;
   newHandler.respond = respond;
+  if ((newHandler.callId ?? 0) > maxBegunCallId) maxBegunCallId = newHandler.callId as number;
   return newHandler;
 }
 
@@ -179,6 +184,43 @@ export function cancelHandler(handler: Handler, description: string, isCausedByO
       host.abort(getTurnFailures().causes.values().next().value ?? description);
 }
 
+/**
+ * Returns a guard for a promise that rolled-back code fulfills. It cancels the handlers of the session `sessionId`, up to
+ * `lastCallId`, that resume from the promise (X3). A rejection would last for all later users of a lock or a cache.
+ */
+export function createGuard(sessionId: number, lastCallId: number): () => void {
+  return host.runWithoutFunctionTracking(() => () => {
+    const { handler } = getContext();
+    if (handler.session.id !== sessionId || (handler.callId ?? 0) > lastCallId) return;
+    const description =
+      "Error: the call was cancelled, because it awaited a promise that rolled-back code had fulfilled";
+    cancelHandler(handler, description, false);
+  });
+}
+
+/** Follows the cancellation of the turn's handlers. */
+function guardPromisesOfTurn(session: Session): void {
+  if (session.unansweredCallCount === 0 && !session.operations?.size) return;
+  const guard = createGuard(session.id, maxBegunCallId);
+  // `findReachable` would count the variable of a loop as a reference.
+  host.getFulfilledPromises(0).forEach((promise) => {
+    if (!host.getPromiseCreator(promise)?.handler.isCancelled) host.guardPromise(promise, guard);
+  });
+  // A cancelled handler's own promise needs no guard if only the fields hold it, as with a lock that it has released.
+  const ownPromises = host.getFulfilledPromises(0);
+  if (ownPromises.length === 0) return;
+  const holders = [session.instance, session.turnSnapshot, session.gate, session.backgroundWork];
+  const flags = host.findReachable(ownPromises, holders as object[], MAX_COLLECTED_HEAP_BYTES);
+  for (const [index, promise] of ownPromises.entries()) if (flags[index]) host.guardPromise(promise, guard);
+}
+
+/** Guards the promises from outside the savepoint `savepointId` that were fulfilled inside it. */
+export function guardPromisesOfSavepoint(session: Session, savepointId: number, firstIndex: number): void {
+  const guard = createGuard(session.id, maxBegunCallId);
+  for (const promise of host.getFulfilledPromises(firstIndex))
+    if ((host.getPromiseCreator(promise)?.savepointId ?? 0) < savepointId) host.guardPromise(promise, guard);
+}
+
 export function recordDiscardedCode(session: Session): void {
   if (!session.hasDiscardedCode) host.reportDiscardedCode();
   session.hasDiscardedCode = true;
@@ -195,6 +237,9 @@ function cancelTurn(description: string, isCausedByOtherCall: (handler: Handler)
   const hasOtherCause = abortingHandler === undefined ? isCausedByOtherCall : isAbortedByOtherCall;
   for (const handler of turnHandlers)
     cancelHandler(handler, causes.get(handler) ?? description, hasOtherCause(handler));
+  const session = currentSession as Session;
+  if (host.getFulfillmentCount() > 0) guardPromisesOfTurn(session);
+  if (session.timers) loadModule("timers").markRolledBackTimers(0);
 }
 
 /** Follows a commit that the runtime has refused and rolled back, together with the turn's responses. */

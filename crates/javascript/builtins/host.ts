@@ -58,6 +58,17 @@ export interface Host {
   hasUnhandledRejections(): boolean;
   takeUnhandledRejections(): [reason: unknown, context: Context | undefined][];
 
+  // promise_guards.rs
+  getFulfillmentCount(): number;
+  /** Returns the live promises that the turn's code has fulfilled since `getFulfillmentCount` returned `firstIndex`. */
+  getFulfilledPromises(firstIndex: number): Promise<unknown>[];
+  /** `promise` must be pending, or from `getFulfilledPromises`. */
+  getPromiseCreator(promise: Promise<unknown>): Context | undefined;
+  getUnresolvedPromise(resolve: unknown): Promise<unknown> | undefined;
+  isNewPromise(promise: Promise<unknown>): boolean;
+  /** Makes a job that calls `guard` precede each reaction to the fulfillment of `promise`, in the reaction's context. */
+  guardPromise(promise: Promise<unknown>, guard: () => void): void;
+
   // direct_call.rs
   /** Returns `null` unless an untracked direct call is running, `undefined` for its constructor, and else its id. */
   takeDirectCall(): number | undefined | null;

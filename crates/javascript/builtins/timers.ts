@@ -2,6 +2,7 @@
 
 import { currentSession, currentTurnId, enqueueJob, getContext } from "./context.ts";
 import { isOperationBlocked } from "./gate.ts";
+import { createGuard } from "./handler.ts";
 import { host, RESOLVE_FUNCTION_CLASS_ID } from "./host.ts";
 import { cancelOperation, getSession, type Operation, rejectOnAbort, watchOperation } from "./session.ts";
 
@@ -16,6 +17,8 @@ export interface Timer extends Operation {
   operationId: number;
   /** Keeps the argument of `rejectOnAbort` alive. */
   reject?: Callback;
+  /** Whether rolled-back code has started it, with the resolve function of an earlier promise as its callback. */
+  isRolledBack?: boolean;
 }
 
 const MAX_DELAY_MS = 2 ** 31 - 1;
@@ -24,6 +27,8 @@ const MAX_DELAY_MS = 2 ** 31 - 1;
 const timersById = new Map<number, Timer>();
 let lastTimerId = 0;
 const clock = { turnId: -1, timeMs: 0 };
+/** The latest turn that has started a timer, and the id of its first one. */
+const startingTurn = { turnId: -1, firstTimerId: 0 };
 
 /** Returns the index of the first timer in `queue` that is due after `dueTimeMs`. */
 function findQueueIndex(queue: Timer[], dueTimeMs: number): number {
@@ -68,6 +73,9 @@ function fireFirstTimer(this: Timer): void {
   if (timer !== this) assignOperation(this, timer.operationId);
   removeTimer(timer);
   const { context, callback, parameters = [], intervalMs } = timer;
+  const rolledBackPromise = timer.isRolledBack && host.getUnresolvedPromise(callback);
+  // This guard also cancels later handlers, because restored fields may have offered them the pending promise.
+  if (rolledBackPromise) host.guardPromise(rolledBackPromise, createGuard(getSession().id, Infinity));
   // Resolving a promise runs no code of the timer's handler, and other handlers may share that promise.
   if (intervalMs === undefined && host.getClassId(callback) === RESOLVE_FUNCTION_CLASS_ID)
     return void callback(...parameters);
@@ -91,8 +99,29 @@ function startTimer(callback: Callback, delay: unknown, parameters: unknown[], r
     dueTimeMs: 0,
     operationId: 0,
   };
+  if (startingTurn.turnId !== currentTurnId) {
+    startingTurn.turnId = currentTurnId;
+    startingTurn.firstTimerId = lastTimerId;
+  }
   scheduleTimer(timer, delayMs);
   return lastTimerId;
+}
+
+/**
+ * Follows the rollback of the savepoint `savepointId`, or of the turn if that is 0. A timer that resolves a new promise
+ * is only a delay. One that resolves an earlier promise may report the writes that are now undone.
+ */
+export function markRolledBackTimers(savepointId: number): void {
+  if (startingTurn.turnId !== currentTurnId) return;
+  for (let id = startingTurn.firstTimerId; id <= lastTimerId; id++) {
+    const timer = timersById.get(id);
+    if (timer === undefined) continue;
+    if (timer.context.savepointId < savepointId && !timer.context.handler.isCancelled) continue;
+    const promise = host.getUnresolvedPromise(timer.callback);
+    if (promise === undefined) continue;
+    if (!host.isNewPromise(promise) || (host.getPromiseCreator(promise)?.savepointId ?? 0) < savepointId)
+      timer.isRolledBack = true;
+  }
 }
 
 export function setTimeout(callback: Callback, delayMs?: number, ...parameters: unknown[]): number {

@@ -9,8 +9,8 @@ import {
   type Handler,
   setContext,
 } from "./context.ts";
-import { cancelHandler, failTurn, turnFailures } from "./handler.ts";
-import { host } from "./host.ts";
+import { cancelHandler, failTurn, guardPromisesOfSavepoint, turnFailures } from "./handler.ts";
+import { host, loadModule } from "./host.ts";
 import type { Session } from "./session.ts";
 import { undoChanges, undoLog } from "./undo-log.ts";
 
@@ -21,6 +21,7 @@ interface Savepoint {
   firstWriteIndex: number;
   firstJobIndex: number;
   firstUndoIndex: number;
+  firstFulfillmentIndex: number;
   /** The handlers with code that began outside the savepoint and resumed inside it. */
   resumedHandlers: Set<Handler> | undefined;
 }
@@ -50,6 +51,7 @@ export function beginSavepoint(session: Session): Savepoint {
     firstWriteIndex: attributeWrites(),
     firstJobIndex: host.getEnqueuedJobCount(),
     firstUndoIndex: undoLog.length,
+    firstFulfillmentIndex: host.getFulfillmentCount(),
     resumedHandlers: undefined,
   };
   host.beginSavepoint();
@@ -86,6 +88,9 @@ function cancelResumedHandlers(savepoint: Savepoint): void {
       callId !== undefined && callId !== handler.callId,
     );
   }
+  if (host.getFulfillmentCount() > savepoint.firstFulfillmentIndex)
+    guardPromisesOfSavepoint(session, savepoint.id, savepoint.firstFulfillmentIndex);
+  if (session.timers) loadModule("timers").markRolledBackTimers(savepoint.id);
 }
 
 /** Records that a job of `context` runs inside `savepoint`. */

@@ -8,7 +8,7 @@ use rquickjs::function::IntoArgs;
 use rquickjs::{ArrayBuffer, FromJs, Object, Result, qjs};
 use serde_json::json;
 
-use crate::host::{DirectCall, FetchOutput, clear_async_context};
+use crate::host::{DirectCall, FetchOutput, clear_async_context, clear_fulfilled_promises};
 use crate::plain_json::parse_plain_arguments;
 use crate::raw::{Kind, OwnedValue, RawAtom, RawContext, RawResult, RawValue, StoredValue, ValueList};
 
@@ -144,6 +144,7 @@ impl Dispatcher {
         event: Event<'_>,
         was_idle: bool,
     ) -> Result<bool> {
+        clear_fulfilled_promises(context);
         if let Event::Call { call_id, method, arguments: json } = event {
             let mut arguments = ValueList::new(context);
             if parse_plain_arguments(context, json, &mut arguments) {

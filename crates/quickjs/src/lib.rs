@@ -109,6 +109,29 @@ unsafe extern "C" {
         includes_aggregates: bool,
     ) -> JSValue;
 
+    /// Empties the list of [`JS_GetFulfilledPromises`], and resets [`JS_GetFulfillmentCount`].
+    pub fn JS_ClearFulfilledPromises(context: *mut JSContext);
+
+    /// Returns the number of promises that were added to the list of [`JS_GetFulfilledPromises`].
+    pub fn JS_GetFulfillmentCount(context: *mut JSContext) -> u32;
+
+    /// Returns an array of the live, unguarded promises that code with an async context has fulfilled since
+    /// [`JS_GetFulfillmentCount`] was `first_index`. It omits a [new](JS_IsNewPromise) one that the same context has created.
+    pub fn JS_GetFulfilledPromises(context: *mut JSContext, first_index: u32) -> JSValue;
+
+    /// Returns the async context that has created `promise`, which must be pending or from [`JS_GetFulfilledPromises`].
+    pub fn JS_GetPromiseCreator(promise: JSValue) -> JSValue;
+
+    /// Returns the promise of `resolve_function`, or `undefined` if that is no resolve function or would have no effect.
+    pub fn JS_GetUnresolvedPromise(resolve_function: JSValue) -> JSValue;
+
+    /// Returns whether `promise` was created since the last [`JS_ResetUnresolvedPromiseCount`].
+    pub fn JS_IsNewPromise(context: *mut JSContext, promise: JSValue) -> bool;
+
+    /// From now on, a job that calls `guard` precedes each job for the fulfillment of `promise`, with the same async
+    /// context. A promise that [`JS_RestoreObjectGraph`] makes pending again loses its guard.
+    pub fn JS_GuardPromise(context: *mut JSContext, promise: JSValue, guard: JSValue);
+
     /// [`JS_HasNewFunctions`] ignores what is created while `is_paused` is set. Returns the previous setting.
     pub fn JS_PauseFunctionTracking(context: *mut JSContext, is_paused: bool) -> bool;
 

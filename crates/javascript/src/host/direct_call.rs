@@ -85,6 +85,8 @@ impl<'a> DirectCall<'a> {
             with_scope(begin_constructor);
             instance = exports.create_instance.borrow(context).call([self.session])?;
             if needs_tracking(async_context) {
+                // Only the session may refer to the instance when `findReachable` runs.
+                drop(instance);
                 let arguments = [
                     context.create_number(self.call_id.0 as f64),
                     context.create_string(self.method)?,
@@ -171,7 +173,7 @@ fn needs_tracking(async_context: RawValue<'_>) -> bool {
     let is_untracked = |scope: &mut Scope<'_>| {
         scope.direct_call.is_some() && scope.rejections.is_empty() && !scope.has_failed()
     };
-    // Besides the runtime and `DirectCall::run`, each job and promise reaction of the code has a reference.
+    // Besides the runtime and `DirectCall::run`, each job, promise reaction and pending promise of the code has a reference.
     // SAFETY: the context is alive, and `async_context` is an object.
     with_scope(is_untracked) != Some(true)
         || unsafe {

@@ -218,3 +218,110 @@ async fn call_after_a_rollback_waits_for_the_work_in_progress_and_reaches_a_new_
     assert!(results[0].is_ok() && results[1].is_err());
     assert_eq!(results[2], Ok(json!([0, ["waited"]])));
 }
+
+/// `flush` inserts each entry, and runs `REPLY` for it.
+const BATCH: &str = "entries = [];
+    enqueue() { return new Promise((resolve) => this.entries.push({ resolve })); }
+    flush() {
+      const { entries } = this;
+      this.entries = [];
+      for (const { resolve } of entries) { this.append('entry'); REPLY; }
+    }
+    async awaitAtOnce() { await this.enqueue(); }
+    async awaitLater() { const saved = this.enqueue(); await this.second.promise; await saved; }
+    async returnLater() { const saved = this.enqueue(); await this.second.promise; return saved; }
+    async awaitFieldLater() { this.saved = this.enqueue(); await this.second.promise; await this.saved; }
+    async awaitAfterTimer() { const saved = this.enqueue(); await this.second.promise; await scheduler.wait(5); await saved; }";
+
+/// Statements that call `flush` and roll it back. A change in an earlier turn keeps the fields from being restored.
+const FAILED_FLUSHES: [&str; 4] = [
+    "this.flush(); throw new Error('failure')",
+    "this.count = 1; await scheduler.wait(1); this.flush(); throw new Error('failure')",
+    "this.flush(); return 'x'.repeat(33 << 20)",
+    "try { this.ctx.storage.transactionSync(() => { this.flush(); throw 1; }); } catch {}",
+];
+
+async fn assert_calls_fail_with_their_flush(reply: &str, methods: &[&str]) {
+    for method in methods {
+        for flush in FAILED_FLUSHES.into_iter().chain(["this.flush()"]) {
+            let batch = BATCH.replace("REPLY", reply);
+            let host = start_class(&format!(
+                "{HELPERS} {batch} async run() {{ {flush}; }}
+                 async resolveAfterFlush() {{ await scheduler.wait(200); this.second.resolve(); this.flush(); }}"
+            ));
+            let methods = [method, "waitForSecond", "resolveAfterFlush", "run"];
+            let results = join_all(methods.map(|method| call_method(&host, "a", method))).await;
+            let log = call_method(&host, "a", "readLog").await.unwrap();
+            let description = format!("{method}, {reply}, {flush}: {results:?}, {log}");
+            match &results[0] {
+                Ok(_) => assert_eq!(log, json!(["entry", "second"]), "{description}"),
+                Err(error) => {
+                    assert_ne!(flush, "this.flush()", "{description}");
+                    assert_contains(&error.message, "cancelled");
+                }
+            }
+            assert!(results[1].is_ok() && results[2].is_ok(), "{description}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn timer_of_rolled_back_code_does_not_confirm_a_write() {
+    for reply in ["setTimeout(resolve, 0, 'saved')", "setTimeout(resolve, 0, { then: (resume) => resume() })"]
+    {
+        assert_calls_fail_with_their_flush(reply, &["awaitAtOnce", "awaitLater"]).await;
+    }
+}
+
+#[tokio::test]
+async fn later_await_of_a_promise_from_rolled_back_code_does_not_confirm_a_write() {
+    let methods = ["awaitLater", "returnLater", "awaitFieldLater", "awaitAfterTimer"];
+    assert_calls_fail_with_their_flush("resolve('saved')", &methods).await;
+}
+
+#[tokio::test]
+async fn shared_promise_of_the_call_whose_flush_is_rolled_back_does_not_confirm_a_write() {
+    for reply in ["resolve()", "setTimeout(resolve)"] {
+        let host = start_class(&format!(
+            "{HELPERS} async run() {{
+               const {{ resolve }} = (this.batch = Promise.withResolvers());
+               await this.first.promise;
+               this.batch = undefined; this.append('entry'); {reply}; throw new Error('failure');
+             }}
+             async add() {{
+               const saved = this.batch.promise;
+               setTimeout(this.first.resolve); await scheduler.wait(50); await saved;
+             }}"
+        ));
+        assert!(run_methods(&host, &["run", "add"]).await.iter().all(Option::is_some), "{reply}");
+    }
+}
+
+#[tokio::test]
+async fn own_lock_cache_and_delay_of_a_rolled_back_call_stay_usable() {
+    for (failing_statement, waiting_statement) in [
+        (
+            "await this.runLocked(async () => { await scheduler.wait(1); this.fail(); })",
+            "await this.runLocked(() => {})",
+        ),
+        ("await (this.cache = scheduler.wait(1).then(() => 1)); this.fail()", "await this.cache"),
+        ("await (Test.cache = scheduler.wait(1)); this.fail()", "await Test.cache"),
+        ("Test.delay = scheduler.wait(100); this.fail()", "await Test.delay"),
+        ("Test.delay = scheduler.wait(100); await scheduler.wait(1); this.fail()", "await Test.delay"),
+    ] {
+        let host = start_class(&format!(
+            "tail = Promise.resolve();
+             async runLocked(callback) {{
+               const previous = this.tail;
+               let release;
+               this.tail = new Promise((resolve) => (release = resolve));
+               await previous;
+               try {{ await callback(); }} finally {{ release(); }}
+             }}
+             fail() {{ Test.hasFailed = true; this.append(1); throw new Error('failure'); }}
+             async wait() {{ while (!Test.hasFailed) await scheduler.wait(5); {waiting_statement}; }}
+             async run() {{ {failing_statement}; }}"
+        ));
+        assert_eq!(run_methods(&host, &["wait", "run"]).await, [None, Some(Unknown)], "{failing_statement}");
+    }
+}
