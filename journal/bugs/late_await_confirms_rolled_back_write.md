@@ -11,7 +11,8 @@
   - One that a cancelled handler has created earlier and that only the fields hold, such as a lock or a cache. A search of the heap tells it from a batch's shared promise, which a waiting call's variable holds.
 - **Rejected:** A rejection would last: a module-level cache would fail every entity, and a caller of a lock would throw before it releases its own promise.
   Cancelling only the promise's creator misses the other calls that share it.
-- **Costs:** A promise takes 48 more bytes. A constructor or method that leaves a promise pending runs as a tracked turn. A rollback beside other work runs a garbage collection if a cancelled handler's own
+- **Costs:** A promise takes 48 more bytes. A loop of 50,000 calls of an empty async method took 165 to 170 ms instead of 143 to 146 ms (medians, development build, with other changes of the built-ins).
+  A constructor or method that leaves a promise pending runs as a tracked turn. A rollback beside other work runs a garbage collection if a cancelled handler's own
   fulfilled promise is alive. If a module-level variable holds that promise, or the heap is over 8 MiB, it is guarded, so a call in progress that later takes such a lock is cancelled.
 - **Unchanged:** A call that learns of the write from a field or a shared object, also from a cancelled call's own promise in a field, [reads the rolled-back change](rolled_back_field_fails_waiting_calls.md).
 - **Test:** `later_await_of_a_promise_from_rolled_back_code_does_not_confirm_a_write`, `shared_promise_of_the_call_whose_flush_is_rolled_back_does_not_confirm_a_write`,
