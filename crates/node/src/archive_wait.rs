@@ -149,10 +149,14 @@ impl PendingLogs<'_> {
         self.ages.keys().filter_map(|&log_id| self.archive.get_known_log_manifest(log_id)).collect()
     }
 
-    /// The writers that do not answer `query_archive_lag`.
-    async fn find_outdated_writers(&self) -> Result<Vec<(LogId, NodeInstance)>, ArchiveError> {
+    /// The writers that `query_archive_lag` may not reach, because they or a coordinator do not answer it.
+    async fn find_outdated_writers(
+        &self,
+        min_coordinator_version: ProtocolVersion,
+    ) -> Result<Vec<(LogId, NodeInstance)>, ArchiveError> {
         let reads = stream::iter(self.list_manifests()).map(async |log| {
-            let version = read_boot_version(self.archive, &log.writer).await?;
+            let version =
+                read_boot_version(self.archive, &log.writer).await?.min(Some(min_coordinator_version));
             Ok((version < Some(ProtocolVersion::V3)).then(|| (log.log_id, log.writer.clone())))
         });
         let writers = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
@@ -190,10 +194,12 @@ impl PendingLogs<'_> {
         tasks: &TaskScope,
         timeout: Duration,
     ) -> Result<bool, ArchiveError> {
-        let Some((network, node_ids)) = connect_to_coordinators(self.archive, config, tasks).await? else {
+        let Some(Coordinators { network, node_ids, min_version }) =
+            connect_to_coordinators(self.archive, config, tasks).await?
+        else {
             return Ok(false);
         };
-        let (archive, outdated_writers) = (self.archive, self.find_outdated_writers().await?);
+        let (archive, outdated_writers) = (self.archive, self.find_outdated_writers(min_version).await?);
         let has_reached_node = Cell::new(false);
         let selected_ids = RefCell::new(BTreeSet::new());
         let is_selected = |node_id: &NodeId| selected_ids.borrow().contains(node_id);
@@ -326,35 +332,42 @@ async fn match_lags_to_logs(
     join_all(checks).await.into_iter().flatten().collect()
 }
 
+struct Coordinators {
+    network: Arc<TcpNetwork>,
+    node_ids: Vec<NodeId>,
+    min_version: ProtocolVersion,
+}
+
 async fn connect_to_coordinators(
     archive: &Archive,
     config: &NodeConfig,
     tasks: &TaskScope,
-) -> Result<Option<(Arc<TcpNetwork>, Vec<NodeId>)>, ArchiveError> {
+) -> Result<Option<Coordinators>, ArchiveError> {
     let coordinators = read_coordinator_addresses(archive, usize::MAX).await?;
     let node_ids = Vec::from_iter(coordinators.iter().map(|(node_id, _)| node_id.clone()));
-    let Some(boot_id) = find_recorded_boot_id(archive, &node_ids).await? else { return Ok(None) };
+    // A new boot id would need a put. One that is already recorded shows as well that this process reads the bucket.
+    // It has the highest protocol version, since nodes refuse a version below the cluster's.
+    let boots = list_recorded_boots(archive, &node_ids).await?;
+    let Some((&(min_version, _), &(_, boot_id))) = boots.first().zip(boots.last()) else { return Ok(None) };
     // A configuration without the cluster secret must not prevent an export.
     let Ok(network) = start_probe_network(archive, &config.security, boot_id, tasks) else { return Ok(None) };
     for (node_id, address) in coordinators {
         network.set_address(&node_id, address);
     }
-    Ok(Some((network, node_ids)))
+    Ok(Some(Coordinators { network, node_ids, min_version }))
 }
 
-/// A new boot id would need a put. One that is already recorded shows as well that this process reads the bucket. This
-/// returns the one with the highest protocol version among `node_ids`, since nodes refuse a version below the cluster's.
-async fn find_recorded_boot_id(
+async fn list_recorded_boots(
     archive: &Archive,
     node_ids: &[NodeId],
-) -> Result<Option<BootId>, ArchiveError> {
+) -> Result<BTreeSet<(ProtocolVersion, BootId)>, ArchiveError> {
     let reads = stream::iter(node_ids).map(async |node_id| {
         let Some(boot_id) = read_registered_boot_id(archive, node_id).await? else { return Ok(None) };
         let instance = NodeInstance { node_id: node_id.clone(), boot_id };
         Ok(read_boot_version(archive, &instance).await?.map(|version| (version, boot_id)))
     });
     let records = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
-    Ok(records.into_iter().flatten().max().map(|(_, boot_id)| boot_id))
+    Ok(records.into_iter().flatten().collect())
 }
 
 #[cfg(test)]
@@ -388,6 +401,24 @@ mod tests {
             let matched = match_lags_to_logs(&archive, &[(LOG_ID, writer.clone())], &lags).await;
             assert_eq!(matched.len(), expected_count, "boot_id {boot_id}, log_ids {log_ids:?}");
         }
+    }
+
+    #[tokio::test]
+    async fn an_upgraded_writer_is_sampled_while_a_coordinator_is_outdated() {
+        let (archive, writer) = (create_archive(), NodeInstance { node_id: "a".into(), boot_id: BootId(7) });
+        pindb_cluster::record_boot(&archive, &writer).await.unwrap();
+        archive
+            .create_log_manifest(LogManifest::new(LOG_ID, writer.clone(), Vec::new(), 1000))
+            .await
+            .unwrap();
+        let logs = PendingLogs {
+            archive: &archive,
+            start_time: Instant::now(),
+            ages: [(LOG_ID, None)].into(),
+            has_reached_node: false,
+        };
+        assert_eq!(logs.find_outdated_writers(ProtocolVersion::V3).await.unwrap(), []);
+        assert_eq!(logs.find_outdated_writers(ProtocolVersion::V2).await.unwrap(), [(LOG_ID, writer)]);
     }
 
     /// Waits for one log. `get_reply` receives a coordinator's id and the elapsed time. Also returns the duration.

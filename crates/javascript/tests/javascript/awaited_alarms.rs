@@ -41,7 +41,7 @@ async fn interrupt_handler(host: &TestHost, interruption: Interruption) {
             host.runtime.set_application(load_class("ping() {}", &Default::default()));
             call_method(host, "a", "ping").await.unwrap();
         }
-        Interruption::Move => drop(host.runtime.close_partition(TEST_PARTITION).await.unwrap()),
+        Interruption::Move => host.runtime.close_partition(TEST_PARTITION).await.unwrap(),
         Interruption::Sql => drop(host.run_sql("Test", "a", "INSERT INTO log VALUES (1)").await.unwrap()),
     }
 }
