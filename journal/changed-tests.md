@@ -1,7 +1,7 @@
 # Changed tests
 
 A model that had written none of these changes compared each existing test with its form in 0.3.0 (41b6844). Tests that only gained
-cases, assertions or helpers, or followed a changed signature, are as strict as before and are not listed. The check covers the commits up to d95cc0a.
+cases, assertions or helpers, or followed a changed signature, are as strict as before and are not listed. The first check covers the commits up to d95cc0a.
 
 ## Changes since 0.3.0
 
@@ -130,18 +130,47 @@ not run the other tests. The last three verdicts are from another model that had
 | The tests of exports in erasure.rs | They install a file of plain SQLite instead of importing it, and the R-tree's remnant is written by hand. | As strict for exports, and stricter for an R-tree that pindb has written. They no longer pass through an import. |
 | `a_slow_log_refuses_large_commits_that_it_cannot_confirm_in_time`, `a_growing_backlog_of_first_calls_is_refused_before_any_expires`, `a_large_write_after_a_deletion_commits` | No longer expected failures, with the same bodies | Stricter. |
 | `two_calls_that_cancel_each_other_both_finish`, `a_damaged_segment_expires_with_the_later_ones`, `random_transactions_give_the_index_of_plain_sqlite` | Their bodies are shared with new inputs. | Stricter: the former inputs and seeds remain. |
-| The simulation | It can store replicas and damage manifests. | As strict: the former seeds draw the same faults. They run without replicas, which only the 30 new seeds have. |
+| The simulation | It can store replicas and damage manifests. | As strict: the former seeds draw the same faults. |
 | The cases `backup_omits_writes_of_silent_nodes` and `write_is_acknowledged_within_one_site` | Renamed, and narrowed to what is open | Allowed: both former versions pass. |
 | The cases `copies_starve_concurrent_uploads`, `damaged_manifest_is_unrecoverable`, `export_of_restored_database_is_refused`, `failover_forgets_key_of_read`, `first_format_version_is_refused`, `four_node_site_confirms_own_wrong_clock`, `indirect_job_is_not_applied_and_runs_twice`, `irreversible_change_fails_waiting_calls`, `isolated_site_reports_relay_drained`, `large_body_waits_for_paused_node`, `listing_shows_alarm_time_zero`, `long_durable_calls_cancel_each_other`, `long_poll_keeps_failing_batch`, `long_poll_keeps_invalidated_cache`, `long_poll_keeps_stale_id_counter`, `lost_pragma_still_deletes_child_rows`, `reads_create_entity_after_keyed_read`, `restarting_owner_fails_unkeyed_calls`, `rtree_keeps_deleted_entry` and `stale_instance_blocks_callback` | Deleted | Allowed: each passes unchanged, and each fix has a test. |
 | The cases `dot_name_fails_migrate` and `interrupted_init_blocks_rerun` | Deleted | Allowed: both pass unchanged, and have a test. That of the first checks only the client's path, and does not run `pindb migrate`. |
 | The case `writes_continue_within_one_site` | It destroys the site and recovers the entity, and has a control. | Stricter. It no longer fails the object store; `the_other_site_recovers_every_write_of_an_isolated_site` tests that. |
 | The case `shutdown_drops_debounced_reply` | Deleted | Not run, because the build preceded its fix. `replies_that_await_the_timer_of_a_later_call_precede_the_close_frame_of_a_forwarding_node` replaces it, and the tests that share its helpers are as strict. |
-| The case `missing_segment_is_reported_as_bug` | Deleted, and restored after this verdict | **Weaker.** It still fails unchanged, because it required another code and the fix adds a reason instead. Its replacement is a unit test of the error's conversion, so no test deletes a segment and expects `damaged_data` from a node. |
+| The case `missing_segment_is_reported_as_bug` | Deleted, and restored after this verdict | **Weaker.** It still fails unchanged, because it required another code and the fix adds a reason instead. Its replacement is a unit test of the error's conversion, so no test deleted a segment and expected `damaged_data` from a node. `a_missing_segment_stops_the_change_feed_with_damaged_data_until_it_is_put_back` now does. |
 | `failover_keeps_the_key_of_a_call_whose_function_another_entity_has_run` | It opens a SQL transaction first. | As strict: `BEGIN` makes the remaining race deterministic. |
 | `later_call_reads_no_change_and_only_an_irreversible_one_fails_waiting_calls` | A cleared timer counts as a reversible change. | Stricter. |
 | `instance_with_stale_fields_accepts_the_callback_of_its_entity_call`, in stale_callbacks.rs | Restored | Stricter than the test that was judged weaker above, but it has only one host. |
 
 `instance_with_stale_fields_accepts_a_callback_from_another_node`, in tests/entity_runtime.rs, now covers that callback across nodes.
+
+## Changes after e8602416
+
+A model that had not written them read each change up to e52c3c24. It ran the deleted or renamed cases once on a release build of 798fb404, except the one
+whose fix came later, and did not run the other tests.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The eight earlier tests in remote_members.rs | None, but they omit `set_has_remote_relays(true)`, which a node with a remote relay now calls. | **Weaker.** They no longer test a node's configuration. Three fail in it by their author's account, since they allow 100 ms for the last writes. [The recorded cost](bugs/write_is_acknowledged_within_one_site.md) justifies their counterparts, which keep 1,200 and 2,400 ms, leave the last 500 ms of load unchecked, and raise 100 ms to 350 ms. Nothing justifies it for the other five, such as `a_remote_and_a_local_relay_can_fail_with_the_object_store`. |
+| `MemorySource` | It forgets a cleared key store at once, and accepts a gap before a store's reset. | The gap follows the new format, and an entity's sequences must still be consecutive. Forgetting at once is **weaker**: the real archive keeps the empty entry until a full compaction, and no test on this model has that state any more. |
+| `an_expired_key_store_leaves_no_index_entry`, `count_pages_after_scan` | The first must pass, and the second counts an absent store as 0 pages. | As strict about the clearing. The model alone removes the entry, so the fix's test is the archive's `cleared_key_stores_leave_the_index_and_the_object_store`. |
+| `a_failover_right_after_a_deletion_keeps_the_keys_with_a_short_retention` | It must pass, and 50 ms pass before the history is deleted. | The test was wrong, since a history of 60 s cannot expire in no time. Stricter otherwise: it checks the retry on two owners. [The remaining limit](bugs/failover_after_deletion_forgets_keys.md) has no expected failure. |
+| The archive's `Model` and `assert_contents` | They write key stores, and accept that a cleared one is absent. | As strict: entities draw the same values, and a cleared store with pages still fails. |
+| `a_drain_waits_for_a_call_within_its_partition_and_repeats_the_requests_for_the_owner` | None, but its call now [postpones the move](bugs/planned_move_ends_long_call.md). | **Weaker.** Its exports, forks and imports used to meet a partition that drained for up to 3 s. The drain now begins when the call ends, so at most their last round meets it. |
+| `stall_move` in tests/handover.rs | Work under `waitUntil` holds the drain open, instead of an unanswered call. | As strict for its four tests: the same 8 s, faults and assertions, and the transfer must still commit. Its check of a response during the drain is gone, since such a call now precedes the drain. |
+| `splitting_host_answers_no_read_until_every_host_has_replied_to_end_split_reads` | Replaced by `splitting_host_answers_reads_without_another_host_until_a_child_is_claimed` | As strict for every release: it had required the outage, and a read after a child's write must still be refused. Weaker for earlier development builds, which is [a recorded cost](bugs/dead_host_stops_reads_of_split.md). |
+| `bug_05_every_copy_is_corrupt_in_the_middle` | It inverts a byte of a sector without padding, and asserts three reported corruptions. | [The test was wrong](bugs/simulation_omits_replicas.md), since its fault could miss the data. Stricter: the seeds, waits and assertions remain, and the random faults still invert any byte. |
+| The simulation's named scenarios and random seeds | Each runs without and with replicas. | Stricter: the former runs remain, except that both `seed_replays_exactly` run only with replicas. The mutations' random seeds are unchanged. |
+| The two tests that stop a recovery or a move at each step | A step counts if either of those runs has it. | Stricter in the steps that they stop. Their minimums of 8 steps and 5 puts now bind only the longer run. |
+| `cluster_recovers_after_an_overload_of_all_nodes` and all other fleet tests | They run with replicas, after [a fix](bugs/replicas_exceed_request_limit.md). The ignored expected failure is deleted. | Stricter: the limits, jitter and seeds are unchanged. No fleet runs without replicas, as during an upgrade, but the other simulation does. |
+| `callback_starts_after_the_other_calls_of_its_turn` | Replaced by `no_acknowledged_update_of_a_key_is_lost` and two expected failures in block_conflicts.rs | Stricter: 300 programs on both base classes must lose no update, and each expected failure names its result. One of two calls may fail, which is [a recorded cost](bugs/block_admits_call_of_same_turn.md) and a known issue. |
+| The other three tests that moved from event_blocks.rs | The two expected failures name their result, and two inputs became a test that must pass. | Stricter. The one dropped input, a `DurableObject`, had never run. |
+| `a_client_with_a_lost_pragma_reads_the_value_that_it_assigned` | Four spellings, and a second client | Stricter. |
+| `a_superseded_node_starts_again_only_after_its_successor_has_stopped`, the clients' scripted nodes, the replication tests' selector | Shared helpers, and options whose defaults give the former behavior | As strict. |
+| The cases `dead_host_stops_reads_of_split`, `failed_script_ends_foreign_keys_pragma`, `large_body_waits_behind_load_balancer`, `large_key_store_keeps_results`, `large_results_serialize_new_name`, `lazy_kv_list_exceeds_cpu_limit`, `pragma_function_clears_lost_pragma`, `reserved_json_key_fails_sql_request` and `stale_instance_blocks_timer_callback` | Deleted | Allowed: each passes unchanged, and each fix has a test. |
+| The case `writes_continue_within_one_site` | Deleted | Allowed: it passes unchanged. Only the protocol's tests now destroy a site and recover its writes; tests/site_loss.rs checks that real nodes wait for the archive. |
+| The case `planned_move_ends_long_call` | Now `shutdown_ends_long_call`, with SIGTERM and seven nodes | Allowed: the former version passes. |
+| The case `deleted_group_manifest_is_not_repaired` | Deleted | Not run, because the build preceded its fix; it passed for the fix's author. group_manifests.rs replaces it, with 15 s instead of 20 s, and compares the bytes. |
+| The case `cached_function_interrupts_moved_calls` | None, but its calls now postpone the move. | As strict: the retries still get `call_interrupted`. The first attempts now pass their deadline instead. |
 
 ## Earlier changes
 
@@ -169,5 +198,5 @@ A further model that had not written them read the next three changes, and ran n
 | Test | Change | Verdict |
 |---|---|---|
 | `commands_report_each_kind_of_damaged_object` | After a failure, its wait for the claims no longer counts the logs' epoch records. | As strict, with the same assertions. |
-| `cluster_recovers_after_an_overload_of_all_nodes` | After it [failed with replicas](bugs/replicas_exceed_request_limit.md), all fleet tests run without them again. | As strict as at 7e6366f, but **weaker than with replicas, and not justified**: the test was right, and its expected failure is ignored. The request rate needs a fix, and the tests need replicas. |
-| Three tests in event_blocks.rs | Expected failures, since [their fix was undone](bugs/block_admits_call_of_same_turn.md) | **Weaker:** any failed comparison satisfies them, and their later inputs do not run. Undoing the fix is justified. |
+| `cluster_recovers_after_an_overload_of_all_nodes` | After it [failed with replicas](bugs/replicas_exceed_request_limit.md), all fleet tests ran without them again. | Weaker, and not justified, since the test was right. [Repaired](#changes-after-e8602416) by a fix of the request rate. |
+| Three tests in event_blocks.rs | Expected failures, since [their fix was undone](bugs/block_admits_call_of_same_turn.md) | Weaker: any failed comparison satisfied them, and their later inputs did not run. Undoing the fix is justified. [Repaired](#changes-after-e8602416) in block_conflicts.rs. |

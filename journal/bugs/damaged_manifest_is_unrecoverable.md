@@ -18,7 +18,7 @@
   patched to write records and replicas, a lost host's entities were served after 0.80 to 0.88 s instead of 0.72 to 0.82 s (three seeds).
 - **Simulation:** `pindb-simulation --manifest-damage --seed 1000 --count 300` overwrote 19,537 manifests beside the other faults, without a violation. Nodes
   restored the exact bytes of 7,739. The simulation put 8,796 back after 3 s; it does not count how many of those no node had read.
-  The other scenarios of both simulations write neither progress records nor replicas. With both patched in, 117 of 119 passed.
+  The other scenarios of both simulations wrote neither progress records nor replicas, [as they now do](simulation_omits_replicas.md). With both patched in, 117 of 119 passed.
   `cluster_recovers_after_an_overload_of_all_nodes` made 21.7 requests per node and second, above its limit of 20. In
   `bug_05_every_copy_is_corrupt_in_the_middle`, only two of the three random corruptions hit a relay's frames, so the recovery did not block.
 - **Limit:** Segments, layers and the other manifests have no replica. Against a V3 build from before this fix, which drops the flag, only the records guard a repair.

@@ -9,5 +9,5 @@
 - **Cost:** By the timers, the copy starts after about 6 s, against 0.3 s in 0.3.0: a silent connection is kept for 2 s, and a handshake has 3 s.
   A link whose queue exceeds 3 s can cause a needless copy.
 - **Rejected:** Taking another node's prompt ping as proof of a free link. The socket buffer of the uploading connection delays only its own pings.
-- **Fixed later:** [Through a load balancer the handshake succeeds](large_body_waits_behind_load_balancer.md).
+- **Fixed later, in part:** [Through a load balancer the handshake succeeds](large_body_waits_behind_load_balancer.md).
 - **Test:** `a_large_body_is_copied_once_its_node_fails_a_handshake`, in all three clients.
