@@ -8,6 +8,7 @@ use reqwest::Method;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::non_finite_floats::encode_json;
 use crate::request::Request;
 use crate::routes::RouteKey;
 use crate::{Client, Error, Idempotency, RequestOptions, SqlResponse, Statement, StatementResult};
@@ -109,7 +110,7 @@ impl Entity {
         arguments: impl Serialize,
         options: &RequestOptions,
     ) -> Result<CallResponse<T>, Error> {
-        let body = serde_json::to_vec(&arguments).map_err(Error::invalid_request)?;
+        let body = encode_json(&arguments).map_err(Error::invalid_request)?;
         let body = if body == b"null" { b"[]".to_vec() } else { body };
         self.send(Method::POST, &["call/", &encode_name(method)?].concat(), Some(body), options).await
     }

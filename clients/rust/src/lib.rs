@@ -23,6 +23,7 @@ mod literal_values;
 mod name_resolver;
 mod network;
 mod node;
+mod non_finite_floats;
 mod pings;
 mod raw_json;
 mod readiness;

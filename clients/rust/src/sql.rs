@@ -6,6 +6,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
 use serde_json::{Value, json};
 
 use crate::Error;
+use crate::non_finite_floats::serialize_float;
 
 /// A value of one of SQLite's five storage classes.
 #[derive(Clone, Debug, PartialEq)]
@@ -22,10 +23,8 @@ impl Serialize for SqlValue {
         match self {
             Self::Null => serializer.serialize_unit(),
             Self::Integer(value) => serializer.serialize_i64(*value),
-            Self::Real(value) if value.is_finite() => serializer.serialize_f64(*value),
-            Self::Real(f64::INFINITY) => json!({"$float": "Infinity"}).serialize(serializer),
-            Self::Real(f64::NEG_INFINITY) => json!({"$float": "-Infinity"}).serialize(serializer),
-            Self::Real(_) => Err(ser::Error::custom("SQLite cannot store NaN")),
+            Self::Real(value) if value.is_nan() => Err(ser::Error::custom("SQLite cannot store NaN")),
+            Self::Real(value) => serialize_float(*value, serializer),
             Self::Text(value) => serializer.serialize_str(value),
             Self::Blob(value) => json!({"$base64": STANDARD.encode(value)}).serialize(serializer),
         }

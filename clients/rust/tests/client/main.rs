@@ -1,5 +1,6 @@
 //! The client against scripted nodes.
 
+mod arguments;
 mod connections;
 mod retries;
 mod routing;

@@ -45,6 +45,8 @@ pub enum Reply {
     PageAfterCancellation,
     /// An empty page of the change feed, whose cursor is the request's `limit`.
     Page,
+    /// Succeeds with the text of the request's body.
+    Echo,
     /// A 504 whose `Retry-After` rules out a retry.
     FinalTimeout,
     None,
@@ -136,6 +138,9 @@ impl ScriptedNode {
             }
             Reply::Page => create_page(serde_json::from_slice::<Value>(&body).unwrap()["limit"].to_string())
                 .into_response(),
+            Reply::Echo => {
+                Json(json!({"result": str::from_utf8(&body).unwrap(), "sequence": 1})).into_response()
+            }
             Reply::FinalTimeout => (StatusCode::GATEWAY_TIMEOUT, [("retry-after", "1000")]).into_response(),
             Reply::None => {
                 let (sender, _receiver) = oneshot::channel();
