@@ -7,7 +7,11 @@ import { createInvalidRequestError } from "./error.ts";
 
 const BASE64_CHUNK_LENGTH = 2 ** 16;
 
-function encodeValue(_key: string, value: unknown): unknown {
+function hasToJsonMethod(value: unknown): value is { toJSON(): unknown } {
+  return typeof value === "object" && typeof (value as { toJSON?: unknown } | null)?.toJSON === "function";
+}
+
+function encodeValue(key: string, value: unknown): unknown {
   if (value instanceof ArrayBuffer) return { $base64: base64.encode(new Uint8Array(value)) };
   if (ArrayBuffer.isView(value)) {
     return { $base64: base64.encode(new Uint8Array(value.buffer, value.byteOffset, value.byteLength)) };
@@ -16,7 +20,8 @@ function encodeValue(_key: string, value: unknown): unknown {
   if (value instanceof Map || value instanceof Set) {
     throw new TypeError(`JSON cannot represent ${String(value)}`);
   }
-  return value;
+  // lossless-json does not pass the result of `toJSON` to this function.
+  return hasToJsonMethod(value) ? encodeValue(key, value.toJSON()) : value;
 }
 
 /** An entity receives a long integer literal as a bigint, so a number of that size gets an exponent. */
