@@ -231,6 +231,20 @@ fn an_export_has_no_delete_marker_of_an_index_with_one_segment() {
     }
 }
 
+/// FTS3 takes any table named `<table>_stat` for its own, and reads its settings there after it has written leaves.
+#[test]
+fn an_export_keeps_a_user_table_that_has_the_name_of_an_fts3_statistics_table() {
+    let entity = install_plain_database(&format!(
+        "CREATE TABLE search_stat (body); INSERT INTO search_stat VALUES ('kept');
+         CREATE VIRTUAL TABLE search USING fts3(body);
+         INSERT INTO search VALUES ('live'), ('{MARKER}'); DELETE FROM search WHERE rowid = 2"
+    ));
+    let image = read_export(&entity, "");
+    assert_eq!(count_matches(&image, MARKER), 0);
+    assert_eq!(query_text(&image, "SELECT group_concat(body) FROM search_stat"), "kept");
+    assert_eq!(query_text(&image, "SELECT group_concat(body) FROM search WHERE search MATCH 'li*'"), "live");
+}
+
 #[test]
 fn an_export_has_no_deleted_row_id() {
     // The factors give rowids of nine and eight bytes, and rowids of which only the negative ones are long.
