@@ -5,5 +5,5 @@
 - **Cause:** The error skips the last pragma, so the flag of that token and library is set.
 - **Fix:** A request whose last assignment is an `ON` in a failed or skipped step does not set the flag. A flag that was set stays set, and a
   cascading `DROP TABLE` is refused for 10 minutes. The check does not span requests.
-- **Cost:** The script's own connection lost its protection, which [a later fix](failed_script_ends_foreign_keys_pragma.md) restored.
+- **Cost:** The script's own connection lost its protection, which [a later fix](failed_script_ends_foreign_keys_pragma.md) partly restored.
 - **Test:** `a_failed_script_that_ends_with_foreign_keys_on_refuses_only_a_later_drop` in crates/runtime/tests/runtime/sql_differential.rs.

@@ -135,11 +135,45 @@ test("a failed script leaves foreign keys off for its own connection", async () 
   assert.deepEqual(failed.prepare("PRAGMA foreign_keys").all(), [{ foreign_keys: 0 }]);
   other.exec("DELETE FROM parents WHERE id = 1");
   failed.exec("DELETE FROM parents WHERE id = 2");
-  assert.throws(() => failed.exec("DELETE FROM parents"), /action of children/);
   assert.deepEqual(await readChildren(), [[2], [3]]);
   failed.exec("PRAGMA foreign_keys = ON");
   failed.exec("DELETE FROM parents");
   assert.deepEqual(await readChildren(), [[2]]);
+});
+
+test("a write after a failed script does not block another connection's cascades", async () => {
+  const insert = "INSERT INTO parents VALUES (4)";
+  for (const [name, statements] of Object.entries({
+    autocommit: [insert],
+    commit: ["BEGIN", insert, "COMMIT"],
+    rollback: ["BEGIN", insert, "ROLLBACK"],
+    "in-transaction": ["BEGIN"],
+  })) {
+    const entity = `Account/write-after-script-${name}`;
+    const { failed, other } = await failScript(entity);
+    for (const sql of statements) failed.exec(sql);
+    if (name === "in-transaction") {
+      const script =
+        "COMMIT; PRAGMA foreign_keys = OFF; ALTER TABLE parents ADD id; PRAGMA foreign_keys = ON";
+      assert.throws(() => failed.exec(script), /duplicate column name/);
+    }
+    other.exec("DELETE FROM parents");
+    assert.deepEqual(await cluster.selectRows(entity, "SELECT id FROM children"), [], name);
+  }
+});
+
+test("a foreign key pragma after a failed script is recorded", async () => {
+  const { failed } = await failScript("Account/pragma-after-script");
+  failed.exec("PRAGMA foreign_keys = OFF; INSERT INTO parents VALUES (4)");
+  assert.throws(() => failed.exec("DELETE FROM parents"), /action of children/);
+});
+
+test("a stream that closes with foreign keys off is recorded after another connection's pragma", async () => {
+  const { failed, other } = await failScript("Account/interleaved-pragmas");
+  failed.pragma("foreign_keys = OFF");
+  other.exec("PRAGMA foreign_keys = ON");
+  failed.exec("INSERT INTO parents VALUES (4)");
+  assert.throws(() => failed.exec("DELETE FROM parents"), /action of children/);
 });
 
 test("the stream of a failed script does not expire", async () => {

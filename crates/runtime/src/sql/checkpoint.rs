@@ -23,12 +23,15 @@ pub(super) struct Checkpoint {
     /// The entity's sequence after the latest of them.
     pub sequence: Sequence,
     pub connection_state: ConnectionState,
+    /// Whether foreign keys are off because a script has failed before its `PRAGMA foreign_keys = ON`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_private_pragma: bool,
 }
 
 impl Default for Checkpoint {
     fn default() -> Self {
         let connection_state = ConnectionState::with_private_counters();
-        Self { request_count: 0, sequence: Sequence::default(), connection_state }
+        Self { request_count: 0, sequence: Sequence::default(), connection_state, has_private_pragma: false }
     }
 }
 

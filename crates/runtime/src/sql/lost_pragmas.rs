@@ -5,13 +5,14 @@
 //! which is set while that client's latest `PRAGMA foreign_keys` is `OFF`.
 //!
 //! libSQL's Rust client keeps its baton only if a request of the pipeline fails. So after a failed script, the stream
-//! stays open with foreign keys off, and the flag is set only if that connection goes on.
+//! stays open with foreign keys off, until a request without an error closes it. Neither request sets the flag.
 
 use std::hash::Hash;
 
 use pindb_storage::{ActionRefusal, find_last_foreign_keys_value, tokenize_sql};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_128_with_seed};
 
+use super::checkpoint::Checkpoint;
 use super::stream_runner::StreamRunner;
 use super::{SqlCommand, SqlStep, SqlStreamRequest};
 use crate::CallError;
@@ -119,11 +120,12 @@ impl StreamRunner<'_, '_> {
 
     /// Follows the last step of a request, outside a transaction. `is_refused` means that the request has only
     /// turned foreign keys off, and gets an error for that. Returns whether it has failed the request's `Close` step,
-    /// so that the stream stays open.
+    /// so that the stream stays open. Updates `checkpoint.has_private_pragma`.
     pub fn store_lost_pragma(
         &mut self,
         client: StreamClient,
         request: &SqlStreamRequest,
+        checkpoint: &mut Checkpoint,
         is_closing: bool,
         is_refused: bool,
     ) -> Result<bool, CallError> {
@@ -150,16 +152,17 @@ impl StreamRunner<'_, '_> {
         // `executescript` of the Python package `libsql` hides the refusal.
         let may_rely_on_pragma = !is_refused || is_connection;
         // A script that ends with `ON` means its `OFF` for no other connection, even if one of its statements fails.
-        let is_private = (is_connection && !has_new_pragma) || self.has_skipped_enabling_pragma(steps);
+        let is_inherited = checkpoint.has_private_pragma && !has_new_pragma;
+        let is_private = is_inherited || self.has_skipped_enabling_pragma(steps);
+        checkpoint.has_private_pragma = is_off && is_private;
         // After a failed `Close` the library does not update its autocommit state, so that must not have changed.
         let close_error = (self.results.iter().flatten().find_map(|result| result.as_ref().err()))
             .filter(|_| {
                 is_losing_pragma && is_private && !was_set && !is_refused && !request.is_in_transaction
             })
             .cloned();
-        let is_protected_by_stream = is_private && (!is_losing_pragma || close_error.is_some());
-        let is_set = is_off && (was_set || (may_rely_on_pragma && !is_protected_by_stream));
-        if is_off || was_set {
+        let is_set = is_off && (was_set || (may_rely_on_pragma && !is_private));
+        if (is_off || was_set) && !is_inherited {
             write_flag(&mut self.store, client.flag_key, is_set, || self.responder.claim())?;
         }
         self.store.session.set_connection_state(connection_state);

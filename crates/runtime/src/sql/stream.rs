@@ -169,7 +169,7 @@ impl EntityState {
             }
             None => (check_baton(slot, request, self.get_stored().metadata.sequence)?, Vec::new(), 0, 0),
         };
-        let (has_checkpoint, checkpoint) = (checkpoint.is_some(), checkpoint.unwrap_or_default());
+        let (has_checkpoint, mut checkpoint) = (checkpoint.is_some(), checkpoint.unwrap_or_default());
         // A client keeps its baton after an error, so only a successful ROLLBACK lets it use the stream again.
         let is_transaction_lost = is_in_transaction && self.exclusive_work.is_none();
         if is_transaction_lost && !starts_with_rollback(&request.steps) {
@@ -232,7 +232,8 @@ impl EntityState {
                 && runner.store.get_sequence() == initial_sequence
                 && runner.refuse_unused_foreign_key_pragma(&request.steps);
             result = client.map_or(Ok(()), |client| {
-                has_close_failed = runner.store_lost_pragma(client, request, is_closing, is_refused)?;
+                has_close_failed =
+                    runner.store_lost_pragma(client, request, &mut checkpoint, is_closing, is_refused)?;
                 Ok(())
             });
         }
@@ -263,7 +264,8 @@ impl EntityState {
             let connection_state = store.session.get_connection_state();
             // The stream then continues under a new id. Its client expects no baton, so that one must not expire.
             let request_count = if has_close_failed { 0 } else { request_count };
-            results[0] = Some(Ok(Checkpoint { request_count, sequence, connection_state }.to_step_output()));
+            let checkpoint = Checkpoint { request_count, sequence, connection_state, ..checkpoint };
+            results[0] = Some(Ok(checkpoint.to_step_output()));
         }
 
         let is_in_transaction = transaction.is_open();
