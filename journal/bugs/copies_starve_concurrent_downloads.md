@@ -5,7 +5,7 @@
   regression from 0.3.0.
 - **Cause:** An attempt whose response was queued behind others counted as overdue after 3 s. Its copy went over a new connection, and took
   a share of the link.
-- **Fix:** If the connection has received over 64 KiB since the attempt was sent and is still receiving, the client first sends a ping. Its
+- **Fix:** If the connection has received over 64 KiB ([later 4 KiB](copies_starve_late_downloads.md)) since the attempt was sent and is still receiving, the client first sends a ping. Its
   answer waits in the same queue, so only a prompt one allows the copy. All three clients have the rule.
 - **Rejected:** Counting any data on the connection as progress. A busy client would then never copy a call that its node has lost.
 - **Cost:** On a busy connection, a copy starts about 0.1 s later. While the link stays saturated, or the client or node is too busy to

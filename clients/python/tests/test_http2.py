@@ -29,6 +29,7 @@ class Call:
     stream_id: int
     headers: dict[Any, Any]
     body: bytes = b""
+    is_reset: bool = False
 
     def send_response(self, status: int, body: object) -> None:
         self.connection.send_headers(self.stream_id, [(":status", str(status))])
@@ -50,8 +51,10 @@ class ScriptedNode:
     is_silent: bool = False
     # As behind a TCP load balancer, these stay silent while new connections are served.
     paused_connections: list[H2Connection] = field(default_factory=list)
-    # Whether each connection writes at most 100 kB/s.
-    has_slow_output: bool = False
+    # How long each connection waits after it has written up to 10 kB.
+    output_pause_seconds: float = 0
+    # For each ping, how many body bytes the latest call had at that time.
+    ping_offsets: list[int] = field(default_factory=list)
     # These are read at 160 KiB/s.
     slow_connections: list[H2Connection] = field(default_factory=list)
 
@@ -66,6 +69,11 @@ def echo_arguments(call: Call) -> None:
 def refuse_with(status: int, **fields: object) -> Handler:
     error = {"code": "scripted", "message": "", "outcome": "not_applied", **fields}
     return lambda call: call.send_response(status, {"error": error})
+
+
+async def wait_until(predicate: Callable[[], bool]) -> None:
+    while not predicate():
+        await asyncio.sleep(0.01)
 
 
 def run_in_event_loop(test: Callable[Parameters, Coroutine[None, None, None]]) -> Callable[Parameters, None]:
@@ -106,12 +114,16 @@ async def start_node(
                         connection.acknowledge_received_data(event.flow_controlled_length, event.stream_id)
                     elif isinstance(event, events.StreamEnded):
                         handle_request(calls[event.stream_id])
+                    elif isinstance(event, events.StreamReset):
+                        calls[event.stream_id].is_reset = True
+                    elif isinstance(event, events.PingReceived) and calls:
+                        node.ping_offsets.append(len(calls[max(calls)].body))
                 if not node.is_silent and connection not in node.paused_connections:
                     output = connection.data_to_send()
                     for start in range(0, len(output), 10_000):
                         writer.write(output[start : start + 10_000])
-                        if node.has_slow_output:
-                            await asyncio.sleep(0.1)
+                        if node.output_pause_seconds:
+                            await asyncio.sleep(node.output_pause_seconds)
                 if connection in node.slow_connections:
                     await asyncio.sleep(len(data) / (160 * 1024))
 
@@ -388,6 +400,33 @@ async def test_a_large_body_is_copied_from_a_paused_node_behind_a_load_balancer(
         assert await asyncio.wait_for(entity.call("upload", "x" * 2_000_000), 30) == 7
 
 
+@pytest.mark.xfail(raises=asyncio.TimeoutError, strict=True, reason="a known issue in the README")
+@run_in_event_loop
+async def test_a_large_body_is_copied_from_a_node_that_pauses_after_the_upload() -> None:
+    def pause_first_call(call: Call) -> None:
+        if len(node.calls) == 1:
+            node.paused_connections.append(call.connection)
+        call.send_response(200, {"result": 7, "sequence": 1})
+
+    async with (
+        start_node(pause_first_call) as node,
+        node.create_client(timeout_seconds=3600, attempt_timeout_seconds=1) as client,
+    ):
+        await asyncio.wait_for(client.get_entity("Flight", "a").call("upload", "x" * 2_000_000), 6)
+
+
+@run_in_event_loop
+async def test_no_ping_is_written_inside_a_body_that_fits_the_window() -> None:
+    def send_result(call: Call) -> None:
+        call.send_response(200, {"result": 7, "sequence": 1})
+
+    async with start_node(send_result, extra_window_bytes=2**24) as node, node.create_client() as client:
+        entity = client.get_entity("Flight", "a")
+        await entity.call("connect")
+        await entity.call("upload", "x" * 1_000_000)
+    assert [offset for offset in node.ping_offsets if 1000 < offset < 1_000_000] == []
+
+
 def send_padded_result(call: Call) -> None:
     call.send_response(200, {"result": "x" * 40_000, "sequence": 1})
 
@@ -400,10 +439,38 @@ async def test_a_response_that_is_queued_behind_others_is_not_copied() -> None:
     ):
         entity = client.get_entity("Flight", "a")
         await entity.call("connect")
-        node.has_slow_output = True
+        node.output_pause_seconds = 0.1
         # The responses take 6 s.
         await asyncio.gather(*[entity.call("download") for _ in range(15)])
     assert len(node.calls) == 16
+
+
+@run_in_event_loop
+async def test_a_queued_response_is_not_copied_on_a_link_of_17_kb_per_second() -> None:
+    async with (
+        start_node(send_padded_result) as node,
+        node.create_client(attempt_timeout_seconds=3) as client,
+    ):
+        entity = client.get_entity("Flight", "a")
+        await entity.call("connect")
+        node.output_pause_seconds = 0.6
+        await asyncio.gather(*[entity.call("download") for _ in range(3)])
+    assert len(node.calls) == 4
+
+
+@run_in_event_loop
+async def test_a_backlog_cancels_the_copies_that_were_sent_before_it() -> None:
+    async with start_node(lambda _: None) as node, node.create_client(attempt_timeout_seconds=2) as client:
+        entity = client.get_entity("Flight", "a")
+        tasks = [asyncio.create_task(entity.call("download")) for _ in range(20)]
+        await asyncio.wait_for(wait_until(lambda: len(node.calls) >= 40), 20)
+        # The responses take 8 s. The answer to the next ping flushes them.
+        node.output_pause_seconds = 0.1
+        for call in node.calls[:20]:
+            send_padded_result(call)
+        await asyncio.wait_for(wait_until(lambda: all(copy.is_reset for copy in node.calls[20:40])), 20)
+        assert not all(task.done() for task in tasks)
+        await asyncio.gather(*tasks)
 
 
 @run_in_event_loop

@@ -119,6 +119,8 @@ pub(crate) struct QueueProbe {
     pings: Arc<Mutex<Pings>>,
     /// What the connection had received when the attempt was sent.
     initial_bytes: u64,
+    /// The same at the latest call of `confirm_backlog`.
+    checked_bytes: u64,
 }
 
 impl QueueProbe {
@@ -131,6 +133,19 @@ impl QueueProbe {
         is_receiving && self.pings.lock().probe_backlog()
     }
 
+    /// Returns whether over `min_bytes` have arrived since the previous call, and have delayed a ping.
+    pub fn confirm_backlog(&mut self, min_bytes: usize) -> bool {
+        let activity = self.activity.lock();
+        let (byte_count, receive_time) = (activity.received_bytes - self.checked_bytes, activity.quiet_since);
+        drop(activity);
+        self.checked_bytes += byte_count;
+        byte_count > min_bytes as u64
+            && self.probe_backlog(min_bytes)
+            && receive_time
+                .and_then(|time| self.pings.lock().get_delayed_ping_time(time))
+                .is_some_and(|time| time.elapsed() < MAX_SILENCE)
+    }
+
     /// Returns the time after which no upload explains the server's silence, if that is known.
     pub fn get_silence_deadline(&self) -> Option<Instant> {
         let ping_time = self.pings.lock().get_undelayed_ping_time()?;
@@ -141,7 +156,12 @@ impl QueueProbe {
 impl Connection {
     pub fn create_queue_probe(&self) -> QueueProbe {
         let initial_bytes = self.activity.lock().received_bytes;
-        QueueProbe { activity: self.activity.clone(), pings: self.pings.clone(), initial_bytes }
+        QueueProbe {
+            activity: self.activity.clone(),
+            pings: self.pings.clone(),
+            initial_bytes,
+            checked_bytes: initial_bytes,
+        }
     }
 
     /// Fails with the outcome `not_applied` if the server has stopped accepting streams. `record_progress` gets the

@@ -356,6 +356,7 @@ impl<'a> Delivery<'a> {
         }
         if now >= self.lookup_time {
             self.lookup_time = now + MIN_LOOKUP_INTERVAL.max((now - self.start_time) / 4);
+            self.cancel_copies_of_queued_attempt();
             let prefers_standby = now - self.start_time < MAX_STANDBY_LOOKUP_AGE;
             self.routed_entity.inspect(|entity| entity.look_for_successor(prefers_standby));
         }
@@ -367,6 +368,15 @@ impl<'a> Delivery<'a> {
             attempt.node.reconnect_if_due();
         }
         Ok(())
+    }
+
+    /// A backlog can start after the copies were sent. Their responses would take a share of its link.
+    fn cancel_copies_of_queued_attempt(&mut self) {
+        let [attempt, _, ..] = &self.attempts[..] else { return };
+        let is_stalled = attempt.is_stalled(self.find_route(&self.shared.routes.read()));
+        if !is_stalled && attempt.times.progress.lock().confirm_backlog() {
+            self.cancel_attempts(1, |copy| copy.get_received_bytes() == 0);
+        }
     }
 
     fn copy_overdue_attempt(&mut self, now: Instant) {

@@ -37,6 +37,8 @@ const MAX_SMALL_BODY_BYTES: usize = 4 << 10;
 /// Copies of a larger request or response would take a slow link from the attempt that is transferring it.
 pub(crate) const MAX_SMALL_TRANSFER_BYTES: usize = 64 << 10;
 const MAX_DOWNLOAD_PAUSE: Duration = Duration::from_secs(2);
+/// A connection that has received more than this carries responses, and not only answers to pings.
+const MIN_BACKLOG_BYTES: usize = 4 << 10;
 
 #[derive(Default)]
 pub(crate) struct Progress {
@@ -54,7 +56,12 @@ pub(crate) struct Progress {
 impl Progress {
     /// Returns whether the response may be queued behind others that its connection is receiving.
     pub fn probe_backlog(&self) -> bool {
-        self.queue_probe.as_ref().is_some_and(|probe| probe.probe_backlog(MAX_SMALL_TRANSFER_BYTES))
+        self.queue_probe.as_ref().is_some_and(|probe| probe.probe_backlog(MIN_BACKLOG_BYTES))
+    }
+
+    /// Returns whether responses have arrived since the previous call, and have delayed a ping.
+    pub fn confirm_backlog(&mut self) -> bool {
+        self.queue_probe.as_mut().is_some_and(|probe| probe.confirm_backlog(MIN_BACKLOG_BYTES))
     }
 
     fn record_part(&mut self, byte_count: usize) {

@@ -25,6 +25,7 @@ pub(crate) struct Pings {
     may_have_queued_upload: bool,
     unanswered_ping: Option<UnansweredPing>,
     prompt_answer_time: Option<Instant>,
+    late_answer_time: Option<Instant>,
 }
 
 impl Pings {
@@ -35,6 +36,7 @@ impl Pings {
             may_have_queued_upload: false,
             unanswered_ping: None,
             prompt_answer_time: None,
+            late_answer_time: None,
         }
     }
 
@@ -61,12 +63,23 @@ impl Pings {
     }
 
     pub fn poll_answer(&mut self, context: &mut Context<'_>) {
-        if let Some(ping) = self.unanswered_ping.take_if(|_| self.ping_pong.poll_pong(context).is_ready())
-            && ping.send_time.elapsed() <= self.timeout
-        {
+        let Some(ping) = self.unanswered_ping.take_if(|_| self.ping_pong.poll_pong(context).is_ready())
+        else {
+            return;
+        };
+        if ping.send_time.elapsed() <= self.timeout {
             self.may_have_queued_upload &= ping.has_later_upload;
             self.prompt_answer_time = Some(Instant::now());
+        } else {
+            self.late_answer_time = Some(Instant::now());
         }
+    }
+
+    /// Returns when data last arrived after the timeout of a ping, given the time of the latest data.
+    pub fn get_delayed_ping_time(&self, receive_time: Instant) -> Option<Instant> {
+        let is_delayed =
+            self.unanswered_ping.as_ref().is_some_and(|ping| receive_time > ping.send_time + self.timeout);
+        is_delayed.then_some(receive_time).or(self.late_answer_time)
     }
 
     /// Returns whether the server's output may be queued, and sends a ping if no recent one has told.

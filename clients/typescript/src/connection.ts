@@ -12,8 +12,8 @@ export interface Connection {
   readonly streamLimit: number;
   /** The default of `ClientConfig.maxConcurrentAttempts`. */
   readonly defaultMaxConcurrentAttempts: number;
-  /** When the server last showed that it reads the connection. Absent without pings. */
-  readonly progressTime?: number;
+  /** When `sendUploadPing` was called. It is infinite if anything has arrived since. */
+  readonly uploadPingTime?: number;
   /** Absent if responses cannot queue behind each other. */
   readonly receivedBytes?: number;
   /**
@@ -26,6 +26,10 @@ export interface Connection {
     handleResult: ResultHandler,
     recordProgress: (byteCount: number) => void,
   ): () => void;
+  /** Sends a ping ahead of an upload. Pings inside it stall it while the server's output is full. */
+  sendUploadPing?(): void;
+  /** Returns whether data has recently arrived after the timeout of a ping from `probeBacklog`. */
+  hasDelayedPing?(): boolean;
   /** Returns whether the server's output may be queued, and sends a ping if no recent one has told. */
   probeBacklog?(): boolean;
   /** Reports that an attempt has had no response for `attemptTimeoutMs`. */

@@ -219,6 +219,7 @@ export class Delivery {
       if (now >= this.#resumeTime) this.#resumeSending();
       if (now >= this.#lookupTime) {
         this.#lookupTime = now + Math.max(MIN_LOOKUP_INTERVAL_MS, (now - this.#request.startTime) / 4);
+        this.#cancelCopiesOfQueuedAttempt();
         const prefersStandby = now - this.#request.startTime < MAX_STANDBY_LOOKUP_AGE_MS;
         if (this.#table)
           this.#transport.discovery.lookForSuccessor(this.#table, this.#request.target, prefersStandby);
@@ -246,6 +247,13 @@ export class Delivery {
   #cancelRetry(): void {
     if (this.#tokenWaiter)
       this.#transport.retryBudget.removeWaiter(this.#request.target.path, this.#tokenWaiter);
+  }
+
+  /** A backlog can start after the copies were sent. Their responses would take a share of its link. */
+  #cancelCopiesOfQueuedAttempt(): void {
+    if (this.#attempts.length < 2 || isStalled(this.#attempts[0], this.#findRoute())) return;
+    if (this.#attempts[0].confirmBacklog())
+      this.#cancelAttempts((attempt, index) => index > 0 && attempt.receivedBytes === 0);
   }
 
   #copyOverdueAttempt(now: number): void {

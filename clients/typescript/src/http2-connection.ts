@@ -25,7 +25,6 @@ import {
   Setting,
 } from "./http2-frames.ts";
 import type { Request } from "./request.ts";
-import { PROGRESS_PING_INTERVAL_BYTES } from "./uploads.ts";
 
 const PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n";
 const DEFAULT_WINDOW_BYTES = 65_535;
@@ -44,8 +43,6 @@ const EMPTY_BUFFER: Buffer = Buffer.alloc(0);
 /** For this long, a prompt answer to a ping shows that the server's output is not queued. */
 const PROMPT_ANSWER_LIFETIME_MS = 1000;
 const BACKLOG_PAYLOAD = Buffer.from("backlog?");
-const PROGRESS_PAYLOAD = Buffer.from("progress");
-const PROGRESS_ANSWER = Buffer.from([0, 0, 8, FrameType.PING, Flag.ACK, 0, 0, 0, 0, ...PROGRESS_PAYLOAD]);
 
 interface Stream {
   id: number;
@@ -60,12 +57,6 @@ interface Stream {
   chunks: Buffer[];
 }
 
-function hasOnlyProgressAnswers(data: Buffer): boolean {
-  for (let offset = 0; offset < data.length; offset += PROGRESS_ANSWER.length)
-    if (!PROGRESS_ANSWER.equals(data.subarray(offset, offset + PROGRESS_ANSWER.length))) return false;
-  return true;
-}
-
 function appendBytes(head: Buffer, tail: Buffer): Buffer {
   return head.length === 0 ? tail : Buffer.concat([head, tail]);
 }
@@ -75,7 +66,7 @@ class Http2Connection implements Connection {
   /** Applies if the server states no limit. */
   streamLimit = 4096;
   readonly defaultMaxConcurrentAttempts = Infinity;
-  progressTime = 0;
+  uploadPingTime = Infinity;
   receivedBytes = 0;
   readonly #url: string;
   readonly #listener: ConnectionListener;
@@ -91,9 +82,9 @@ class Http2Connection implements Connection {
   #sendWindow = DEFAULT_WINDOW_BYTES;
   #initialStreamWindow = DEFAULT_WINDOW_BYTES;
   #unacknowledgedBytes = 0;
-  #bytesSinceProgressPing = 0;
   #backlogPingTime: number | undefined;
   #promptAnswerTime = -Infinity;
+  #delayedPingTime = -Infinity;
   #unparsedBytes = EMPTY_BUFFER;
   #headerBlock = EMPTY_BUFFER;
   #headerFlags = 0;
@@ -162,6 +153,15 @@ class Http2Connection implements Connection {
     return () => this.#removeStream(stream, true);
   }
 
+  sendUploadPing(): void {
+    this.uploadPingTime = performance.now();
+    this.#writer.writeFrame(FrameType.PING, 0, 0, Buffer.alloc(8));
+  }
+
+  hasDelayedPing(): boolean {
+    return performance.now() - this.#delayedPingTime < MAX_SILENCE_MS;
+  }
+
   probeBacklog(): boolean {
     const now = performance.now();
     const isReceiving = now - this.#activityTime < MAX_SILENCE_MS;
@@ -212,11 +212,6 @@ class Http2Connection implements Connection {
       stream.unsentBody = isLast ? EMPTY_BUFFER : body.subarray(length);
       stream.windowOffset -= length;
       this.#sendWindow -= length;
-      this.#bytesSinceProgressPing += length;
-      if (this.#bytesSinceProgressPing >= PROGRESS_PING_INTERVAL_BYTES) {
-        this.#bytesSinceProgressPing = 0;
-        this.#writer.writeFrame(FrameType.PING, 0, 0, PROGRESS_PAYLOAD);
-      }
     }
   }
 
@@ -246,11 +241,11 @@ class Http2Connection implements Connection {
   }
 
   #handleData(data: Buffer): void {
-    this.progressTime = performance.now();
-    // Such answers leave the connection silent, so that new requests do not queue behind its upload.
-    if (this.#unparsedBytes.length === 0 && hasOnlyProgressAnswers(data)) return;
-    this.#activityTime = this.progressTime;
+    this.#activityTime = performance.now();
+    this.uploadPingTime = Infinity;
     this.receivedBytes += data.length;
+    if (this.#activityTime - (this.#backlogPingTime ?? Infinity) > this.#pingTimeoutMs)
+      this.#delayedPingTime = this.#activityTime;
     if (this.#liveness !== "responsive") {
       if (this.#liveness === "silent") this.#listener.onReady(this);
       this.#liveness = "responsive";

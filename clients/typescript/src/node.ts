@@ -15,6 +15,8 @@ const MIN_CONNECTION_AGE_MS = 1000;
 /** Copies of a larger request or response would take a slow link from the attempt that is transferring it. */
 const MAX_SMALL_TRANSFER_BYTES = 64 * 1024;
 const MAX_DOWNLOAD_PAUSE_MS = 2000;
+/** A connection that has received more than this carries responses, and not only answers to pings. */
+const MIN_BACKLOG_BYTES = 4 * 1024;
 
 function removeOutcomeHeader(request: Request): Request {
   return { ...request, headers: request.headers.filter(([name]) => name !== "pindb-outcome") };
@@ -54,6 +56,8 @@ export class Attempt {
   #connection: Connection | undefined;
   /** What the connection had received when the attempt was sent. */
   #initialConnectionBytes = 0;
+  /** The same at the latest call of `confirmBacklog`. */
+  #checkedConnectionBytes = 0;
 
   /** `handleDownload` follows each further part of a large response. */
   constructor(node: Node, request: Request, handleResult: ResultHandler, handleDownload?: () => void) {
@@ -77,10 +81,10 @@ export class Attempt {
     let uploadTimeMs = this.node.uploads.estimateTimeMs();
     if (this.#uploadBytes > MAX_SMALL_TRANSFER_BYTES)
       uploadTimeMs = Math.max(uploadTimeMs, this.#uploadBytes / MIN_UPLOAD_BYTES_PER_MS);
-    const progressTime = Math.max(this.sendTime, this.#connection?.progressTime ?? Infinity);
+    const pingTime = Math.max(this.sendTime, this.#connection?.uploadPingTime ?? Infinity);
     return Math.min(
       this.sendTime + Math.min(uploadTimeMs, ((this.#request.deadline - this.sendTime) * 2) / 3),
-      progressTime + this.node.uploads.estimateSilenceMs(),
+      pingTime + this.node.uploads.estimateSilenceMs(),
     );
   }
 
@@ -94,12 +98,21 @@ export class Attempt {
   /** Returns whether the response may be queued behind others that its connection is receiving. */
   probeBacklog(): boolean {
     const byteCount = (this.#connection?.receivedBytes ?? 0) - this.#initialConnectionBytes;
-    return byteCount > MAX_SMALL_TRANSFER_BYTES && this.#connection?.probeBacklog?.() === true;
+    return byteCount > MIN_BACKLOG_BYTES && this.#connection?.probeBacklog?.() === true;
+  }
+
+  /** Returns whether responses have arrived since the previous call, and have delayed a ping. */
+  confirmBacklog(): boolean {
+    const byteCount = (this.#connection?.receivedBytes ?? 0) - this.#checkedConnectionBytes;
+    this.#checkedConnectionBytes += byteCount;
+    return (
+      byteCount > MIN_BACKLOG_BYTES && this.probeBacklog() && this.#connection?.hasDelayedPing?.() === true
+    );
   }
 
   send(connection: Connection): void {
     this.#connection = connection;
-    this.#initialConnectionBytes = connection.receivedBytes ?? 0;
+    this.#initialConnectionBytes = this.#checkedConnectionBytes = connection.receivedBytes ?? 0;
     this.sendTime = performance.now();
     const remainingMs = this.#request.deadline - this.sendTime;
     this.#uploadBytes = countUploadBytes(this.#request.body);

@@ -5,9 +5,8 @@ import type { Connection } from "./connection.ts";
 const MAX_SMALL_BODY_BYTES = 4 * 1024;
 /** Buffers hide an upload's progress and delay the pings behind it, so an upload gets its time at this rate. */
 export const MIN_UPLOAD_BYTES_PER_MS = (32 * 1024) / 1000;
-/** An HTTP/2 connection sends a ping after each part of this size, whose answer shows the uploads' progress. */
-export const PROGRESS_PING_INTERVAL_BYTES = 32 * 1024;
 const MAX_QUEUE_DELAY_MS = 3000;
+const QUEUE_DELAY_MS_PER_CONNECTION = 1000;
 
 /** Returns 0 for a small body. */
 export function countUploadBytes(body = ""): number {
@@ -21,7 +20,9 @@ export class Uploads {
   readonly #uploadCounts = new Map<Connection, number>();
   #bytesPerMs = MIN_UPLOAD_BYTES_PER_MS;
 
+  /** Call this before the body is written. */
   addUpload(connection: Connection, bodyBytes: number): void {
+    if (!this.#uploadCounts.has(connection)) connection.sendUploadPing?.();
     this.#pendingBytes += bodyBytes;
     this.#uploadCounts.set(connection, (this.#uploadCounts.get(connection) ?? 0) + 1);
   }
@@ -33,10 +34,9 @@ export class Uploads {
     else this.#uploadCounts.delete(connection);
   }
 
-  /** Returns the longest time between two answers to pings, if the connections share the link evenly. */
+  /** Returns the longest delay of a ping that no upload of its own connection precedes. */
   estimateSilenceMs(): number {
-    const partMs = PROGRESS_PING_INTERVAL_BYTES / MIN_UPLOAD_BYTES_PER_MS;
-    return MAX_QUEUE_DELAY_MS + partMs * this.#uploadCounts.size;
+    return MAX_QUEUE_DELAY_MS + QUEUE_DELAY_MS_PER_CONNECTION * this.#uploadCounts.size;
   }
 
   /** The estimate uses half of the rate that the latest successful upload has proved. */

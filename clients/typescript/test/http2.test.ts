@@ -334,12 +334,15 @@ test(
   },
 );
 
-/** Replaces the pipe from `source` to `destination` by one that carries 160 kB/s. */
-function pipeSlowly(source: Socket, destination: Socket): void {
+/** Replaces the pipe from `source` to `destination` by one that carries `bytesPerMs`. */
+function pipeSlowly(source: Socket, destination: Socket, bytesPerMs = 160): void {
   const forwardData = async (): Promise<void> => {
     for await (const data of source.unpipe().removeAllListeners("data") as AsyncIterable<Buffer>) {
-      destination.write(data);
-      await setTimeout(data.length / 160);
+      for (let offset = 0; offset < data.length; offset += 400 * bytesPerMs) {
+        const part = data.subarray(offset, offset + 400 * bytesPerMs);
+        destination.write(part);
+        await setTimeout(part.length / bytesPerMs);
+      }
     }
   };
   forwardData().catch(() => destination.destroy());
@@ -356,6 +359,45 @@ test("a response that is queued behind others is not copied", async (context) =>
   // The responses take 12 s, and the last one starts after 5 s.
   await Promise.all(Array.from({ length: 50 }, () => entity.call("download")));
   assert.equal(node.calls.length, 51);
+});
+
+test("a queued response is not copied on a link of 16 kB/s", async (context) => {
+  const node = await startNode(context, (stream) =>
+    respond(stream, 200, { result: "x".repeat(10_000), sequence: 1 }),
+  );
+  const entity = createClient(node, { attemptTimeoutMs: 3000 }).getEntity("Flight", "a");
+  await entity.call("connect");
+  pipeSlowly(node.links[0].serverSocket, node.links[0].clientSocket, 16);
+  await Promise.all(Array.from({ length: 8 }, () => entity.call("download")));
+  assert.equal(node.calls.length, 9);
+});
+
+test("a backlog cancels the copies that were sent before it", async (context) => {
+  const streams: ServerHttp2Stream[] = [];
+  const node = await startNode(context, (stream) => streams.push(stream.resume()));
+  const entity = createClient(node, { attemptTimeoutMs: 2000 }).getEntity("Flight", "a");
+  const calls = Promise.all(Array.from({ length: 30 }, () => entity.call("download")));
+  while (streams.length < 60) await Promise.race([calls, setTimeout(10)]);
+  const cancellations = Promise.all(streams.slice(30).map((copy) => once(copy, "close")));
+  // The responses take 7 s.
+  pipeSlowly(node.links[0].serverSocket, node.links[0].clientSocket);
+  for (const stream of streams.slice(0, 30)) sendPaddedResult(stream, {});
+  assert.equal(await Promise.race([cancellations.then(() => "copies"), calls.then(() => "calls")]), "copies");
+  await calls;
+});
+
+test("no ping is written inside a body that fits the window", async (context) => {
+  const node = await startNode(context, succeedAfterUpload, { settings: { initialWindowSize: 2 ** 24 } });
+  const entity = createClient(node).getEntity("Flight", "a");
+  await entity.call("connect");
+  const chunks: Buffer[] = [];
+  node.links[0].clientSocket.on("data", (data: Buffer) => chunks.push(data));
+  await entity.call("upload", "x".repeat(1_000_000));
+  const output = Buffer.concat(chunks);
+  const bodyFrames = output.subarray(output.indexOf("xxxxxxxx"), output.lastIndexOf("xxxxxxxx"));
+  const pingHeader = Buffer.from([0, 0, 8, 6, 0, 0, 0, 0, 0]);
+  assert.ok(bodyFrames.length > 999_000);
+  assert.equal(bodyFrames.indexOf(pingHeader), -1);
 });
 
 test("a call is copied beside downloads that are not queued", async (context) => {

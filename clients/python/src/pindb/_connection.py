@@ -29,8 +29,8 @@ ResultHandler = Callable[[Response | PindbError], None]
 class Connection(Protocol):
     stream_limit: int
     default_max_concurrent_attempts: float
-    # When the server last showed that it reads the connection. It is infinite without pings.
-    progress_time: float
+    # When ``send_upload_ping`` was called. It is infinite if anything has arrived since, or without pings.
+    upload_ping_time: float
     # It stays 0 if responses cannot queue behind each other.
     received_bytes: int
 
@@ -46,6 +46,12 @@ class Connection(Protocol):
         ``handle_result`` is never called synchronously. ``record_progress`` gets the size of each part of
         the response's body.
         """
+
+    def send_upload_ping(self) -> None:
+        """Send a ping ahead of an upload. Pings inside it stall it while the server's output is full."""
+
+    def has_delayed_ping(self) -> bool:
+        """Return whether data has recently arrived after the timeout of a ping from ``probe_backlog``."""
 
     def probe_backlog(self) -> bool:
         """Return whether the server's output may be queued, and send a ping if no recent one has told."""

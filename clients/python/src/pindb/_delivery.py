@@ -263,6 +263,7 @@ class _Delivery:
                 self._resume_sending()
             if now >= self._lookup_time:
                 self._lookup_time = now + max(_MIN_LOOKUP_INTERVAL_SECONDS, (now - self._start_time) / 4)
+                self._cancel_copies_of_queued_attempt()
                 if self._table:
                     self._transport.discovery.look_for_successor(
                         self._table,
@@ -294,6 +295,13 @@ class _Delivery:
         if self._state == "awaiting_token":
             self._transport.retry_budget.remove_waiter(self._request.target.path, self._start_retry)
         self._state = next_state
+
+    def _cancel_copies_of_queued_attempt(self) -> None:
+        """A backlog can start after the copies were sent. Their responses would take a share of its link."""
+        if len(self._attempts) < 2 or _is_stalled(self._attempts[0], self._find_route()):
+            return
+        if self._attempts[0].confirm_backlog():
+            self._cancel_attempts(copy for copy in self._attempts[1:] if not copy.received_bytes)
 
     def _copy_overdue_attempt(self, now: float) -> None:
         self._copy_time = now + self._attempt_timeout_seconds

@@ -23,7 +23,7 @@ from ._requests import Request
 class Http1Connection:
     def __init__(self, url: str, listener: ConnectionListener, network: Network) -> None:
         self.stream_limit = 4096
-        self.progress_time = math.inf
+        self.upload_ping_time = math.inf
         self.received_bytes = 0
         # Each attempt needs a socket, and the cost of httpx's pool is quadratic in their number.
         self.default_max_concurrent_attempts: float = 16
@@ -51,6 +51,12 @@ class Http1Connection:
         return self._network.start_task(
             self._fetch_response(request, headers, handle_result, record_progress)
         ).cancel
+
+    def send_upload_ping(self) -> None:
+        """Do nothing, because HTTP/1.1 has no pings."""
+
+    def has_delayed_ping(self) -> bool:
+        return False
 
     def probe_backlog(self) -> bool:
         return False

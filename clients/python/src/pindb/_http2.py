@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import re
 import struct
 import time
 from collections import deque
@@ -26,7 +25,6 @@ from ._errors import create_connection_error
 from ._hpack import HeaderDecoder, HeaderEncoder
 from ._requests import Request
 from ._stream_queue import FairQueue
-from ._uploads import PROGRESS_PING_INTERVAL_BYTES
 
 _PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 # The payload length and the type, the flags, and the stream identifier.
@@ -55,9 +53,6 @@ _IDLE_TIMEOUT_SECONDS = 10
 # For this long, a prompt answer to a ping shows that the server's output is not queued.
 _PROMPT_ANSWER_LIFETIME_SECONDS = 1
 _BACKLOG_PAYLOAD = b"backlog?"
-_PROGRESS_PAYLOAD = b"progress"
-_PROGRESS_ANSWER = _FRAME_HEADER.pack(len(_PROGRESS_PAYLOAD) << 8 | _PING, _ACK, 0) + _PROGRESS_PAYLOAD
-_PROGRESS_ANSWERS = re.compile(b"(?:%s)+" % re.escape(_PROGRESS_ANSWER))
 
 
 @dataclass(slots=True, eq=False)
@@ -83,7 +78,7 @@ class Http2Connection(asyncio.Protocol):
         # This applies if the server states no limit.
         self.stream_limit = 4096
         self.default_max_concurrent_attempts = math.inf
-        self.progress_time = 0.0
+        self.upload_ping_time = math.inf
         self.received_bytes = 0
         self.closed: asyncio.Future[bool] = self._loop.create_future()
         self._url = url
@@ -97,9 +92,8 @@ class Http2Connection(asyncio.Protocol):
         self._next_stream_id = 1
         self._send_window = self._initial_stream_window = _DEFAULT_WINDOW_BYTES
         self._unacknowledged_bytes = 0
-        self._bytes_since_progress_ping = 0
         self._backlog_ping_time: float | None = None
-        self._prompt_answer_time = -math.inf
+        self._prompt_answer_time = self._delayed_ping_time = -math.inf
         self._output: list[bytes | memoryview] = []
         self._unparsed_bytes = self._header_block = b""
         self._header_flags = 0
@@ -139,6 +133,13 @@ class Http2Connection(asyncio.Protocol):
         if self._next_stream_id > _MAX_STREAM_ID:
             self.drain()
         return partial(self._remove_stream, stream, needs_reset=True)
+
+    def send_upload_ping(self) -> None:
+        self.upload_ping_time = time.monotonic()
+        self._write_frame(_PING, 0, 0, bytes(8))
+
+    def has_delayed_ping(self) -> bool:
+        return time.monotonic() - self._delayed_ping_time < _MAX_SILENCE_SECONDS
 
     def probe_backlog(self) -> bool:
         now = time.monotonic()
@@ -185,12 +186,11 @@ class Http2Connection(asyncio.Protocol):
                 self._fail_stream(stream, cause, is_refused=False)
 
     def data_received(self, data: bytes) -> None:
-        self.progress_time = time.monotonic()
-        # Such answers leave the connection silent, so that new requests do not queue behind its upload.
-        if not self._unparsed_bytes and _PROGRESS_ANSWERS.fullmatch(data):
-            return
-        self._activity_time = self.progress_time
+        self._activity_time = time.monotonic()
+        self.upload_ping_time = math.inf
         self.received_bytes += len(data)
+        if self._activity_time - (self._backlog_ping_time or math.inf) > self._ping_timeout_seconds:
+            self._delayed_ping_time = self._activity_time
         if self._liveness in ("pinged", "silent"):
             self._liveness = "responsive"
             self._schedule_check(_PING_DELAY_SECONDS)
@@ -237,10 +237,6 @@ class Http2Connection(asyncio.Protocol):
             stream.unsent_body = body[length:]
             stream.window_offset -= length
             self._send_window -= length
-            self._bytes_since_progress_ping += length
-            if self._bytes_since_progress_ping >= PROGRESS_PING_INTERVAL_BYTES:
-                self._bytes_since_progress_ping = 0
-                self._write_frame(_PING, 0, 0, _PROGRESS_PAYLOAD)
 
     def _resume_blocked_streams(self) -> None:
         """Entities take turns, so that neither a large body nor a backlog starves the others."""

@@ -34,6 +34,8 @@ _MIN_CONNECTION_AGE_SECONDS = 1
 # Copies of a larger request or response would take a slow link from the attempt that is transferring it.
 _MAX_SMALL_TRANSFER_BYTES = 64 * 1024
 _MAX_DOWNLOAD_PAUSE_SECONDS = 2
+# A connection that has received more than this carries responses, and not only answers to pings.
+_MIN_BACKLOG_BYTES = 4 * 1024
 
 
 class Attempt:
@@ -67,6 +69,8 @@ class Attempt:
         self._connection: Connection | None = None
         # What the connection had received when the attempt was sent.
         self._initial_connection_bytes = 0
+        # The same at the latest call of confirm_backlog.
+        self._checked_connection_bytes = 0
         self._handle_result = handle_result
         self._handle_download = handle_download
         self._cancel_stream: Callable[[], object] | None = None
@@ -88,10 +92,10 @@ class Attempt:
         upload_seconds = self.node.uploads.estimate_seconds()
         if self._upload_bytes > _MAX_SMALL_TRANSFER_BYTES:
             upload_seconds = max(upload_seconds, self._upload_bytes / MIN_UPLOAD_BYTES_PER_SECOND)
-        progress_time = max(self.send_time, self._connection.progress_time)
+        ping_time = max(self.send_time, self._connection.upload_ping_time)
         return min(
             self.send_time + min(upload_seconds, (self._deadline - self.send_time) * 2 / 3),
-            progress_time + self.node.uploads.estimate_silence_seconds(),
+            ping_time + self.node.uploads.estimate_silence_seconds(),
         )
 
     @property
@@ -105,12 +109,23 @@ class Attempt:
         """Return whether the response may be queued behind others that its connection is receiving."""
         return (
             self._connection is not None
-            and self._connection.received_bytes - self._initial_connection_bytes > _MAX_SMALL_TRANSFER_BYTES
+            and self._connection.received_bytes - self._initial_connection_bytes > _MIN_BACKLOG_BYTES
             and self._connection.probe_backlog()
+        )
+
+    def confirm_backlog(self) -> bool:
+        """Return whether responses have arrived since the previous call, and have delayed a ping."""
+        if not (connection := self._connection):
+            return False
+        byte_count = connection.received_bytes - self._checked_connection_bytes
+        self._checked_connection_bytes = connection.received_bytes
+        return (
+            byte_count > _MIN_BACKLOG_BYTES and connection.probe_backlog() and connection.has_delayed_ping()
         )
 
     def send(self, connection: Connection, authorization: str) -> None:
         self._connection, self._initial_connection_bytes = connection, connection.received_bytes
+        self._checked_connection_bytes = connection.received_bytes
         self.send_time = time.monotonic()
         remaining_seconds = self._deadline - self.send_time
         if (body_bytes := len(self._request.body or b"")) > MAX_SMALL_BODY_BYTES:

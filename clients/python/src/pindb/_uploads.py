@@ -8,9 +8,8 @@ from ._connection import Connection
 MAX_SMALL_BODY_BYTES = 4 * 1024
 # Buffers hide an upload's progress and delay the pings behind it, so an upload gets its time at this rate.
 MIN_UPLOAD_BYTES_PER_SECOND = 32 * 1024
-# An HTTP/2 connection sends a ping after each part of this size, whose answer shows the uploads' progress.
-PROGRESS_PING_INTERVAL_BYTES = 32 * 1024
 _MAX_QUEUE_DELAY_SECONDS = 3
+_QUEUE_DELAY_SECONDS_PER_CONNECTION = 1
 
 
 class Uploads:
@@ -20,6 +19,9 @@ class Uploads:
         self._seconds_per_byte = 1 / MIN_UPLOAD_BYTES_PER_SECOND
 
     def add_upload(self, connection: Connection, body_bytes: int) -> None:
+        """Call this before the body is written."""
+        if connection not in self._upload_counts:
+            connection.send_upload_ping()
         self._pending_bytes += body_bytes
         self._upload_counts[connection] += 1
 
@@ -29,9 +31,8 @@ class Uploads:
         self._upload_counts -= Counter([connection])
 
     def estimate_silence_seconds(self) -> float:
-        """Return the longest time between two answers to pings, if the connections share the link evenly."""
-        part_seconds = PROGRESS_PING_INTERVAL_BYTES / MIN_UPLOAD_BYTES_PER_SECOND
-        return _MAX_QUEUE_DELAY_SECONDS + part_seconds * len(self._upload_counts)
+        """Return the longest delay of a ping that no upload of its own connection precedes."""
+        return _MAX_QUEUE_DELAY_SECONDS + _QUEUE_DELAY_SECONDS_PER_CONNECTION * len(self._upload_counts)
 
     def record_success(self, body_bytes: int, latency_seconds: float) -> None:
         """The estimate uses half of the rate that the latest successful upload has proved."""

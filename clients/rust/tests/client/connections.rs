@@ -256,12 +256,34 @@ async fn a_large_body_is_copied_from_a_paused_node_behind_an_http_proxy() {
 #[tokio::test]
 async fn a_response_that_is_queued_behind_others_is_not_copied() {
     let node = start_node(&[Reply::Success, Reply::PaddedSuccess]).await;
-    let config = ClientConfig::new([start_slow_proxy(&node).await], "token");
+    let config = ClientConfig::new([start_slow_proxy(&node, 100_000).await], "token");
     let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
     entity.call::<u32>("connect", ()).await.unwrap();
     // The responses take 10 s, and the last one starts after 4 s.
     try_join_all((0..25).map(|_| entity.call::<u32>("download", ()))).await.unwrap();
     assert_eq!(node.count_requests(), 26);
+}
+
+#[tokio::test]
+async fn a_queued_response_is_not_copied_on_a_link_of_16_kb_per_second() {
+    let node = start_node(&[Reply::Success, Reply::PaddedSuccess]).await;
+    let config = ClientConfig::new([start_slow_proxy(&node, 16_000).await], "token");
+    let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
+    entity.call::<u32>("connect", ()).await.unwrap();
+    try_join_all((0..5).map(|_| entity.call::<u32>("download", ()))).await.unwrap();
+    assert_eq!(node.count_requests(), 6);
+}
+
+#[tokio::test]
+async fn a_backlog_cancels_the_copies_that_were_sent_before_it() {
+    let node = start_node(&[vec![Reply::PaddedSuccessAtCount(40); 20], vec![Reply::None]].concat()).await;
+    let config = ClientConfig::new([start_slow_proxy(&node, 100_000).await], "token");
+    let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
+    // The responses take 8 s.
+    tokio::select! {
+        _ = try_join_all((0..20).map(|_| entity.call::<u32>("download", ()))) => panic!("the calls ended before their copies"),
+        () = wait_until(|| node.count_cancelled_calls() >= 20) => {}
+    }
 }
 
 #[tokio::test]
@@ -285,7 +307,7 @@ async fn a_call_is_copied_beside_downloads_that_are_not_queued() {
 #[tokio::test]
 async fn a_slow_upload_without_window_updates_is_not_copied() {
     let node = start_node(&[Reply::Success]).await;
-    let entity = connect_with_long_timeout(&start_slow_proxy(&node).await).await;
+    let entity = connect_with_long_timeout(&start_slow_proxy(&node, 100_000).await).await;
     entity.call::<u32>("upload", ["x".repeat(500_000)]).await.unwrap();
     // The node records a cancelled copy when it reads the cancellation.
     tokio::time::sleep(Duration::from_secs(4)).await;

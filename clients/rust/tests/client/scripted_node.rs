@@ -30,6 +30,8 @@ pub enum Reply {
     Success,
     /// Succeeds with a body of 40 kB.
     PaddedSuccess,
+    /// The same, once the node has received this many calls.
+    PaddedSuccessAtCount(usize),
     Forwarded {
         owner_url: String,
     },
@@ -87,6 +89,11 @@ impl ScriptedNode {
             Some(json!({"owner": "a", "url": owner_url, "epoch": 2, "relays": [], "partition": partition}));
     }
 
+    /// Counts only calls that got `Reply::None`.
+    pub fn count_cancelled_calls(&self) -> usize {
+        self.unanswered_calls.lock().iter().filter(|sender| sender.is_closed()).count()
+    }
+
     async fn respond(&self, request: Parts, body: Bytes) -> Response {
         if request.method.is_safe() {
             self.probe_count.fetch_add(usize::from(request.uri == "/healthz"), Ordering::Relaxed);
@@ -99,12 +106,18 @@ impl ScriptedNode {
             replies => replies[0].clone(),
         };
         let success = Json(json!({"result": 7, "sequence": 1}));
+        let create_padded_success =
+            || (" ".repeat(40_000) + r#"{"result": 7, "sequence": 1}"#).into_response();
         let create_page = |cursor: String| Json(json!({"changes": [], "cursor": cursor, "has_more": true}));
         let calls = self.unanswered_calls.clone();
         let cancellation = wait_until(move || calls.lock().iter().any(oneshot::Sender::is_closed));
         match reply {
             Reply::Success => success.into_response(),
-            Reply::PaddedSuccess => (" ".repeat(40_000) + r#"{"result": 7, "sequence": 1}"#).into_response(),
+            Reply::PaddedSuccess => create_padded_success(),
+            Reply::PaddedSuccessAtCount(request_count) => {
+                wait_until(|| self.count_requests() >= request_count).await;
+                create_padded_success()
+            }
             Reply::Forwarded { owner_url } => ([("pindb-owner-url", owner_url)], success).into_response(),
             Reply::Error(status, outcome) => {
                 let exception = json!({"name": "SoldOutError"});
@@ -204,17 +217,17 @@ async fn start_server(replies: &[Reply], builder: Builder<TokioExecutor>) -> Arc
     node
 }
 
-async fn copy_slowly(mut reader: OwnedReadHalf, mut writer: OwnedWriteHalf) {
+async fn copy_slowly(mut reader: OwnedReadHalf, mut writer: OwnedWriteHalf, bytes_per_second: u32) {
     let mut buffer = [0; 10_000];
     while let Ok(length @ 1..) = reader.read(&mut buffer).await
         && writer.write_all(&buffer[..length]).await.is_ok()
     {
-        tokio::time::sleep(Duration::from_micros(10 * length as u64)).await;
+        tokio::time::sleep(Duration::from_secs(length as u64) / bytes_per_second).await;
     }
 }
 
-/// Returns the URL of a proxy to `node`, whose connections each carry 100 kB/s in either direction.
-pub async fn start_slow_proxy(node: &ScriptedNode) -> String {
+/// Returns the URL of a proxy to `node`, whose connections each carry `bytes_per_second` in either direction.
+pub async fn start_slow_proxy(node: &ScriptedNode, bytes_per_second: u32) -> String {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let (url, address) =
         (format!("http://{}", listener.local_addr().unwrap()), node.url.replace("http://", ""));
@@ -222,8 +235,8 @@ pub async fn start_slow_proxy(node: &ScriptedNode) -> String {
         while let Ok((client, _)) = listener.accept().await {
             let (client_reader, client_writer) = client.into_split();
             let (node_reader, node_writer) = TcpStream::connect(&address).await.unwrap().into_split();
-            tokio::spawn(copy_slowly(node_reader, client_writer));
-            tokio::spawn(copy_slowly(client_reader, node_writer));
+            tokio::spawn(copy_slowly(node_reader, client_writer, bytes_per_second));
+            tokio::spawn(copy_slowly(client_reader, node_writer, bytes_per_second));
         }
     });
     url
