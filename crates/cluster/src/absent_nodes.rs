@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use pindb_archive::ArchiveError;
 use pindb_protocol::{NodeId, SiteId};
@@ -15,11 +15,20 @@ use crate::{Cluster, NodeState, NodeStatus};
 
 const CONCURRENT_READS: usize = 16;
 const RELOAD_INTERVAL: Duration = Duration::from_secs(600);
+const DAMAGED_RELOAD_INTERVAL: Duration = Duration::from_secs(5);
 const ON_DEMAND_LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// `None` until the first load. The site is `None` for a removed node.
+/// `None` until the first load.
 #[derive(Default)]
-pub(crate) struct AbsentNodes(Mutex<Option<BTreeMap<NodeId, Option<SiteId>>>>);
+pub(crate) struct AbsentNodes(Mutex<Option<Registrations>>);
+
+#[derive(Clone, Default)]
+struct Registrations {
+    /// The site is `None` for a removed node.
+    sites: BTreeMap<NodeId, Option<SiteId>>,
+    /// The nodes whose registration was damaged at the last load, so that their site is unknown.
+    damaged_ids: Vec<NodeId>,
+}
 
 pub(crate) async fn track_absent_nodes(cluster: Arc<Cluster>) {
     let membership = &cluster.membership;
@@ -33,33 +42,66 @@ pub(crate) async fn track_absent_nodes(cluster: Arc<Cluster>) {
     }
     loop {
         retry_until_success(membership, "list the registered nodes", || cluster.load_absent_nodes()).await;
-        tokio::time::sleep(RELOAD_INTERVAL).await;
+        let has_damage = !cluster.get_absent_registrations().damaged_ids.is_empty();
+        tokio::time::sleep(if has_damage { DAMAGED_RELOAD_INTERVAL } else { RELOAD_INTERVAL }).await;
     }
 }
 
 impl Cluster {
+    /// A damaged registration does not fail the load, and the next load reads it again.
     pub(crate) async fn load_absent_nodes(&self) -> Result<(), ArchiveError> {
         let mut node_ids = list_registered_nodes(&self.archive).await?;
         node_ids.retain(|node_id| self.membership.read_directory().get_node(node_id).is_none());
-        if let Some(sites) = &*self.absent_nodes.0.lock() {
+        if let Some(Registrations { sites, .. }) = &*self.absent_nodes.0.lock() {
             node_ids.retain(|node_id| !sites.contains_key(node_id));
         }
         let reads = stream::iter(node_ids).map(|node_id| async move {
-            let registration: Option<Registration> =
-                self.archive.read_manifest(&format_registration_path(&node_id)).await?;
-            let site = registration.filter(|current| !current.is_removed).map(|current| current.site);
-            Ok::<_, ArchiveError>((node_id, site))
+            (self.archive.read_manifest::<Registration>(&format_registration_path(&node_id)).await, node_id)
         });
-        let sites: Vec<_> = reads.buffered(CONCURRENT_READS).try_collect().await?;
-        self.absent_nodes.0.lock().get_or_insert_default().extend(sites);
+        let mut reads = reads.buffered(CONCURRENT_READS);
+        let (mut sites, mut damaged_ids) = (Vec::new(), Vec::new());
+        while let Some((result, node_id)) = reads.next().await {
+            match result {
+                Ok(registration) => {
+                    let site = registration.filter(|current| !current.is_removed).map(|current| current.site);
+                    sites.push((node_id, site));
+                }
+                Err(error) if error.is_damage() => {
+                    tracing::warn!(
+                        %node_id,
+                        %error,
+                        "the node's registration is damaged; it counts as a relay in another site until that is repaired"
+                    );
+                    damaged_ids.push(node_id);
+                }
+                Err(error) => return Err(error),
+            }
+        }
+        let mut registrations = self.absent_nodes.0.lock();
+        let registrations = registrations.get_or_insert_default();
+        registrations.sites.extend(sites);
+        registrations.damaged_ids = damaged_ids;
         Ok(())
     }
 
-    fn list_absent_nodes(&self) -> Vec<(NodeId, SiteId)> {
-        let sites = self.absent_nodes.0.lock().clone().unwrap_or_default();
+    /// Omits the nodes that have entered the directory since the load.
+    fn get_absent_registrations(&self) -> Registrations {
+        let mut registrations = self.absent_nodes.0.lock().clone().unwrap_or_default();
         let directory = self.membership.read_directory();
-        let absent = sites.into_iter().filter(|(node_id, _)| directory.get_node(node_id).is_none());
-        absent.filter_map(|(node_id, site)| Some((node_id, site?))).collect()
+        registrations.sites.retain(|node_id, _| directory.get_node(node_id).is_none());
+        registrations.damaged_ids.retain(|node_id| directory.get_node(node_id).is_none());
+        registrations
+    }
+
+    fn list_absent_nodes(&self) -> Vec<(NodeId, SiteId)> {
+        let sites = self.get_absent_registrations().sites;
+        sites.into_iter().filter_map(|(node_id, site)| Some((node_id, site?))).collect()
+    }
+
+    /// Whether an absent node is in another site, or may be because its registration is damaged.
+    pub(crate) fn has_absent_remote_nodes(&self) -> bool {
+        let Registrations { sites, damaged_ids } = self.get_absent_registrations();
+        !damaged_ids.is_empty() || sites.values().flatten().any(|site| *site != self.membership.context.site)
     }
 
     /// Returns the number of absent nodes in this node's site, and the other sites that have an absent node and no
@@ -81,8 +123,11 @@ impl Cluster {
 
     /// Excludes the removed nodes. It is `None` if the registrations cannot be read.
     pub(crate) async fn count_registered_nodes(&self) -> Option<usize> {
-        // In this order, a node that joins between the two listings is not omitted.
-        self.load_absent_nodes_once().await.then(|| self.list_absent_nodes().len() + self.list_nodes().len())
+        self.load_absent_nodes_once().await.then(|| {
+            // In this order, a node that joins between the two listings is not omitted.
+            let Registrations { sites, damaged_ids } = self.get_absent_registrations();
+            sites.values().flatten().count() + damaged_ids.len() + self.list_nodes().len()
+        })
     }
 
     /// [`Self::list_nodes`] and the absent nodes, which are down and whose roles and URL are unknown.

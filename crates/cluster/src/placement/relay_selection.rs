@@ -34,13 +34,14 @@ impl RelaySelector for DirectorySelector {
     /// An absent node counts as a relay, since its roles are unknown.
     fn has_remote_relays(&self) -> bool {
         let membership = &self.0.membership;
-        let has_known_relay = {
-            let directory = membership.read_directory();
-            let sites = directory.iter_sites().filter(|site| **site != membership.context.site);
-            let mut nodes = sites.flat_map(|site| directory.iter_site_nodes(site));
-            nodes.any(|entry| entry.record.is_relay && entry.record.state != NodeState::Removed)
-        };
-        has_known_relay || !self.0.summarize_absent_nodes().1.is_empty()
+        // In this order, a relay that joins between the two checks is not omitted.
+        if self.0.has_absent_remote_nodes() {
+            return true;
+        }
+        let directory = membership.read_directory();
+        let sites = directory.iter_sites().filter(|site| **site != membership.context.site);
+        let mut nodes = sites.flat_map(|site| directory.iter_site_nodes(site));
+        nodes.any(|entry| entry.record.is_relay && entry.record.state != NodeState::Removed)
     }
 }
 
