@@ -150,12 +150,12 @@ whose fix came later, and did not run the other tests.
 
 | Test | Change | Verdict |
 |---|---|---|
-| The eight earlier tests in remote_members.rs | None, but they omit `set_has_remote_relays(true)`, which a node with a remote relay now calls. | **Weaker.** They no longer test a node's configuration. Three fail in it by their author's account, since they allow 100 ms for the last writes. [The recorded cost](bugs/write_is_acknowledged_within_one_site.md) justifies their counterparts, which keep 1,200 and 2,400 ms, leave the last 500 ms of load unchecked, and raise 100 ms to 350 ms. Nothing justifies it for the other five, such as `a_remote_and_a_local_relay_can_fail_with_the_object_store`. |
-| `MemorySource` | It forgets a cleared key store at once, and accepts a gap before a store's reset. | The gap follows the new format, and an entity's sequences must still be consecutive. Forgetting at once is **weaker**: the real archive keeps the empty entry until a full compaction, and no test on this model has that state any more. |
+| The eight earlier tests in remote_members.rs | None, but they omit `set_has_remote_relays(true)`, which a node with a remote relay now calls. | **Weaker.** They no longer test a node's configuration. Three fail in it by their author's account, since they allow 100 ms for the last writes. [The recorded cost](bugs/write_is_acknowledged_within_one_site.md) justifies their counterparts, which keep 1,200 and 2,400 ms, leave the last 500 ms of load unchecked, and raise 100 ms to 350 ms. Nothing justifies it for the other five, such as `a_remote_and_a_local_relay_can_fail_with_the_object_store`, so those set it since that verdict. |
+| `MemorySource` | It forgets a cleared key store at once, and accepts a gap before a store's reset. | The gap follows the new format, and an entity's sequences must still be consecutive. Forgetting at once is **weaker**: the real archive keeps the empty entry until a full compaction, and no test on this model had that state any more. Since that verdict it forgets only in the two tests that ask for it. |
 | `an_expired_key_store_leaves_no_index_entry`, `count_pages_after_scan` | The first must pass, and the second counts an absent store as 0 pages. | As strict about the clearing. The model alone removes the entry, so the fix's test is the archive's `cleared_key_stores_leave_the_index_and_the_object_store`. |
 | `a_failover_right_after_a_deletion_keeps_the_keys_with_a_short_retention` | It must pass, and 50 ms pass before the history is deleted. | The test was wrong, since a history of 60 s cannot expire in no time. Stricter otherwise: it checks the retry on two owners. [The remaining limit](bugs/failover_after_deletion_forgets_keys.md) has no expected failure. |
 | The archive's `Model` and `assert_contents` | They write key stores, and accept that a cleared one is absent. | As strict: entities draw the same values, and a cleared store with pages still fails. |
-| `a_drain_waits_for_a_call_within_its_partition_and_repeats_the_requests_for_the_owner` | None, but its call now [postpones the move](bugs/planned_move_ends_long_call.md). | **Weaker.** Its exports, forks and imports used to meet a partition that drained for up to 3 s. The drain now begins when the call ends, so at most their last round meets it. |
+| `a_drain_waits_for_a_call_within_its_partition_and_repeats_the_requests_for_the_owner` | None, but its call now [postpones the move](bugs/planned_move_ends_long_call.md). | **Weaker.** Its exports, forks and imports used to meet a partition that drained for up to 3 s. The drain now begins when the call ends, so at most their last round met it. Since that verdict, background work keeps the drain open for another 3 s. |
 | `stall_move` in tests/handover.rs | Work under `waitUntil` holds the drain open, instead of an unanswered call. | As strict for its four tests: the same 8 s, faults and assertions, and the transfer must still commit. Its check of a response during the drain is gone, since such a call now precedes the drain. |
 | `splitting_host_answers_no_read_until_every_host_has_replied_to_end_split_reads` | Replaced by `splitting_host_answers_reads_without_another_host_until_a_child_is_claimed` | As strict for every release: it had required the outage, and a read after a child's write must still be refused. Weaker for earlier development builds, which is [a recorded cost](bugs/dead_host_stops_reads_of_split.md). |
 | `bug_05_every_copy_is_corrupt_in_the_middle` | It inverts a byte of a sector without padding, and asserts three reported corruptions. | [The test was wrong](bugs/simulation_omits_replicas.md), since its fault could miss the data. Stricter: the seeds, waits and assertions remain, and the random faults still invert any byte. |

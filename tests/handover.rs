@@ -1,6 +1,6 @@
 //! Moves, drains and shutdowns let started requests finish, and make new ones wait.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use pindb_client::{Method, Statement};
 use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
@@ -61,6 +61,10 @@ async fn a_drain_waits_for_a_call_within_its_partition_and_repeats_the_requests_
     let cluster = start_cluster().await;
     let export = build_entity_request(&cluster, Method::GET, "/database");
     let call = start_transfer(&cluster, 3000).await;
+    // The call postpones the drain, which then waits for this work.
+    let background_call = build_entity_request(&cluster, Method::POST, "/call/transferInBackground");
+    let background_end_time = Instant::now() + Duration::from_secs(6);
+    assert_eq!(send_request(background_call.json(&json!([NAME, 6000]))).await.0, 200);
     let database = export.try_clone().unwrap().send().await.unwrap().bytes().await.unwrap();
     let drain = cluster.build_request("node-2", Method::PUT, "/v1/nodes/node-2/drain");
     assert_eq!(send_request(drain).await.0, 200);
@@ -74,7 +78,7 @@ async fn a_drain_waits_for_a_call_within_its_partition_and_repeats_the_requests_
     };
     let repeat_requests = async {
         for index in 0.. {
-            let is_last = call.is_finished();
+            let is_last = call.is_finished() && Instant::now() > background_end_time;
             let fork = build_entity_request(&cluster, Method::POST, &format!("-fork-{index}/fork"));
             let import = build_entity_request(&cluster, Method::PUT, &format!("-import-{index}/database"));
             let requests = [

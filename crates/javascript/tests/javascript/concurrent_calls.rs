@@ -325,3 +325,19 @@ async fn own_lock_cache_and_delay_of_a_rolled_back_call_stay_usable() {
         assert_eq!(run_methods(&host, &["wait", "run"]).await, [None, Some(Unknown)], "{failing_statement}");
     }
 }
+
+/// An expected failure: the guard cannot tell the release of a lock from the confirmation of a write.
+#[tokio::test]
+#[should_panic(expected = "the waiting call was cancelled")]
+async fn lock_that_a_timer_of_a_rolled_back_call_releases_stays_usable() {
+    let host = start_class(
+        "async wait() { while (!Test.lock) await scheduler.wait(5); await Test.lock; }
+         async run() {
+           const { promise, resolve } = Promise.withResolvers();
+           Test.lock = promise;
+           await scheduler.wait(1);
+           setTimeout(resolve); this.append(1); throw new Error('failure');
+         }",
+    );
+    assert_eq!(run_methods(&host, &["wait", "run"]).await[0], None, "the waiting call was cancelled");
+}

@@ -34,7 +34,7 @@ fn propose_relays(harness: &mut Harness, indexes: &[usize]) {
 
 #[test]
 fn the_other_site_recovers_every_write_of_an_isolated_site() {
-    let mut harness = start_two_sites();
+    let mut harness = start_with_archive_fallback();
     harness.is_object_store_up = false;
     harness.relays[3..].iter_mut().for_each(|relay| relay.is_cut_from_writer = true);
     let index = harness.try_append("isolated", 10).unwrap();
@@ -45,7 +45,7 @@ fn the_other_site_recovers_every_write_of_an_isolated_site() {
 
 #[test]
 fn a_remote_and_a_local_relay_can_fail_with_the_object_store() {
-    let mut harness = start_two_sites();
+    let mut harness = start_with_archive_fallback();
     harness.is_object_store_up = false;
     harness.relays[2..4].iter_mut().for_each(|relay| relay.is_up = false);
     harness.run_load(ms(3000));
@@ -73,7 +73,7 @@ fn writes_continue_if_the_disks_of_both_remote_relays_stall() {
 
 #[test]
 fn earlier_writes_survive_the_shutdown_of_both_remote_relays() {
-    let mut harness = start_two_sites();
+    let mut harness = start_with_archive_fallback();
     harness.run_for(ms(100));
     propose_relays(&mut harness, &[0, 1, 2]);
     harness.run_for(ms(200));
@@ -83,7 +83,7 @@ fn earlier_writes_survive_the_shutdown_of_both_remote_relays() {
 
 #[test]
 fn earlier_writes_survive_if_the_remaining_remote_relay_lacks_them() {
-    let mut harness = start_two_sites();
+    let mut harness = start_with_archive_fallback();
     harness.relays[3].is_cut_from_writer = true;
     harness.run_load(ms(50));
     harness.run_for(ms(100));
@@ -97,6 +97,7 @@ fn earlier_writes_survive_if_the_remaining_remote_relay_lacks_them() {
 fn earlier_writes_survive_the_replacement_of_three_remote_relays() {
     let mut harness = Harness::start(6);
     harness.writer.mark_remote_members(|node_id| !["relay-0", "relay-1"].contains(&node_id.as_str()));
+    harness.writer.set_has_remote_relays(true);
     harness.run_load(ms(200));
     harness.run_for(ms(100));
     propose_relays(&mut harness, &[0, 1, 5]);
@@ -117,7 +118,7 @@ fn responsive_remote_relays_are_dropped_under_load_without_a_pause() {
     assert!(harness.get_max_latency("load") < ms(100));
 }
 
-/// The tests above cover the quorum alone. A node also tells its writer that the cluster has remote relays.
+/// `start_two_sites` covers the quorum alone. A node also tells its writer that the cluster has remote relays.
 fn start_with_archive_fallback() -> Harness {
     let mut harness = start_two_sites();
     harness.writer.set_has_remote_relays(true);

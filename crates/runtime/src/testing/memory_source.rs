@@ -82,14 +82,14 @@ impl MemorySource {
         let previous =
             state.sequences.insert(record.key.clone(), record.metadata.sequence).unwrap_or_default();
         assert!(record.metadata.can_follow(&record.key, previous), "{} has a gap in its records", record.key);
-        // The real archive does so in a later compaction.
-        if record.metadata.clears_key_store(&record.key) {
-            state.entities.remove(&record.key);
-            return;
-        }
         let (metadata, image) = state.entities.entry(record.key.clone()).or_default();
         apply_deltas(image, &record.deltas, record.metadata.page_count).expect("the deltas must apply");
         *metadata = record.metadata;
+    }
+
+    /// Does what a full compaction of the real archive does.
+    pub fn forget_cleared_key_stores(&self) {
+        self.0.lock().entities.retain(|key, (metadata, _)| !metadata.clears_key_store(key));
     }
 
     /// Makes every restore fail with `error`.

@@ -217,6 +217,24 @@ async fn a_failover_right_after_a_deletion_keeps_the_keys_with_a_short_retention
     }
 }
 
+/// An expected failure: the history is the only copy of the keys until an owner has committed them.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the retry was applied again")]
+async fn the_keys_of_a_deletion_outlast_an_outage_that_exceeds_the_retention() {
+    let mut host = start_simulated_host(HostConfig::default());
+    let write = with_key(create_call("add", json!([1])), "write");
+    host.source.set_retention(Duration::from_secs(60));
+    host.runtime.execute(write.clone()).await.unwrap();
+    host.log.set_paused(true);
+    let _deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
+    run_until_idle().await;
+    host.log.confirm_next();
+    host.fail_over();
+    host.source.delete_history();
+    host.environment.set_wall_clock_offset_ms(HOUR_MS);
+    assert!(host.execute_json(write).await.is_err(), "the retry was applied again");
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_keys_of_a_deletion_are_stored_without_a_request_once_that_is_possible() {
     for obstacle in ["refusal", "upgrade", "outage"] {
@@ -464,6 +482,7 @@ async fn an_expired_key_store_leaves_no_index_entry() {
     host.archive_log();
     tokio::time::sleep(SCAN_DURATION).await;
     host.archive_log();
+    host.source.forget_cleared_key_stores();
     let metadata = host.source.get_metadata(&create_key("a").to_key_store());
     assert_eq!(metadata, None, "the index still has the key store");
 }
@@ -477,6 +496,7 @@ async fn the_key_store_of_a_forgotten_name_continues_with_a_higher_sequence() {
         assert_eq!(execute_all(&host, &requests).await, expected);
         host.environment.set_wall_clock_offset_ms(day_count * 25 * HOUR_MS);
         assert_eq!(count_pages_after_scan(&host).await, 0);
+        host.source.forget_cleared_key_stores();
         tokio::time::sleep(SCAN_DURATION).await;
         assert_eq!(host.count_cached_entities(), 0);
         if day_count == 2 {
