@@ -10,6 +10,6 @@
   a result that the callback deletes later. That program needs the other call before the callback's later turns, and one that loads a field in a block needs the callback's first turn
   before the other call. Both work on 0.3.0, and together they force the order that loses the update, so no scheduling fixes it without breaking one of them.
 - **Fix:** `key-conflicts.ts` records the keys that each side has read. If both have read a key and one has changed it, the other's `put` or `delete` throws, unless it has read the key again.
-- **Cost:** One of the two calls fails, and an exception that leaves the callback resets the instance. A program that reads the key on both sides but merges the values in a field fails too.
+- **Cost:** One of the two calls fails, and an exception that leaves the callback resets the instance. A program that reads the key on both sides but merges the values in a field fails too, as does one in which both store the same flag (`key_conflict_fails_correct_calls`), since two increments also store the same value.
 - **Still open:** Updates through SQL or fields, and a write of a key that its code has not read, which is correct if both sides write a shared field.
 - **Test:** `no_acknowledged_update_of_a_key_is_lost` generates interleavings, and `write_that_loses_no_update_is_not_refused` covers the exceptions. The last four tests of `block_conflicts.rs` are expected failures.

@@ -7,5 +7,5 @@
   a [guard](late_await_confirms_rolled_back_write.md) before it fires, so the waiting calls are cancelled at the timer's due time. A timer from an earlier turn, or one
   that resolves a promise of its own turn, as `scheduler.wait` does, is unchanged.
 - **Rejected:** Discarding the timer rejects the promise only if nothing else holds a resolving function. Otherwise the calls wait until their deadline.
-- **Cost:** A lock that a rolled-back turn releases with `setTimeout(release)` cancels the next call that takes it on the same instance.
+- **Limit:** A promise that a cancelled handler has created gets no guard, since it may be a lock that `setTimeout(release)` releases.
 - **Test:** `timer_of_rolled_back_code_does_not_confirm_a_write`, `own_lock_cache_and_delay_of_a_rolled_back_call_stay_usable`.

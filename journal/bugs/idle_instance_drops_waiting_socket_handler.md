@@ -1,8 +1,8 @@
-# An instance was dropped while a WebSocket handler awaited the alarm
+# An instance is dropped while a WebSocket handler awaits the alarm (open)
 
-- **Found by:** a model that tested the clients and had not written them.
+- **Found by:** a model that tested the clients and had not written them. Version 0.3.0 has it too.
 - **Symptom:** A `DurableObject`'s message handler awaited a flush by `alarm()`. After a client's SQL write or a deploy, the client got neither a reply nor a close frame.
-- **Cause:** A handler whose event was answered counted only while the instance had an operation in progress.
-- **Fix:** It also counts while the first alarm after its start is due within `host.deploy_drain_timeout_ms`.
-- **Cost:** A promise that never settles keeps its instance until that alarm. A handler that awaits only a later message or a later alarm is still dropped with its idle instance.
-- **Test:** `a_socket_handler_that_awaits_the_alarm_finishes`.
+- **Cause:** A handler whose event is answered counts only while the instance has an operation in progress.
+- **Tried:** In 98143dc3 it also counted while the alarm was due within 20 s. A model that had not written it found two regressions with handlers that await a later request, so it was undone.
+  The instance survived a client's SQL write and overwrote it from a cached field (`imminent_alarm_keeps_stale_cache`), and a deploy stopped the entity for 17 s (`imminent_alarm_delays_deploy`).
+- **Test:** `a_socket_handler_that_awaits_the_alarm_finishes`, an expected failure.

@@ -6,6 +6,7 @@
 - **Fix:** Every refusal throws. If a read-only handler's code wakes an unanswered writing call after a refusal, the turn is aborted and the instance is reset with `unavailable`, so that clients retry.
   A read-only call that throws in that turn is exempt, because its release of a lock would otherwise fail the next holder.
 - **Cost:** The reset fails the instance's other calls, and a retry gets `call_interrupted` if the entity has committed while the call waited.
+  A model that had not written the fix found that a read which catches its own refusal under a lock thus fails the next holder (`read_refusal_fails_writers`). The false success was worse, so the fix stays.
 - **Considered:** Giving a function the permission of the call that created it. A read-only call that runs a waiting call's listener could then write, and the permission would have to follow the function through its awaits.
 - **Still open:** The writing call has to be retried. A job that its call does not await is refused, as is one in the turn in which the read throws. A read's job can write in a writing call's loop.
-- **Test:** `a_call_whose_job_is_refused_in_the_queue_of_a_read_only_call_can_be_retried`, `a_refused_change_of_the_alarm_throws` and `a_refusal_under_a_lock_does_not_fail_the_next_holder`. The last two tests of `read_only.rs` are expected failures.
+- **Test:** `a_call_whose_job_is_refused_in_the_queue_of_a_read_only_call_can_be_retried`, `a_refused_change_of_the_alarm_throws` and `a_refusal_under_a_lock_does_not_fail_the_next_holder`. The last three tests of `read_only.rs` are expected failures.

@@ -13,15 +13,6 @@ import type { NestedStep, StepAttempt } from "./steps.ts";
 /** Queues the response for a handler's result. */
 export type Responder = (callId: number, result: unknown) => void;
 
-/** A `WeakMap` cannot replace this, because its entries are a part of the hash of the fields. */
-export interface OwnFunction {
-  reference: WeakRef<object>;
-  /** Whether it has begun a step of the call whose code ran it, and so is not a queued job. */
-  isHelper?: boolean;
-}
-
-const MAX_OWN_FUNCTION_COUNT = 128;
-
 /** A call, alarm, WebSocket event or constructor, with all the helpers and timers that it starts. */
 export interface Handler {
   readonly session: Session;
@@ -43,8 +34,6 @@ export interface Handler {
   firstWriteIndex: number | undefined;
   /** The functions that its turns have created and left alive. */
   createdFunctions?: WeakRef<object>[];
-  /** The newest live functions that its own code has created, if its class has durable methods. */
-  ownFunctions?: OwnFunction[];
   /** The length past which `createdFunctions` drops the functions that have been freed. */
   functionSweepCount?: number;
   /** Whether one of its turns had more live functions than `host.getNewFunctions` lists. */
@@ -97,8 +86,6 @@ export let abortingHandler: Handler | undefined;
 
 let currentContext: Context | undefined;
 let attributedWriteCount = 0;
-/** The new functions at the latest `recordOwnFunctions`. */
-let assignedFunctions: WeakRef<object>[] = [];
 let eventCallDepth = 0;
 /** What `host.getReadOnlyCall` returned at the start of the turn, and what it would return now. */
 let eventReadOnlyCallId: number | undefined;
@@ -178,7 +165,6 @@ export function setContext(context: Context): void {
   if (context.handler !== currentContext?.handler) {
     if (currentContext !== undefined && attributeWrites() > 0 && host.isTransactionAborted())
       abortingHandler ??= currentContext.handler;
-    if (context.handler.session.hasDurableMethods) recordOwnFunctions();
     addTurnHandler(context.handler);
     if (context.handler.readOnlyCallId !== currentReadOnlyCallId)
       host.setReadOnlyCall((currentReadOnlyCallId = context.handler.readOnlyCallId));
@@ -193,21 +179,6 @@ export function attributeWrites(): number {
   if (writeCount > attributedWriteCount && currentContext !== undefined)
     currentContext.handler.firstWriteIndex ??= attributedWriteCount;
   return (attributedWriteCount = writeCount);
-}
-
-/** Assigns the functions that the turn has created since the last call to the current handler. */
-export function recordOwnFunctions(): void {
-  if (currentContext === undefined || !host.hasNewFunctions(0)) return;
-  const { handler } = currentContext;
-  const assignedByFunction = new Map(assignedFunctions.map((reference) => [reference.deref(), reference]));
-  const ownFunctions = (handler.ownFunctions ?? []).filter(({ reference }) => reference.deref());
-  const createdFunctions = host.getNewFunctions();
-  assignedFunctions = createdFunctions.map((created) => {
-    let reference = assignedByFunction.get(created);
-    if (reference === undefined) ownFunctions.push({ reference: (reference = new WeakRef(created)) });
-    return reference;
-  });
-  handler.ownFunctions = ownFunctions.slice(-MAX_OWN_FUNCTION_COUNT);
 }
 
 export function enqueueJob(context: Context, job: () => void): void {

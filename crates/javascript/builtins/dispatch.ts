@@ -35,9 +35,7 @@ export { closeSession, hasUntrackedFunctionsOfCalls, listFunctionsOfCalls } from
 export { clearTurn, findCodeOutsideInstance, recordAbortedFunctions } from "./turn.ts";
 
 export function createSession(id: number, className: string, name: string): Session {
-  const entityClass = getClass(className);
-  const session: Session = { id, entityClass, name, instance: undefined, unansweredCallCount: 0 };
-  if ("durableMethods" in entityClass.construct) session.hasDurableMethods = true;
+  const session = { id, entityClass: getClass(className), name, instance: undefined, unansweredCallCount: 0 };
   enterSession(session);
   // If the constructor is aborted, the functions of another instance's turn must not count as its own.
   host.resetUnresolvedPromiseCount();

@@ -185,13 +185,14 @@ export function cancelHandler(handler: Handler, description: string, isCausedByO
 }
 
 /**
- * Returns a guard for a promise that rolled-back code fulfills. It cancels the handlers of the session `sessionId`, up to
+ * Returns a guard for a promise that rolled-back code fulfills. It cancels the unanswered calls of the session `sessionId`, up to
  * `lastCallId`, that resume from the promise (X3). A rejection would last for all later users of a lock or a cache.
  */
 export function createGuard(sessionId: number, lastCallId: number): () => void {
   return host.runWithoutFunctionTracking(() => () => {
     const { handler } = getContext();
-    if (handler.session.id !== sessionId || (handler.callId ?? 0) > lastCallId) return;
+    if (handler.callId === undefined || handler.responseTurnId !== undefined) return;
+    if (handler.session.id !== sessionId || handler.callId > lastCallId) return;
     const description =
       "Error: the call was cancelled, because it awaited a promise that rolled-back code had fulfilled";
     cancelHandler(handler, description, false);
@@ -200,18 +201,11 @@ export function createGuard(sessionId: number, lastCallId: number): () => void {
 
 /** Follows the cancellation of the turn's handlers. */
 function guardPromisesOfTurn(session: Session): void {
-  if (session.unansweredCallCount === 0 && !session.operations?.size) return;
+  if (session.unansweredCallCount === 0) return;
   const guard = createGuard(session.id, maxBegunCallId);
-  // `findReachable` would count the variable of a loop as a reference.
-  host.getFulfilledPromises(0).forEach((promise) => {
+  // A cancelled handler's own promise may be a lock that it has released, or a cache that it has loaded.
+  for (const promise of host.getFulfilledPromises(0))
     if (!host.getPromiseCreator(promise)?.handler.isCancelled) host.guardPromise(promise, guard);
-  });
-  // A cancelled handler's own promise needs no guard if only the fields hold it, as with a lock that it has released.
-  const ownPromises = host.getFulfilledPromises(0);
-  if (ownPromises.length === 0) return;
-  const holders = [session.instance, session.turnSnapshot, session.gate, session.backgroundWork];
-  const flags = host.findReachable(ownPromises, holders as object[], MAX_COLLECTED_HEAP_BYTES);
-  for (const [index, promise] of ownPromises.entries()) if (flags[index]) host.guardPromise(promise, guard);
 }
 
 /** Guards the promises from outside the savepoint `savepointId` that were fulfilled inside it. */

@@ -64,8 +64,6 @@ export interface Session {
   trackedHandlers?: Map<number, Handler>;
   /** Those of them that the latest turn has answered. They stay, because its commit can still be refused. */
   answeredCallIds?: number[];
-  /** Whether its handlers record `ownFunctions`. */
-  hasDurableMethods?: boolean;
   /** The functions of the turn that has been aborted. */
   abortedTurn?: FunctionRecord;
   /** The fields from before the current turn, if that found the instance busy. */

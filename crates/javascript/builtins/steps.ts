@@ -1,11 +1,10 @@
 // `ctx.step()`. The runtime stores the results, and runs the method again after an interruption.
 
 import { deserializeValue, serializeValue } from "./clone.ts";
-import { getContext, type Handler, setContext } from "./context.ts";
+import { getContext, setContext } from "./context.ts";
 import { describeError, parseError } from "./errors.ts";
 import { host } from "./host.ts";
 import { waitForOperation } from "./session.ts";
-import { findQueuingHandler } from "./step-owner.ts";
 import { recordUndo } from "./undo-log.ts";
 
 const MAX_RETRY_DELAY_MS = 30_000;
@@ -22,8 +21,6 @@ export type StepCallback = (key: string) => unknown;
 
 /** One run of a step's callback. */
 export interface StepAttempt {
-  /** The call that the step belongs to. Another call's code can run it for a queue. */
-  owner: Handler;
   parent: StepAttempt | undefined;
   /** Whether it has failed and the callback runs again. */
   isRetried: boolean;
@@ -73,12 +70,11 @@ function runCallback(callback: StepCallback, key: string, stepAttempt: StepAttem
 async function runAttempts(
   callback: StepCallback,
   key: string,
-  origin: Pick<StepAttempt, "owner" | "parent">,
   options: Required<StepOptions>,
 ): Promise<string> {
   let delayMs = options.retryDelayMs;
   for (let attemptCount = 1; ; attemptCount++) {
-    const attempt = { ...origin, isRetried: false };
+    const attempt = { parent: getContext().stepAttempt, isRetried: false };
     let hasReturned = false;
     try {
       const value = await runCallback(callback, key, attempt);
@@ -113,25 +109,22 @@ export async function runStep(
   if (!(maxAttempts >= 1)) throw new RangeError(`maxAttempts must be at least 1, but it is ${maxAttempts}`);
   if (!(retryDelayMs >= 1 && retryDelayMs <= MAX_RETRY_DELAY_MS))
     throw new RangeError(`retryDelayMs must be 1 to ${MAX_RETRY_DELAY_MS}, but it is ${retryDelayMs}`);
-  const { handler, stepAttempt } = getContext();
-  const owner = findQueuingHandler(handler) ?? stepAttempt?.owner ?? handler;
-  const attempt = stepAttempt?.owner === owner ? stepAttempt : undefined;
-  const { callId } = owner;
+  const { handler, stepAttempt: attempt } = getContext();
+  const { callId } = handler;
   if (callId === undefined) throw new Error("step() is not available in a constructor");
 
-  const earlierStep = owner.nestedSteps?.get(name);
+  const earlierStep = handler.nestedSteps?.get(name);
   if (earlierStep !== undefined && (isRetried(earlierStep.attempt) || isRetried(attempt))) {
     if (!isRetried(attempt)) earlierStep.attempt = attempt;
     return unwrapResult(await earlierStep.result);
   }
 
   const [isFinished, resultOrKey] = host.beginStep(callId, name);
-  handler.nestedSteps ??= new Map();
-  const nestedSteps = (owner.nestedSteps ??= new Map());
+  const nestedSteps = (handler.nestedSteps ??= new Map());
   const result = isFinished
     ? resultOrKey
-    : runAttempts(callback, resultOrKey, { owner, parent: attempt }, { maxAttempts, retryDelayMs }).then(
-        (json) => storeResult(callId, name, json),
+    : runAttempts(callback, resultOrKey, { maxAttempts, retryDelayMs }).then((json) =>
+        storeResult(callId, name, json),
       );
   if (attempt !== undefined) {
     nestedSteps.set(name, { attempt, result });

@@ -10,7 +10,6 @@ import {
   endHandlerTracking,
   enqueueJob,
   type Handler,
-  recordOwnFunctions,
   setContext,
   trackDirectCall,
   turnHandlers,
@@ -295,7 +294,6 @@ function commitTurn(session: Session, turnDelta: number): void {
 export function finishTurn(session: Session, hasRunConstructor: boolean): boolean {
   runJobs(session);
   if (refusedWakers.length > 0) resetIfWriterWasRefused();
-  if (session.hasDurableMethods) recordOwnFunctions();
   if (session.isHandlerWaiting) host.endConstructor();
   if (openSavepoints.length > 0) rejectOpenSavepoint();
   if (host.hasUnhandledRejections())

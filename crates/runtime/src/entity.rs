@@ -366,7 +366,7 @@ pub trait Turn {
     fn restart_timer(&mut self, operation_id: OperationId, delay: Duration);
 
     /// Says whether the instance runs a handler whose event is answered already. A deploy and a planned move wait for
-    /// it as for a call, while the instance has an unfinished operation or an imminent alarm. `first_call_id` is the event that started the
+    /// it as for a call, while the instance has an unfinished operation. `first_call_id` is the event that started the
     /// oldest such work, or `None` if there is no such work.
     fn set_background_work(&mut self, first_call_id: Option<CallId>);
 

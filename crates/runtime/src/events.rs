@@ -16,7 +16,7 @@ use crate::quarantine::QuarantineLevel::ApplicationCode;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::state::EntityState;
-use crate::store::{Store, StoredEntity};
+use crate::store::Store;
 use crate::turn::ActiveTurn;
 use crate::{
     CallError, CallId, Caller, Entity, ErrorCode, Event, OperationId, OperationOutput, RemainingCode, Turn,
@@ -75,13 +75,6 @@ fn extend_reservation_if_cache_is_full(slot: &Slot, entity: &mut dyn Entity) {
     if slot.get_host().storage.get_excess_bytes() > 0 {
         entity.extend_reservation();
     }
-}
-
-/// Whether the alarm is due within the time for which a deploy waits.
-fn has_imminent_alarm(slot: &Slot, stored: Option<&StoredEntity>) -> bool {
-    let host = slot.get_host();
-    let max_time_ms = host.environment.get_wall_time_ms() + host.config.deploy_drain_timeout_ms;
-    stored.and_then(|stored| stored.metadata.alarm_time_ms).is_some_and(|time_ms| time_ms < max_time_ms)
 }
 
 /// The close of a partition drops the state of its entities without a reset, and the next owner runs the retries.
@@ -355,12 +348,11 @@ impl EntityState {
 
     fn finish_turn(&mut self, slot: &Arc<Slot>, result: Result<(), CallError>) {
         let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return };
-        // A handler that was cancelled, or that waits for a later request, cannot finish by itself.
-        let can_continue = || {
-            !activity.operations.is_empty()
-                || (activity.may_await_alarm() && has_imminent_alarm(slot, self.stored.as_ref()))
-        };
-        activity.track_background_work(slot, activity.first_background_call_id.is_some() && can_continue());
+        // A handler that was cancelled, or that waits for a later event, cannot finish by itself.
+        activity.track_background_work(
+            slot,
+            activity.first_background_call_id.is_some() && !activity.operations.is_empty(),
+        );
         if let Err(error) = result {
             self.reset_after_turn(slot, &error);
         } else if activity.is_blocked_without_operation() {

@@ -222,11 +222,15 @@ impl Activity {
         !self.calls.is_empty() || self.background_drain_token.is_some()
     }
 
-    /// Whether a handler has begun since the last alarm did, so that it may be waiting for the next one. Each handler thus
-    /// admits one alarm to outdated code or to a draining partition. With durable calls, an alarm also resumes those.
-    pub fn may_await_alarm(&self) -> bool {
-        let call_id = self.calls.keys().next_back().copied().max(self.first_background_call_id);
-        call_id > self.last_alarm_call_id && self.durable_state.is_none()
+    /// Whether `job` is an alarm that an unanswered call may be waiting for: the instance has no operation, and the call
+    /// has begun since the last alarm did. Each call thus admits one alarm to outdated code or to a draining partition.
+    /// With durable calls, an alarm would also resume those.
+    pub fn may_await_alarm(&self, job: &Job) -> bool {
+        matches!(job, Job::Alarm(_))
+            && self.operations.is_empty()
+            && self.calls.keys().next_back().copied() > self.last_alarm_call_id
+            && self.durable_state.is_none()
+            && !self.is_retired
     }
 
     pub fn track_background_work(&mut self, slot: &Slot, is_running: bool) {
@@ -236,7 +240,7 @@ impl Activity {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.is_idle_after(&[]) && self.background_drain_token.is_none()
+        self.is_idle_after(&[])
     }
 
     /// Whether the instance is idle once the calls of `answers` have ended.
@@ -309,14 +313,10 @@ impl Instance {
                 self.activity.is_callback(job)
                     || (job.get_handler_name().is_none() && !self.is_outdated(slot))
             }
-            _ if self.may_await_job(job) || self.may_await_alarm(job) => true,
+            _ if self.may_await_job(job) || self.activity.may_await_alarm(job) => true,
             _ if self.activity.is_draining() => false,
             _ => !self.is_finishing_handlers(slot),
         }
-    }
-
-    pub fn may_await_alarm(&self, job: &Job) -> bool {
-        matches!(job, Job::Alarm(_)) && self.activity.has_running_handler() && self.activity.may_await_alarm()
     }
 
     fn may_await_job(&self, job: &Job) -> bool {

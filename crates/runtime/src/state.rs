@@ -296,7 +296,7 @@ impl EntityState {
             return false;
         }
         let Job::Request(RequestJob { operation, responder, .. }) = job else {
-            return self.instance.as_ref().is_none_or(|instance| !instance.may_await_alarm(job));
+            return self.instance.as_ref().is_none_or(|instance| !instance.activity.may_await_alarm(job));
         };
         // An SQL stream may begin a transaction, which outlasts its request.
         matches!(operation, Operation::SqlStream(_)) || !drain.admit_request(responder.get_handler())

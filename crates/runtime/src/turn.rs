@@ -248,14 +248,10 @@ impl<'a> ActiveTurn<'a> {
             }
             return Err(refusal);
         }
-        // The fields may keep changes of a call that is `not_applied`, so only another call keeps the instance alive,
-        // or an operation if the refused calls have left nothing in it.
+        // The fields may keep changes of a call that is `not_applied`, so only another call keeps the instance alive.
         if let Some(refusal) = self.get_transient_refusal()
             && !answers.is_empty()
             && answers.len() >= self.activity.calls.len()
-            && (self.activity.operations.is_empty()
-                || self.activity.has_stale_fields
-                || !self.activity.calls.values().all(|call| call.is_discarded && call.responder.is_some()))
         {
             return Err(refusal);
         }
@@ -286,7 +282,8 @@ impl<'a> ActiveTurn<'a> {
         let had_effect = call.may_have_had_effect(self.activity.effect_count);
         call.has_written = had_effect || has_changes;
         let later_ids = (Bound::Excluded(OperationId(answer.call_id.0)), Bound::Unbounded);
-        let has_unfinished_work = !call.is_discarded
+        let needs_no_reset = call.is_discarded && call.fingerprint.is_some();
+        let has_unfinished_work = !needs_no_reset
             && ((answer.has_queued_work && answer.result.is_err())
                 || self.activity.operations.range(later_ids).next().is_some());
         // A success that leaves work or its result in the instance's memory must not become `not_applied` if its

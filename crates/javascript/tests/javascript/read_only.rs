@@ -1,6 +1,7 @@
 //! Read-only calls.
 
-use pindb_runtime::{ErrorCode, Outcome};
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde_json::{Value, json};
 use tokio::io::AsyncReadExt;
 
@@ -187,23 +188,36 @@ async fn a_refused_change_of_the_alarm_throws() {
     }
 }
 
-#[tokio::test]
-async fn a_refusal_under_a_lock_does_not_fail_the_next_holder() {
-    let host = start_class(
+/// A read-only call runs `statement` under a lock for which a writing call waits. Returns the read's error code and the write's result.
+async fn write_after_refusal_under_lock(statement: &str) -> (TestHost, ErrorCode, Result<Value, CallError>) {
+    let host = start_class(&format!(
         "queued = Promise.withResolvers();
-         async runLocked(callback) {
-           const previous = this.lock, { promise, resolve } = Promise.withResolvers();
+         async runLocked(callback) {{
+           const previous = this.lock, {{ promise, resolve }} = Promise.withResolvers();
            this.lock = promise;
            await previous;
-           try { await callback(); } finally { resolve(); }
-         }
-         first() { return this.runLocked(async () => { await this.queued.promise; this.append(1); }); }
-         second() { this.queued.resolve(); return this.runLocked(() => this.append(2)); }",
-    );
+           try {{ await callback(); }} finally {{ resolve(); }}
+         }}
+         first() {{ return this.runLocked(async () => {{ await this.queued.promise; {statement} }}); }}
+         second() {{ this.queued.resolve(); return this.runLocked(() => this.append(2)); }}"
+    ));
     let (read, write) =
         tokio::join!(biased; call_read_only(&host, "a", "first"), call_method(&host, "a", "second"));
-    assert_eq!((read.unwrap_err().code, write), (ErrorCode::Forbidden, Ok(Value::Null)));
+    (host, read.unwrap_err().code, write)
+}
+
+#[tokio::test]
+async fn a_refusal_under_a_lock_does_not_fail_the_next_holder() {
+    let (host, read_code, write) = write_after_refusal_under_lock("this.append(1);").await;
+    assert_eq!((read_code, write), (ErrorCode::Forbidden, Ok(Value::Null)));
     assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([2]));
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "resumed a writing call")]
+async fn a_caught_refusal_under_a_lock_does_not_fail_the_next_holder() {
+    write_after_refusal_under_lock("try { this.append(1); } catch {}").await.2.unwrap();
 }
 
 /// A known issue.
