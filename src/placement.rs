@@ -15,13 +15,15 @@ use crate::output::format_value;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The interval after a request that reads every host's log manifests.
 const BUCKET_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// Running calls can postpone a move for longer than the timeout of one request.
+const MOVE_TIMEOUT_SECONDS: u64 = 300;
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
     /// Move a node's partitions and relay duties to other nodes. It stays drained across restarts
     Drain {
         /// How long to wait for the node to be empty
-        #[arg(long, value_name = "SECONDS", default_value_t = 300)]
+        #[arg(long, value_name = "SECONDS", default_value_t = MOVE_TIMEOUT_SECONDS)]
         timeout_seconds: u64,
         #[command(flatten)]
         node: NodeArguments,
@@ -150,7 +152,16 @@ pub async fn run_entity_command(client: &Client, command: EntityCommand) -> anyh
         EntityCommand::Move { class, name, node, site } => {
             let target = if node.is_some() { json!({ "node": node }) } else { json!({ "site": site }) };
             let path = format_entity_path(&class, &name)? + "/pin";
-            let response: Value = client.request_json(Method::PUT, &path, Some(&target)).await?;
+            let deadline = Instant::now() + Duration::from_secs(MOVE_TIMEOUT_SECONDS);
+            let response: Value = loop {
+                match client.request_json(Method::PUT, &path, Some(&target)).await {
+                    Err(error) if error.code == "deadline_exceeded" && Instant::now() < deadline => {
+                        eprintln!("{error}; waiting for up to {MOVE_TIMEOUT_SECONDS} s in all");
+                        tokio::time::sleep(POLL_INTERVAL).await;
+                    }
+                    result => break result?,
+                }
+            };
             println!("{class}/{name} is on {}", format_value(&response["owner"]));
         }
         EntityCommand::Unpin { class, name } => {

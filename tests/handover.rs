@@ -316,3 +316,13 @@ async fn a_drain_waits_for_a_call_that_outlasts_the_drain_timeout() {
     let (status, body) = call.await.unwrap();
     assert_eq!(status, 200, "{body}");
 }
+
+#[tokio::test]
+async fn the_command_waits_for_a_move_that_a_call_postpones_past_the_request_timeout() {
+    let cluster = start_cluster().await;
+    let call = start_transfer(&cluster, 35_000).await;
+    let output = cluster.run_command(&["entity", "move", "Ledger", NAME, "--node", "node-3"]).await;
+    assert!(output.expect_success().contains("is on node-3"));
+    let (status, body) = call.await.unwrap();
+    assert_eq!(status, 200, "{body}");
+}

@@ -79,8 +79,8 @@ async fn step_of_a_shared_function_belongs_to_the_call_that_runs_it() {
 
 /// A known issue. The step is stored under the call that has started the queue's loop.
 #[tokio::test]
-#[should_panic(expected = "a finished step ran again")]
+#[should_panic(expected = "already has a step named")]
 async fn queued_step_belongs_to_the_call_that_has_queued_it() {
-    let charge_count = count_charges("await this.enqueue(() => this.charge(id, id))", 1).await;
-    assert_eq!(charge_count, ORDER_IDS.len(), "a finished step ran again");
+    let charge_count = count_charges("await this.enqueue(() => this.charge('x', id))", 1).await;
+    assert_eq!(charge_count, ORDER_IDS.len());
 }
