@@ -9,5 +9,5 @@
   answer waits in the same queue, so only a prompt one allows the copy. All three clients have the rule.
 - **Rejected:** Counting any data on the connection as progress. A busy client would then never copy a call that its node has lost.
 - **Cost:** On a busy connection, a copy starts about 0.1 s later. While the link stays saturated, or the client or node is too busy to
-  handle a ping in 150 ms, only silence or a new owner causes one.
+  handle a ping in 150 ms, only silence or a new owner causes one, or [a later request that is answered first](download_blocks_copy_behind_proxy.md).
 - **Test:** `a_response_that_is_queued_behind_others_is_not_copied` and `a_call_is_copied_beside_downloads_that_are_not_queued`, in all three clients.

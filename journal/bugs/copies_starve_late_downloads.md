@@ -11,5 +11,5 @@
 - **Rejected:** Cancelling the other attempts when a 2xx status arrives. Socket buffers delay the status by seconds, so the client still
   downloaded 1.09 to 1.36 times the results, and in one run of three 29 reads failed. With the fix the ratio is 1.0.
 - **Cost:** At most about one more ping per second on a busy connection with copied calls. While the link stays saturated, a call that its
-  node has lost also loses its copy, and gets another when the backlog ends. A copy's response that is already in a socket buffer is still downloaded.
+  node has lost also loses its copy, and gets another when the backlog ends or a later call overtakes it. A copy's response that is already in a socket buffer is still downloaded.
 - **Test:** `a_backlog_cancels_the_copies_that_were_sent_before_it` and `a_queued_response_is_not_copied_on_a_link_of_…`, in all three clients.

@@ -449,7 +449,7 @@ async def test_a_response_that_is_queued_behind_others_is_not_copied() -> None:
 async def test_a_queued_response_is_not_copied_on_a_link_of_17_kb_per_second() -> None:
     async with (
         start_node(send_padded_result) as node,
-        node.create_client(attempt_timeout_seconds=3) as client,
+        node.create_client(attempt_timeout_seconds=3, use_direct_routing=False) as client,
     ):
         entity = client.get_entity("Flight", "a")
         await entity.call("connect")
@@ -460,7 +460,10 @@ async def test_a_queued_response_is_not_copied_on_a_link_of_17_kb_per_second() -
 
 @run_in_event_loop
 async def test_a_backlog_cancels_the_copies_that_were_sent_before_it() -> None:
-    async with start_node(lambda _: None) as node, node.create_client(attempt_timeout_seconds=2) as client:
+    async with (
+        start_node(lambda _: None) as node,
+        node.create_client(attempt_timeout_seconds=2, use_direct_routing=False) as client,
+    ):
         entity = client.get_entity("Flight", "a")
         tasks = [asyncio.create_task(entity.call("download")) for _ in range(20)]
         await asyncio.wait_for(wait_until(lambda: len(node.calls) >= 40), 20)
@@ -471,6 +474,28 @@ async def test_a_backlog_cancels_the_copies_that_were_sent_before_it() -> None:
         await asyncio.wait_for(wait_until(lambda: all(copy.is_reset for copy in node.calls[20:40])), 20)
         assert not all(task.done() for task in tasks)
         await asyncio.gather(*tasks)
+
+
+@run_in_event_loop
+async def test_a_call_that_later_ones_overtake_is_copied_despite_a_backlog() -> None:
+    def ignore_first_call(call: Call) -> None:
+        if len(node.calls) > 1:
+            send_padded_result(call)
+
+    async def download_repeatedly() -> None:
+        await wait_until(lambda: len(node.calls) > 0)
+        while not call.done():
+            await entity.call("download")
+
+    async with (
+        start_node(ignore_first_call) as node,
+        node.create_client(attempt_timeout_seconds=2, use_direct_routing=False) as client,
+    ):
+        entity = client.get_entity("Flight", "a")
+        node.output_pause_seconds = 0.1
+        call = asyncio.create_task(entity.call("hold"))
+        await asyncio.gather(call, *[download_repeatedly() for _ in range(8)])
+    assert call.result() == "x" * 40_000
 
 
 @run_in_event_loop

@@ -124,6 +124,10 @@ pub(crate) struct QueueProbe {
 }
 
 impl QueueProbe {
+    pub fn get_answered_send_time(&self) -> Option<Instant> {
+        self.activity.lock().answered_send_time
+    }
+
     /// Returns whether the connection has received over `min_bytes`, and a response may be queued behind further ones.
     pub fn probe_backlog(&self, min_bytes: usize) -> bool {
         let activity = self.activity.lock();
@@ -135,15 +139,17 @@ impl QueueProbe {
 
     /// Returns whether over `min_bytes` have arrived since the previous call, and have delayed a ping.
     pub fn confirm_backlog(&mut self, min_bytes: usize) -> bool {
-        let activity = self.activity.lock();
-        let (byte_count, receive_time) = (activity.received_bytes - self.checked_bytes, activity.quiet_since);
-        drop(activity);
+        let byte_count = self.activity.lock().received_bytes - self.checked_bytes;
         self.checked_bytes += byte_count;
-        byte_count > min_bytes as u64
-            && self.probe_backlog(min_bytes)
-            && receive_time
-                .and_then(|time| self.pings.lock().get_delayed_ping_time(time))
-                .is_some_and(|time| time.elapsed() < MAX_SILENCE)
+        byte_count > min_bytes as u64 && self.probe_backlog(min_bytes) && self.has_delayed_ping()
+    }
+
+    /// Returns whether data has recently arrived after the timeout of a ping.
+    pub fn has_delayed_ping(&self) -> bool {
+        let receive_time = self.activity.lock().quiet_since;
+        receive_time
+            .and_then(|time| self.pings.lock().get_delayed_ping_time(time))
+            .is_some_and(|time| time.elapsed() < MAX_SILENCE)
     }
 
     /// Returns the time after which no upload explains the server's silence, if that is known.
@@ -214,6 +220,8 @@ impl Connection {
         }
         open_request.latency = Some(start_time.elapsed());
         drop(open_request);
+        let mut activity = self.activity.lock();
+        activity.answered_send_time = activity.answered_send_time.max(Some(start_time));
         Ok(Response::from_parts(head, bytes))
     }
 }

@@ -390,7 +390,7 @@ impl<'a> Delivery<'a> {
         if now - progress_time < self.attempt_timeout {
             return self.schedule_copy(progress_time);
         }
-        if attempt.times.progress.lock().probe_backlog() {
+        if attempt.times.progress.lock().probe_backlog(progress_time + self.attempt_timeout) {
             self.copy_time = now + BACKLOG_CHECK_INTERVAL;
             return;
         }

@@ -51,17 +51,24 @@ pub(crate) struct Progress {
     upload_period: Option<Range<Instant>>,
     /// Present once the attempt is sent over HTTP/2.
     queue_probe: Option<QueueProbe>,
+    /// Whether a request that was sent after this one became overdue was answered first, despite a backlog.
+    is_overtaken: bool,
 }
 
 impl Progress {
     /// Returns whether the response may be queued behind others that its connection is receiving.
-    pub fn probe_backlog(&self) -> bool {
-        self.queue_probe.as_ref().is_some_and(|probe| probe.probe_backlog(MIN_BACKLOG_BYTES))
+    pub fn probe_backlog(&mut self, overdue_time: Instant) -> bool {
+        let Some(probe) = &self.queue_probe else { return false };
+        self.is_overtaken = self.received_bytes == 0
+            && probe.get_answered_send_time() > Some(overdue_time)
+            && probe.has_delayed_ping();
+        !self.is_overtaken && probe.probe_backlog(MIN_BACKLOG_BYTES)
     }
 
     /// Returns whether responses have arrived since the previous call, and have delayed a ping.
     pub fn confirm_backlog(&mut self) -> bool {
-        self.queue_probe.as_mut().is_some_and(|probe| probe.confirm_backlog(MIN_BACKLOG_BYTES))
+        (!self.is_overtaken || self.received_bytes > 0)
+            && self.queue_probe.as_mut().is_some_and(|probe| probe.confirm_backlog(MIN_BACKLOG_BYTES))
     }
 
     fn record_part(&mut self, byte_count: usize) {

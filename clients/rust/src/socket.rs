@@ -31,6 +31,8 @@ pub(crate) struct Activity {
     /// Since when the client has expected bytes from the server and received none.
     pub quiet_since: Option<Instant>,
     pub received_bytes: u64,
+    /// The latest send time of a request whose response has ended.
+    pub answered_send_time: Option<Instant>,
     next_write_time: Option<Instant>,
     /// Present while a write is delayed.
     pub delayed_writer: Option<Waker>,

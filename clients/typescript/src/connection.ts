@@ -16,6 +16,8 @@ export interface Connection {
   readonly uploadPingTime?: number;
   /** Absent if responses cannot queue behind each other. */
   readonly receivedBytes?: number;
+  /** The latest send time of an attempt whose response has ended. The attempts maintain it. */
+  answeredSendTime?: number;
   /**
    * Returns a function that cancels the request. It never calls `handleResult` synchronously. `recordProgress` gets
    * the size of each part of the response's body.

@@ -264,7 +264,7 @@ export class Delivery {
     this.#copyTime = progressTime + this.#attemptTimeoutMs;
     if (!attempt || now < this.#copyTime) return;
     this.#copyTime = now + this.#attemptTimeoutMs;
-    if (attempt.probeBacklog()) {
+    if (attempt.probeBacklog(progressTime + this.#attemptTimeoutMs)) {
       this.#copyTime = now + BACKLOG_CHECK_INTERVAL_MS;
       return;
     }

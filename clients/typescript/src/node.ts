@@ -58,6 +58,8 @@ export class Attempt {
   #initialConnectionBytes = 0;
   /** The same at the latest call of `confirmBacklog`. */
   #checkedConnectionBytes = 0;
+  /** Whether a request that was sent after this one became overdue was answered first, despite a backlog. */
+  #isOvertaken = false;
 
   /** `handleDownload` follows each further part of a large response. */
   constructor(node: Node, request: Request, handleResult: ResultHandler, handleDownload?: () => void) {
@@ -96,17 +98,25 @@ export class Attempt {
   }
 
   /** Returns whether the response may be queued behind others that its connection is receiving. */
-  probeBacklog(): boolean {
+  probeBacklog(overdueTime: number): boolean {
+    this.#isOvertaken =
+      this.receivedBytes === 0 &&
+      (this.#connection?.answeredSendTime ?? 0) > overdueTime &&
+      this.#connection?.hasDelayedPing?.() === true;
+    if (this.#isOvertaken) return false;
     const byteCount = (this.#connection?.receivedBytes ?? 0) - this.#initialConnectionBytes;
     return byteCount > MIN_BACKLOG_BYTES && this.#connection?.probeBacklog?.() === true;
   }
 
   /** Returns whether responses have arrived since the previous call, and have delayed a ping. */
   confirmBacklog(): boolean {
+    if (this.#isOvertaken && this.receivedBytes === 0) return false;
     const byteCount = (this.#connection?.receivedBytes ?? 0) - this.#checkedConnectionBytes;
     this.#checkedConnectionBytes += byteCount;
     return (
-      byteCount > MIN_BACKLOG_BYTES && this.probeBacklog() && this.#connection?.hasDelayedPing?.() === true
+      byteCount > MIN_BACKLOG_BYTES &&
+      this.#connection?.probeBacklog?.() === true &&
+      this.#connection?.hasDelayedPing?.() === true
     );
   }
 
@@ -128,6 +138,11 @@ export class Attempt {
   complete(result: Response | PindbError): void {
     const isRefused = !(result instanceof PindbError) && (result.status === 429 || result.status === 504);
     if (!this.#releasePermit(isRefused)) return;
+    if (this.#connection && !(result instanceof PindbError))
+      this.#connection.answeredSendTime = Math.max(
+        this.#connection.answeredSendTime ?? 0,
+        this.sendTime ?? 0,
+      );
     const isSuccess = !(result instanceof PindbError) && result.status >= 200 && result.status < 300;
     if (isSuccess && this.#uploadBytes > 0 && this.sendTime !== undefined)
       this.node.uploads.recordSuccess(this.#uploadBytes, performance.now() - this.sendTime);

@@ -400,6 +400,23 @@ test("no ping is written inside a body that fits the window", async (context) =>
   assert.equal(bodyFrames.indexOf(pingHeader), -1);
 });
 
+test("a call that later ones overtake is copied despite a backlog", async (context) => {
+  const node = await startNode(
+    context,
+    (...request) => node.calls.length !== 2 && sendPaddedResult(...request),
+  );
+  const entity = createClient(node, { attemptTimeoutMs: 2000 }).getEntity("Flight", "a");
+  await entity.call("connect");
+  pipeSlowly(node.links[0].serverSocket, node.links[0].clientSocket);
+  let hasEnded = false;
+  const call = entity.call("hold").finally(() => (hasEnded = true));
+  const downloadRepeatedly = async (): Promise<void> => {
+    while (!hasEnded) await entity.call("download");
+  };
+  const [result] = await Promise.all([call, ...Array.from({ length: 5 }, downloadRepeatedly)]);
+  assert.equal(result, "x".repeat(40_000));
+});
+
 test("a call is copied beside downloads that are not queued", async (context) => {
   const node = await startNode(
     context,

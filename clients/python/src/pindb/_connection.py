@@ -33,6 +33,8 @@ class Connection(Protocol):
     upload_ping_time: float
     # It stays 0 if responses cannot queue behind each other.
     received_bytes: int
+    # The latest send time of an attempt whose response has ended. The attempts maintain it.
+    answered_send_time: float
 
     def send_request(
         self,

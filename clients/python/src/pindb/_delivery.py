@@ -313,7 +313,7 @@ class _Delivery:
         if now < overdue_time:
             self._copy_time = overdue_time
             return
-        if attempt.probe_backlog():
+        if attempt.probe_backlog(overdue_time):
             self._copy_time = now + _BACKLOG_CHECK_INTERVAL_SECONDS
             return
         # The probe would hold back every call to the only usable URL, although that may be a load balancer.

@@ -25,6 +25,7 @@ class Http1Connection:
         self.stream_limit = 4096
         self.upload_ping_time = math.inf
         self.received_bytes = 0
+        self.answered_send_time = -math.inf
         # Each attempt needs a socket, and the cost of httpx's pool is quadratic in their number.
         self.default_max_concurrent_attempts: float = 16
         self._url = url

@@ -80,6 +80,7 @@ class Http2Connection(asyncio.Protocol):
         self.default_max_concurrent_attempts = math.inf
         self.upload_ping_time = math.inf
         self.received_bytes = 0
+        self.answered_send_time = -math.inf
         self.closed: asyncio.Future[bool] = self._loop.create_future()
         self._url = url
         self._listener = listener

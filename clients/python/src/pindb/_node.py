@@ -71,6 +71,8 @@ class Attempt:
         self._initial_connection_bytes = 0
         # The same at the latest call of confirm_backlog.
         self._checked_connection_bytes = 0
+        # Whether a request that was sent after this one became overdue was answered first, despite a backlog.
+        self._is_overtaken = False
         self._handle_result = handle_result
         self._handle_download = handle_download
         self._cancel_stream: Callable[[], object] | None = None
@@ -105,17 +107,24 @@ class Attempt:
         is_downloading = self.received_bytes > _MAX_SMALL_TRANSFER_BYTES
         return (is_uploading or is_downloading) and time.monotonic() < self.transfer_deadline
 
-    def probe_backlog(self) -> bool:
+    def probe_backlog(self, overdue_time: float) -> bool:
         """Return whether the response may be queued behind others that its connection is receiving."""
+        if not self._connection:
+            return False
+        self._is_overtaken = (
+            not self.received_bytes
+            and self._connection.answered_send_time > overdue_time
+            and self._connection.has_delayed_ping()
+        )
         return (
-            self._connection is not None
+            not self._is_overtaken
             and self._connection.received_bytes - self._initial_connection_bytes > _MIN_BACKLOG_BYTES
             and self._connection.probe_backlog()
         )
 
     def confirm_backlog(self) -> bool:
         """Return whether responses have arrived since the previous call, and have delayed a ping."""
-        if not (connection := self._connection):
+        if not (connection := self._connection) or (self._is_overtaken and not self.received_bytes):
             return False
         byte_count = connection.received_bytes - self._checked_connection_bytes
         self._checked_connection_bytes = connection.received_bytes
@@ -146,6 +155,8 @@ class Attempt:
 
     def complete(self, result: Response | PindbError) -> None:
         if not self._has_ended:
+            if self._connection and self.send_time and isinstance(result, Response):
+                self._connection.answered_send_time = max(self._connection.answered_send_time, self.send_time)
             if self._upload_bytes and self.send_time and isinstance(result, Response) and result.status < 300:
                 self.node.uploads.record_success(self._upload_bytes, time.monotonic() - self.send_time)
             self._leave_queue(is_refused=isinstance(result, Response) and result.status in (429, 504))

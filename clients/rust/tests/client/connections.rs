@@ -287,6 +287,41 @@ async fn a_backlog_cancels_the_copies_that_were_sent_before_it() {
 }
 
 #[tokio::test]
+async fn a_call_that_later_ones_overtake_is_copied_despite_a_backlog() {
+    let node = start_node(&[Reply::None, Reply::PaddedSuccess]).await;
+    let config = ClientConfig::new([start_slow_proxy(&node, 100_000).await], "token");
+    let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
+    let download_repeatedly = async || {
+        wait_until(|| node.count_requests() > 0).await;
+        while entity.call::<u32>("download", ()).await.is_ok() {}
+    };
+    tokio::select! {
+        _ = join_all((0..4).map(|_| download_repeatedly())) => panic!("the downloads have failed"),
+        result = entity.call::<u32>("hold", ()) => assert_eq!(result.unwrap(), 7),
+    }
+}
+
+/// A known issue in the README.
+#[tokio::test]
+#[should_panic(expected = "no copy was sent")]
+async fn a_call_is_copied_beside_a_backlog_without_later_calls() {
+    let node = start_node(&[Reply::None, Reply::PaddedSuccess]).await;
+    let config = ClientConfig::new([start_slow_proxy(&node, 100_000).await], "token");
+    let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
+    // The responses take 16 s.
+    let download_all = async {
+        wait_until(|| node.count_requests() > 0).await;
+        join_all((0..40).map(|_| entity.call::<u32>("download", ()))).await
+    };
+    tokio::select! {
+        _ = download_all => {}
+        _ = entity.call::<u32>("hold", ()) => {}
+        () = tokio::time::sleep(Duration::from_secs(6)) => {}
+    }
+    assert!(node.count_requests() > 41, "no copy was sent");
+}
+
+#[tokio::test]
 async fn a_call_is_copied_beside_downloads_that_are_not_queued() {
     let node = start_node(&[Reply::Success, Reply::None, Reply::PaddedSuccess]).await;
     let entity = connect_with_long_timeout(&node.url).await;
