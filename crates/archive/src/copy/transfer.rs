@@ -11,6 +11,7 @@ use crate::error::{ArchiveError, Result};
 use crate::format::paths::{
     EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, REPLICA_DIRECTORY, ROOT_NAMES,
     SEGMENT_DIRECTORY, VERSION_DIRECTORY, format_log_path, format_partition_path, parse_layer_path,
+    parse_log_path, parse_partition_path,
 };
 
 fn get_directory(path: &str) -> &str {
@@ -118,6 +119,8 @@ impl Archive {
             let mut components = path.split('/');
             !components.next().is_some_and(|name| ROOT_NAMES.contains(&name))
                 || components.next_back() == Some(identity_path)
+                || (get_directory(path) == LOG_DIRECTORY && parse_log_path(path).is_none())
+                || (get_directory(path) == PARTITION_DIRECTORY && parse_partition_path(path).is_none())
         };
         if let Some(path) = paths.iter().find(is_foreign) {
             return Ok(Some(path.clone()));

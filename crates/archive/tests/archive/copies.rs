@@ -301,7 +301,14 @@ async fn a_backup_has_no_history_beyond_its_state_if_a_log_is_created_during_it(
 async fn the_rerun_of_a_copy_deletes_nothing_beside_foreign_objects() {
     let create_archive =
         || TestCluster::new(FaultyStore::new(0), create_eager_config(30), 0).create_archive();
-    for foreign_path in ["monday/identity", "monday/tokens", "recovery/identity", "notes.txt"] {
+    for foreign_path in [
+        "monday/identity",
+        "monday/tokens",
+        "recovery/identity",
+        "notes.txt",
+        "logs/access.log",
+        "partitions/a",
+    ] {
         let (source, target) = (create_archive(), create_archive());
         for path in ["identity", "tokens", foreign_path] {
             target.put_object(path, "content").await.unwrap();
