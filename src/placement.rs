@@ -123,7 +123,7 @@ async fn wait_until_drained(client: &Client, node_id: &str, timeout: Duration) -
         };
         ensure!(
             start_time.elapsed() < timeout,
-            "{message}; draining needs another active host and four active relays"
+            "{message}; draining needs another active host and four active relays, and waits for running calls"
         );
         progress.set_message(message);
         tokio::time::sleep(poll_interval).await;

@@ -135,7 +135,7 @@ impl EntityState {
         {
             let first_fingerprint = first_call.fingerprint.as_ref().expect("the call was found by its key");
             return match fingerprint.check_same_request(first_fingerprint).and_then(|()| responder.claim()) {
-                Ok(()) => first_call.retries.push(responder),
+                Ok(()) => first_call.add_retry(responder),
                 Err(error) => self.send_response(slot, responder, Err(error)),
             };
         }

@@ -72,9 +72,20 @@ pub(crate) struct PendingCall {
 impl PendingCall {
     /// Follows the point from which another owner could not repeat or resume the call.
     pub fn postpone_moves(&mut self, slot: &Slot) {
-        if let Some(responder) = self.responder.as_ref().filter(|_| self.move_guard.is_none()) {
-            self.move_guard = Some(slot.partition.drain.running_work.register_work(responder.deadline));
+        if let Some(deadline) = self.find_last_deadline().filter(|_| self.move_guard.is_none()) {
+            self.move_guard = Some(slot.partition.drain.running_work.register_work(deadline));
         }
+    }
+
+    pub fn add_retry(&mut self, responder: Responder) {
+        self.retries.push(responder);
+        if let Some((guard, deadline)) = self.move_guard.as_ref().zip(self.find_last_deadline()) {
+            guard.set_deadline(deadline);
+        }
+    }
+
+    fn find_last_deadline(&self) -> Option<Instant> {
+        self.responder.iter().chain(&self.retries).map(|responder| responder.deadline).max()
     }
 
     pub fn is_resumed(&self) -> bool {

@@ -127,7 +127,7 @@ pub(crate) struct WorkGuard {
 }
 
 impl WorkGuard {
-    fn set_deadline(&self, deadline: Instant) {
+    pub fn set_deadline(&self, deadline: Instant) {
         self.work.table.lock().lifetimes.entry(self.id).and_modify(|lifetime| lifetime.end = deadline);
     }
 }

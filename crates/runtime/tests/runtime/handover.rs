@@ -154,6 +154,44 @@ async fn a_move_is_not_postponed_for_a_repeatable_call_or_beyond_a_deadline() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_retry_postpones_a_move_past_the_deadline_of_the_first_request() {
+    let host = start_simulated_host(HostConfig::default());
+    let request = with_key(create_long_writer(40_000), "key");
+    let _first_call = spawn_request(&host, with_timeout(request.clone(), 2000));
+    sleep(Duration::from_secs(3)).await;
+    let retry = spawn_request(&host, request);
+    run_until_idle().await;
+    let moving = spawn_unforced_move(&host);
+    assert_eq!(retry.await.unwrap().unwrap().body, "2");
+    moving.await.unwrap();
+}
+
+/// A known issue: the drain waits for calls that it ends all the same.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the drain has held back slow methods")]
+async fn a_drain_that_ends_its_calls_takes_one_drain_timeout() {
+    let host = start_simulated_host(HostConfig::default());
+    assert!(host.runtime.wait_before_move(TEST_PARTITION).await);
+    let _call = spawn_request(&host, create_long_writer(20_000));
+    run_until_idle().await;
+    let start_time = Instant::now();
+    host.runtime.close_partition(TEST_PARTITION).await.unwrap();
+    assert!(start_time.elapsed() < Duration::from_secs(10), "the drain has held back slow methods");
+}
+
+/// A known issue.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the move has waited for the abandoned call")]
+async fn a_call_whose_client_has_disconnected_does_not_postpone_a_move() {
+    let host = start_simulated_host(HostConfig::default());
+    let call = spawn_request(&host, with_timeout(create_script(json!([["sleep", 100_000]])), 120_000));
+    run_until_idle().await;
+    call.abort();
+    let duration = spawn_unforced_move(&host).await.unwrap();
+    assert!(duration < Duration::from_secs(20), "the move has waited for the abandoned call");
+}
+
 /// Starts a call of `duration_ms` every second during a move. Returns the move's duration and the count of ended calls.
 async fn move_during_overlapping_calls(duration_ms: u64) -> (Duration, usize) {
     let host = start_simulated_host(HostConfig::default());
