@@ -208,11 +208,16 @@ function guardPromisesOfTurn(session: Session): void {
     if (!host.getPromiseCreator(promise)?.handler.isCancelled) host.guardPromise(promise, guard);
 }
 
-/** Guards the promises from outside the savepoint `savepointId` that were fulfilled inside it. */
-export function guardPromisesOfSavepoint(session: Session, savepointId: number, firstIndex: number): void {
-  const guard = createGuard(session.id, maxBegunCallId);
-  for (const promise of host.getFulfilledPromises(firstIndex))
-    if ((host.getPromiseCreator(promise)?.savepointId ?? 0) < savepointId) host.guardPromise(promise, guard);
+/**
+ * Guards the promises from outside the savepoint `savepointId` that were fulfilled inside it. The savepoint's `handler` knows
+ * of the rollback, so its own promises, such as a lock that it has released, get no guard.
+ */
+export function guardPromisesOfSavepoint(handler: Handler, savepointId: number, firstIndex: number): void {
+  const guard = createGuard(handler.session.id, maxBegunCallId);
+  for (const promise of host.getFulfilledPromises(firstIndex)) {
+    const creator = host.getPromiseCreator(promise);
+    if (creator?.handler !== handler && (creator?.savepointId ?? 0) < savepointId) host.guardPromise(promise, guard);
+  }
 }
 
 export function recordDiscardedCode(session: Session): void {

@@ -109,7 +109,7 @@ function startTimer(callback: Callback, delay: unknown, parameters: unknown[], r
 
 /**
  * Follows the rollback of the savepoint `savepointId`, or of the turn if that is 0. A timer that resolves a new promise
- * is only a delay. One that resolves a surviving handler's earlier promise may report the writes that are now undone.
+ * is only a delay. One that resolves another, surviving handler's earlier promise may report the writes that are now undone.
  */
 export function markRolledBackTimers(savepointId: number): void {
   if (startingTurn.turnId !== currentTurnId) return;
@@ -120,7 +120,7 @@ export function markRolledBackTimers(savepointId: number): void {
     const promise = host.getUnresolvedPromise(timer.callback);
     if (promise === undefined) continue;
     const creator = host.getPromiseCreator(promise);
-    if (creator?.handler.isCancelled) continue;
+    if (creator?.handler.isCancelled || creator?.handler === timer.context.handler) continue;
     if (!host.isNewPromise(promise) || (creator?.savepointId ?? 0) < savepointId) timer.isRolledBack = true;
   }
 }

@@ -89,7 +89,7 @@ function cancelResumedHandlers(savepoint: Savepoint): void {
     );
   }
   if (host.getFulfillmentCount() > savepoint.firstFulfillmentIndex)
-    guardPromisesOfSavepoint(session, savepoint.id, savepoint.firstFulfillmentIndex);
+    guardPromisesOfSavepoint(savepoint.outerContext.handler, savepoint.id, savepoint.firstFulfillmentIndex);
   if (session.timers) loadModule("timers").markRolledBackTimers(savepoint.id);
 }
 

@@ -342,3 +342,30 @@ async fn lock_that_a_timer_of_a_rolled_back_call_releases_stays_usable() {
     );
     assert_eq!(run_methods(&host, &["wait", "run"]).await[0], None, "the waiting call was cancelled");
 }
+
+#[tokio::test]
+async fn own_promise_that_a_rolled_back_savepoint_fulfills_stays_usable() {
+    for reply in ["resolve()", "setTimeout(resolve)"] {
+        let host = start_class(&format!(
+            "async wait() {{ while (!Test.lock) await scheduler.wait(5); await Test.lock; }}
+             async run() {{
+               const {{ promise, resolve }} = Promise.withResolvers();
+               Test.lock = promise;
+               try {{ this.ctx.storage.transactionSync(() => {{ this.append(1); {reply}; throw 1; }}); }} catch {{}}
+               await promise;
+             }}"
+        ));
+        assert_eq!(run_methods(&host, &["wait", "run"]).await, [None, None], "{reply}");
+    }
+}
+
+/// A known issue: the timer cannot be told from one that confirms the waiter's write.
+#[tokio::test]
+#[should_panic(expected = "the waiter was cancelled")]
+async fn waiter_that_a_timer_of_a_rolled_back_call_admits_goes_on() {
+    let host = start_class(
+        "async wait() { await new Promise((resolve) => (Test.admitWaiter = resolve)); }
+         run() { setTimeout(Test.admitWaiter); this.append(1); throw new Error('failure'); }",
+    );
+    assert_eq!(run_methods(&host, &["wait", "run"]).await[0], None, "the waiter was cancelled");
+}
