@@ -9,7 +9,7 @@
   - One that the completion of an operation has fulfilled, or that fields which are restored make pending again.
   - One that the rolled-back code has itself created.
   - One that a cancelled handler has created earlier, which may be a lock or a cache.
-  - One that a savepoint's own handler has created. Another model found that a call cancelled itself without this exception (`guard_cancels_call_of_own_rollback`).
+  - One that a savepoint's own handler has created. Another model found that a call cancelled itself without this exception (`guard_cancels_call_of_own_rollback`, `guard_repeats_durable_call`).
 - **Undone:** a2ef4f1a guarded the last kind too, unless a search of the heap showed that only fields held it, and cancelled any handler. A model that had not written it found that this
   cancelled the next holder of a lock (`guarded_lock_cancels_unrelated_calls`) and a constructor's flush interval, whose buffer was lost (`guarded_cache_cancels_interval`).
 - **Still open:** A batch's shared promise that the cancelled call has created confirms the rolled-back write to a call that awaits it later.

@@ -6,3 +6,4 @@
 - **Cause:** Unlike `JSON.stringify`, lossless-json calls `toJSON` after the replacer.
 - **Fix:** The replacer calls `toJSON`, and encodes the result.
 - **Test:** `clients/typescript/test/json.test.ts`, which also covers the lead.
+- **Regression:** The first fix also called `toJSON` on the result, which never ended for an array that returns its own class (`array_subclass_overflows_to_json`, by a model that had not written it). It is now called once.

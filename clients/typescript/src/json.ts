@@ -11,7 +11,7 @@ function hasToJsonMethod(value: unknown): value is { toJSON(): unknown } {
   return typeof value === "object" && typeof (value as { toJSON?: unknown } | null)?.toJSON === "function";
 }
 
-function encodeValue(key: string, value: unknown): unknown {
+function tagValue(value: unknown): unknown {
   if (value instanceof ArrayBuffer) return { $base64: base64.encode(new Uint8Array(value)) };
   if (ArrayBuffer.isView(value)) {
     return { $base64: base64.encode(new Uint8Array(value.buffer, value.byteOffset, value.byteLength)) };
@@ -20,8 +20,13 @@ function encodeValue(key: string, value: unknown): unknown {
   if (value instanceof Map || value instanceof Set) {
     throw new TypeError(`JSON cannot represent ${String(value)}`);
   }
+  return value;
+}
+
+function encodeValue(_key: string, value: unknown): unknown {
+  const tagged = tagValue(value);
   // lossless-json does not pass the result of `toJSON` to this function.
-  return hasToJsonMethod(value) ? encodeValue(key, value.toJSON()) : value;
+  return hasToJsonMethod(tagged) ? tagValue(tagged.toJSON()) : tagged;
 }
 
 /** An entity receives a long integer literal as a bigint, so a number of that size gets an exponent. */

@@ -38,3 +38,13 @@ test("the result of toJSON is encoded like any other value", () => {
   );
   assert.throws(() => encodeJson([{ toJSON: () => new Map() }]), /JSON cannot represent/);
 });
+
+test("an array whose toJSON returns its own class is encoded", () => {
+  class SeatList extends Array<number> {
+    toJSON(): number[] {
+      return this.slice(1);
+    }
+  }
+  const seats = SeatList.from([1, 2, 3]);
+  assert.equal(encodeJson([seats]), JSON.stringify([seats]));
+});

@@ -23,12 +23,6 @@ pub fn may_have_staged_pages(metadata: &EntityMetadata) -> bool {
     metadata.page_count > CHUNK_PAGES && has_staging_bits(metadata.checksum)
 }
 
-/// Whether all pages may belong to an unfinished replacement of version 0.2.0, which did not mark its checksums. It left
-/// whole chunks and a marker, so this is also true by chance for one in 256 databases above 1 MiB.
-pub fn may_have_only_unmarked_staged_pages(metadata: &EntityMetadata) -> bool {
-    metadata.page_count > CHUNK_PAGES && metadata.page_count % CHUNK_PAGES == 1
-}
-
 /// The commits that an unfinished replacement has made to a name with only staged pages. Each adds one chunk, and the
 /// padding and the marker, at most 129 pages, are less than another.
 pub fn count_staging_commits(metadata: &EntityMetadata) -> u64 {

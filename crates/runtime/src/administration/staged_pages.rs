@@ -3,8 +3,7 @@
 
 use std::sync::Arc;
 
-use pindb_protocol::EntityMetadata;
-use pindb_storage::{may_have_only_unmarked_staged_pages, may_have_staged_pages};
+use pindb_storage::may_have_staged_pages;
 
 use crate::CallError;
 use crate::gate::ReadPolicy;
@@ -13,31 +12,21 @@ use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::store::StoredEntity;
 
-/// The most names that one scan opens only because of their size, which many databases of one class can share.
-const MAX_UNMARKED_CANDIDATES: usize = 16;
-
-fn is_cleanup_candidate(metadata: &EntityMetadata) -> bool {
-    may_have_staged_pages(metadata) || may_have_only_unmarked_staged_pages(metadata)
-}
-
 /// Starts a cleanup for each name of `partition` whose last archived commit may have staged pages. The same scan finds
 /// the key stores to clear.
 pub(crate) fn spawn_archived_page_cleanups(partition: &Arc<Partition>) {
-    let (mut keys, mut unmarked_keys, mut key_stores) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut keys, mut key_stores) = (Vec::new(), Vec::new());
     let unstaged_checksums = std::mem::take(&mut *partition.unstaged_checksums.lock());
     partition.owned.source.visit_entities(&mut |key, metadata| {
-        let is_candidate = is_cleanup_candidate(metadata);
+        let is_candidate = may_have_staged_pages(metadata);
         if key.is_key_store() {
             key_stores.extend((metadata.page_count > 0).then(|| (key.clone(), *metadata)));
         } else if is_candidate && unstaged_checksums.contains(&metadata.checksum) {
             partition.unstaged_checksums.lock().insert(metadata.checksum);
-        } else if may_have_staged_pages(metadata) || metadata.has_only_staged_pages() {
+        } else if is_candidate || metadata.has_only_staged_pages() {
             keys.push(key.clone());
-        } else if is_candidate && unmarked_keys.len() < MAX_UNMARKED_CANDIDATES {
-            unmarked_keys.push(key.clone());
         }
     });
-    keys.append(&mut unmarked_keys);
     keys.iter().filter_map(|key| partition.get_slot(key).ok()).for_each(|slot| spawn_page_cleanup(&slot));
     clear_unneeded_key_stores(partition, key_stores);
 }
@@ -53,7 +42,7 @@ fn remove_pages_beside_file(slot: &Arc<Slot>, stored: &mut StoredEntity) -> Resu
             Default::default(),
         )?;
         session.publish();
-    } else if is_cleanup_candidate(&stored.metadata) {
+    } else if may_have_staged_pages(&stored.metadata) {
         slot.partition.unstaged_checksums.lock().insert(stored.metadata.checksum);
     }
     Ok(())

@@ -2,11 +2,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
-use pindb_protocol::page_delta::{DeltaBuilder, compute_image_checksum};
-use pindb_protocol::{
-    AppendRefusal, CommitLog, EntityMetadata, LogRecord, MARKER_MAGIC, PAGE_BYTES, PartitionSource,
-    RestoreError, Sequence,
-};
+use pindb_protocol::{AppendRefusal, CommitLog, PartitionSource, RestoreError};
 
 use crate::fixtures::*;
 
@@ -516,46 +512,6 @@ async fn a_successor_erases_the_pages_of_an_interrupted_import() {
     assert!(read_archived_image(&host).await.len() > image.len());
     host.fail_over();
     wait_until(async || read_archived_image(&host).await == image).await;
-}
-
-/// Archives `image` as the first commit of `name`.
-fn archive_image(host: &TestHost, name: &str, image: &[u8]) {
-    let (mut deltas, pages) = (DeltaBuilder::default(), image.as_chunks().0);
-    let checksum = (0..).zip(pages).fold(0, |sum, (index, page)| sum ^ deltas.add_page(index, None, page));
-    let (sequence, page_count) = (Sequence(1), pages.len() as u32);
-    host.source.apply_record(&LogRecord {
-        key: create_key(name),
-        partition: pindb_runtime::testing::TEST_PARTITION,
-        epoch: Default::default(),
-        metadata: EntityMetadata { sequence, page_count, checksum, ..Default::default() },
-        deltas: deltas.finish(),
-    });
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_successor_erases_the_pages_of_an_interrupted_import_of_version_0_2() {
-    let mut host = start_simulated_host(HostConfig::default());
-    host.run_sql("Counter", "source", CREATE_LARGE_TABLE).await.unwrap();
-    // One chunk without the file's header, and a marker without padding.
-    let mut image = export_file(&host, "source").await.concat();
-    image.truncate(256 * PAGE_BYTES);
-    image[..PAGE_BYTES].fill(0);
-    image.extend([MARKER_MAGIC.as_slice(), &[0; 4], &compute_image_checksum(&image).to_be_bytes()].concat());
-    image.resize(257 * PAGE_BYTES, 0);
-    archive_image(&host, "a", &image);
-    // More databases of the same size than one scan inspects precede it.
-    for index in 0..20 {
-        let mut database = rusqlite::Connection::open_in_memory().unwrap();
-        let sql = format!("CREATE TABLE t AS SELECT {index}, zeroblob({})", 255 * (PAGE_BYTES - 4) + 1000);
-        database.execute_batch(&sql).unwrap();
-        let image = database.serialize(rusqlite::MAIN_DB).unwrap();
-        assert_eq!(image.len(), 257 * PAGE_BYTES);
-        archive_image(&host, &index.to_string(), &image);
-    }
-    host.fail_over();
-    let query = pindb_runtime::ListQuery { limit: 100, ..Default::default() };
-    wait_until(async || read_archived_image(&host).await.is_empty()).await;
-    assert_eq!(host.runtime.list_entities(query).await.entities.len(), 21);
 }
 
 #[tokio::test]
