@@ -23,3 +23,14 @@ Another run had seven nodes, `host.cache_mib=16`, 2,048 entities of a fixed size
 that were never killed had 86 to 139 MiB in minutes 5 to 13, and 96 to 124 MiB in minutes 16 to 24. But the largest data directory grew from 70 MiB in
 minute 10 to 134 MiB in minute 24. Three of the five nodes that could be killed had 17 to 59 MiB of disk cache files older than 12 minutes, and the
 two others had none. Each restart [renewed the ten minutes](restarts_renew_disk_cache_retention.md) for which unused files stay.
+
+A run of e8602416 lasted 95 minutes, with seven nodes, `host.cache_mib=16`, 1,920 entities of a fixed size, 986,051 checked writes and 141 faults, on a busy machine.
+The archive verified. These are means of samples about five minutes apart, in MiB, for the two nodes that were never killed:
+
+| Minutes | 21 to 36 | 41 to 62 | 67 to 95 |
+|---|---|---|---|
+| Anonymous memory of a node | 150 | 156 | 164 |
+| The same after 8 s without load | 133 | 136 | 146 |
+| The bucket | 300 | 282 | 294 |
+
+Disks stayed at 42 to 77 MiB. Memory still rose by about 0.25 MiB a minute, and no gauge rose with it. Whether that is fragmentation or a leak is not known.
