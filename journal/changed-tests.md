@@ -200,3 +200,26 @@ A further model that had not written them read the next three changes, and ran n
 | `commands_report_each_kind_of_damaged_object` | After a failure, its wait for the claims no longer counts the logs' epoch records. | As strict, with the same assertions. |
 | `cluster_recovers_after_an_overload_of_all_nodes` | After it [failed with replicas](bugs/replicas_exceed_request_limit.md), all fleet tests ran without them again. | Weaker, and not justified, since the test was right. [Repaired](#changes-after-e8602416) by a fix of the request rate. |
 | Three tests in event_blocks.rs | Expected failures, since [their fix was undone](bugs/block_admits_call_of_same_turn.md) | Weaker: any failed comparison satisfied them, and their later inputs did not run. Undoing the fix is justified. [Repaired](#changes-after-e8602416) in block_conflicts.rs. |
+
+## Changes after 31b6e389
+
+A model that had not written them read each change up to c9f5040e. On a release build of 4757d5af it ran the new case. It ran Python's test_http2.py
+only with a one-line change of the client, and ran no Rust or TypeScript test. Each new expected failure has a row in the README's known issues.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `queued_step_belongs_to_the_call_that_has_queued_it` | An expected failure with one of its five programs. It replaces `step_that_a_queued_helper_begins_after_an_await_belongs_to_its_call`. | **Weaker**, since [the fix was undone](bugs/queued_step_runs_twice.md). It pins the cause, a step under the wrong call, through a duplicate step name. No test shows the README's effect, a step that runs twice. |
+| `shared_promise_of_the_call_whose_flush_is_rolled_back_does_not_confirm_a_write` | An expected failure, without the `setTimeout(resolve)` variant | **Weaker**, since [that part of the fix was undone](bugs/late_await_confirms_rolled_back_write.md). It pins the bug: the flush must fail, and only the other call's success gives the expected message. The timer variant, which the README names, has no expected failure. Nor has the rollback of a savepoint, whose own promises 8b5b157e no longer guards. |
+| `a_socket_handler_that_awaits_the_alarm_finishes` | An expected failure for a SQL write only, with a timeout of 5 s instead of 15 s | **Weaker**, since [the fix was undone](bugs/idle_instance_drops_waiting_socket_handler.md). It pins the bug, as the alarm is due in 1.5 s and any frame would fail it. The README's deploy and its call beside a timer have no test. The move is neither tested nor listed for a handler. |
+| `a_call_that_awaits_the_alarm_finishes` | The alarm is due in 1,500 ms instead of 500 ms. | As strict: the interruption has longer to precede the alarm, and the drain's timeout of 5 s and the assertions remain. |
+| `timer_outlives_a_call_that_the_log_refuses` | An expected failure with one program instead of six. It checks a field instead of the timer's callback. | **Weaker**, since [the fix was undone](bugs/refused_call_ends_timers.md). It pins the cause, the reset, but would accept a fix that keeps the instance and cancels its timers. The retry's write is still checked by `timer_does_not_keep_a_property_of_the_context_that_a_refused_call_has_set`. |
+| "a failed script leaves foreign keys off for its own connection" | It no longer expects the refusal of a second `DELETE`. | **Weaker**, since [that refusal was undone](bugs/failed_script_ends_foreign_keys_pragma.md). The case `failed_script_ends_foreign_keys_pragma` pins the loss: its control keeps 2 child rows, and the trigger keeps 0. |
+| `a_refusal_under_a_lock_does_not_fail_the_next_holder` | Its setup is a function that a new expected failure shares. | As strict: the same program and assertions. |
+| `step_of_a_shared_function_belongs_to_the_call_that_runs_it`, `own_lock_cache_and_delay_of_a_rolled_back_call_stay_usable`, `the_rerun_of_a_copy_deletes_nothing_beside_foreign_objects` | More inputs | Stricter. |
+| Five tests in remote_members.rs | They call `set_has_remote_relays(true)`. | Stricter: a node's configuration, with the same faults and limits. The other three still omit it, as recorded above. |
+| `MemorySource`, and two tests in key_stores.rs | It forgets a cleared key store only in `forget_cleared_key_stores`, which those two call. | Stricter for the other tests, and as strict for the two: a store that was not cleared stays and fails them. |
+| `a_drain_waits_for_a_call_within_its_partition_and_repeats_the_requests_for_the_owner` | Background work of 6 s follows the call of 3 s, and the requests repeat until it ends. | Stricter: the requests again meet a drain of about 3 s, and the assertions remain. |
+| `writes_wait_for_the_archive_while_the_other_site_is_down_and_after_a_restart_without_it` | Its setup and restart are functions. | As strict: the same topology, signals and assertions. |
+| `start_slow_proxy` (Rust), `ScriptedNode` (Python), `pipeSlowly` (TypeScript) | The rate is a parameter. `pipeSlowly` writes at most 400 ms of data at once. | As strict: existing tests keep their rates, and that limit is 64,000 bytes for them, about one socket read. |
+| The case `upgrade_lists_interrupted_import` | Deleted with a fix, and restored when 02356491 undid it | Unchanged, and it has its row again. `a_successor_erases_the_pages_of_an_interrupted_import_of_version_0_2` was added and deleted with that fix. |
+| `a_call_is_copied_beside_a_backlog_without_later_calls`, `test_a_large_body_is_copied_from_a_node_that_pauses_after_the_upload`, `a_caught_refusal_under_a_lock_does_not_fail_the_next_holder`, `waiter_that_a_timer_of_a_rolled_back_call_admits_goes_on`, `a_drain_that_ends_its_calls_takes_one_drain_timeout`, `a_call_whose_client_has_disconnected_does_not_postpone_a_move`, `the_keys_of_a_deletion_outlast_an_outage_that_exceeds_the_retention` | New expected failures | Each has the trigger of its row, and expects a specific message or exception. The last one requires an error, so it would also report a correct replay of the first result as the bug. |

@@ -496,6 +496,7 @@ async def test_a_call_that_later_ones_overtake_is_copied_despite_a_backlog() -> 
         call = asyncio.create_task(entity.call("hold"))
         await asyncio.gather(call, *[download_repeatedly() for _ in range(8)])
     assert call.result() == "x" * 40_000
+    assert all(other.connection is node.calls[0].connection for other in node.calls)
 
 
 @run_in_event_loop

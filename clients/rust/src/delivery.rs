@@ -405,7 +405,10 @@ impl<'a> Delivery<'a> {
             return;
         }
         attempt.is_overdue = true;
-        attempt.replace_connection();
+        // A connection that answers later requests works, and a second one would compete for the link.
+        if !attempt.times.progress.lock().is_overtaken {
+            attempt.replace_connection();
+        }
         if self.request.is_repeatable
             && self.retry_wait.is_none()
             && self.shared.retry_budget.try_take_token()

@@ -52,7 +52,7 @@ pub(crate) struct Progress {
     /// Present once the attempt is sent over HTTP/2.
     queue_probe: Option<QueueProbe>,
     /// Whether a request that was sent after this one became overdue was answered first, despite a backlog.
-    is_overtaken: bool,
+    pub is_overtaken: bool,
 }
 
 impl Progress {

@@ -277,7 +277,8 @@ export class Delivery {
       return;
     }
     attempt.isOverdue = true;
-    attempt.node.replaceConnection(attempt);
+    // A connection that answers later requests works, and a second one would compete for the link.
+    if (!attempt.isOvertaken) attempt.node.replaceConnection(attempt);
     if (this.#state !== "sending" || !this.#transport.retryBudget.tryTakeToken()) return;
     this.#attemptTimeoutMs *= 2;
     this.#startNextAttempt();

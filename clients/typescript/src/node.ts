@@ -59,7 +59,7 @@ export class Attempt {
   /** The same at the latest call of `confirmBacklog`. */
   #checkedConnectionBytes = 0;
   /** Whether a request that was sent after this one became overdue was answered first, despite a backlog. */
-  #isOvertaken = false;
+  isOvertaken = false;
 
   /** `handleDownload` follows each further part of a large response. */
   constructor(node: Node, request: Request, handleResult: ResultHandler, handleDownload?: () => void) {
@@ -99,18 +99,18 @@ export class Attempt {
 
   /** Returns whether the response may be queued behind others that its connection is receiving. */
   probeBacklog(overdueTime: number): boolean {
-    this.#isOvertaken =
+    this.isOvertaken =
       this.receivedBytes === 0 &&
       (this.#connection?.answeredSendTime ?? 0) > overdueTime &&
       this.#connection?.hasDelayedPing?.() === true;
-    if (this.#isOvertaken) return false;
+    if (this.isOvertaken) return false;
     const byteCount = (this.#connection?.receivedBytes ?? 0) - this.#initialConnectionBytes;
     return byteCount > MIN_BACKLOG_BYTES && this.#connection?.probeBacklog?.() === true;
   }
 
   /** Returns whether responses have arrived since the previous call, and have delayed a ping. */
   confirmBacklog(): boolean {
-    if (this.#isOvertaken && this.receivedBytes === 0) return false;
+    if (this.isOvertaken && this.receivedBytes === 0) return false;
     const byteCount = (this.#connection?.receivedBytes ?? 0) - this.#checkedConnectionBytes;
     this.#checkedConnectionBytes += byteCount;
     return (

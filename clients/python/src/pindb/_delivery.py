@@ -324,7 +324,9 @@ class _Delivery:
             self._copy_time = min(self._copy_time, attempt.transfer_deadline)
             return
         attempt.is_overdue = True
-        attempt.node.replace_connection(attempt)
+        # A connection that answers later requests works, and a second one would compete for the link.
+        if not attempt.is_overtaken:
+            attempt.node.replace_connection(attempt)
         if self._state == "sending" and self._transport.retry_budget.try_take_token():
             self._attempt_timeout_seconds *= 2
             self._start_next_attempt()

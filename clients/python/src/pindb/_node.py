@@ -72,7 +72,7 @@ class Attempt:
         # The same at the latest call of confirm_backlog.
         self._checked_connection_bytes = 0
         # Whether a request that was sent after this one became overdue was answered first, despite a backlog.
-        self._is_overtaken = False
+        self.is_overtaken = False
         self._handle_result = handle_result
         self._handle_download = handle_download
         self._cancel_stream: Callable[[], object] | None = None
@@ -111,20 +111,20 @@ class Attempt:
         """Return whether the response may be queued behind others that its connection is receiving."""
         if not self._connection:
             return False
-        self._is_overtaken = (
+        self.is_overtaken = (
             not self.received_bytes
             and self._connection.answered_send_time > overdue_time
             and self._connection.has_delayed_ping()
         )
         return (
-            not self._is_overtaken
+            not self.is_overtaken
             and self._connection.received_bytes - self._initial_connection_bytes > _MIN_BACKLOG_BYTES
             and self._connection.probe_backlog()
         )
 
     def confirm_backlog(self) -> bool:
         """Return whether responses have arrived since the previous call, and have delayed a ping."""
-        if not (connection := self._connection) or (self._is_overtaken and not self.received_bytes):
+        if not (connection := self._connection) or (self.is_overtaken and not self.received_bytes):
             return False
         byte_count = connection.received_bytes - self._checked_connection_bytes
         self._checked_connection_bytes = connection.received_bytes
