@@ -223,3 +223,9 @@ only with a one-line change of the client, and ran no Rust or TypeScript test. E
 | `start_slow_proxy` (Rust), `ScriptedNode` (Python), `pipeSlowly` (TypeScript) | The rate is a parameter. `pipeSlowly` writes at most 400 ms of data at once. | As strict: existing tests keep their rates, and that limit is 64,000 bytes for them, about one socket read. |
 | The case `upgrade_lists_interrupted_import` | Deleted with a fix, and restored when 02356491 undid it | Unchanged, and it has its row again. `a_successor_erases_the_pages_of_an_interrupted_import_of_version_0_2` was added and deleted with that fix. |
 | `a_call_is_copied_beside_a_backlog_without_later_calls`, `test_a_large_body_is_copied_from_a_node_that_pauses_after_the_upload`, `a_caught_refusal_under_a_lock_does_not_fail_the_next_holder`, `waiter_that_a_timer_of_a_rolled_back_call_admits_goes_on`, `a_drain_that_ends_its_calls_takes_one_drain_timeout`, `a_call_whose_client_has_disconnected_does_not_postpone_a_move`, `the_keys_of_a_deletion_outlast_an_outage_that_exceeds_the_retention` | New expected failures | Each has the trigger of its row, and expects a specific message or exception. The last one requires an error, so it would also report a correct replay of the first result as the bug. |
+
+Yet another model read the next change and the failure's traces, and ran nothing.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The runtime simulation's check of R1 | After [a failure](bugs/simulation_misses_recovered_commit.md), a commit that an open partition's archived state has reached counts as durable. | The product was correct, and the check is as strict in effect. Like the earlier one, it does not compare epochs. It has no negative test of its own. |

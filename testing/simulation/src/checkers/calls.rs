@@ -4,8 +4,9 @@
 //! it, and every output names the *observation* that it was made from: the version at that point of a turn.
 
 use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
 
-use pindb_protocol::{EntityKey, Sequence};
+use pindb_protocol::{EntityKey, PartitionSource, Sequence};
 
 use super::{CallStart, Version, Violation, ensure};
 
@@ -63,6 +64,8 @@ pub struct CallChecker {
     /// Whether the latest turn has written an entry that has neither committed nor been rolled back.
     has_open_entry: bool,
     durable_sequences: BTreeMap<EntityKey, Sequence>,
+    /// The archived state of the opened partitions. A recovery can archive a commit that its writer never confirms.
+    sources: Vec<Weak<dyn PartitionSource>>,
 }
 
 impl CallChecker {
@@ -136,11 +139,21 @@ impl CallChecker {
         *durable_sequence = sequence.max(*durable_sequence);
     }
 
+    pub fn record_source(&mut self, source: &Arc<dyn PartitionSource>) {
+        self.sources.push(Arc::downgrade(source));
+    }
+
+    fn is_durable(&self, key: &EntityKey, sequence: Sequence) -> bool {
+        let mut archived = self.sources.iter().filter_map(|source| source.upgrade()?.get_metadata(key));
+        sequence <= self.durable_sequences.get(key).copied().unwrap_or_default()
+            || archived.any(|metadata| sequence <= metadata.sequence)
+    }
+
     /// Checks an output that is leaving its entity now, and returns the entity and the version that it reveals.
     pub fn check_output(&self, observation_index: usize) -> Result<(EntityKey, Version), Violation> {
         let Observation { key, version, required_sequence } = &self.observations[observation_index];
         let sequence = required_sequence.ok_or_else(|| format!("X2: a rolled back output has left {key}"))?;
-        ensure(sequence <= self.durable_sequences.get(key).copied().unwrap_or_default(), || {
+        ensure(self.is_durable(key, sequence), || {
             format!("R1: an output has left {key} before sequence {sequence} was durable")
         })?;
         Ok((key.clone(), *version))

@@ -30,6 +30,12 @@ fn random_calls_and_faults_break_no_promise_without_manifest_replicas() {
     check_random_calls_and_faults(false);
 }
 
+/// A superseded process finds its unconfirmed commit in the archive, and releases that commit's entity call.
+#[test]
+fn an_output_may_follow_a_commit_that_a_recovery_has_archived() {
+    assert_eq!(run_runtime_seed(400_968, true).violation, None);
+}
+
 fn check_random_calls_and_faults(has_manifest_replicas: bool) {
     let option = if has_manifest_replicas { "" } else { " --no-replicas" };
     let mut counter_names = BTreeSet::new();
