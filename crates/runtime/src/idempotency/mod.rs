@@ -85,8 +85,6 @@ pub(crate) enum Progress {
     Succeeded(Bytes),
     /// The call failed after it may have had an effect.
     Failed(String),
-    /// The same, because its commit or its response was refused with `sql_error` or `too_large`.
-    Refused(CallError),
 }
 
 /// A 128-bit hash of an idempotency key, and a hash of the request that carried it.

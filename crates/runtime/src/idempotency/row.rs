@@ -36,10 +36,6 @@ impl ResultRow {
             Progress::Started => (STARTED, Bytes::new()),
             Progress::Succeeded(body) => (SUCCEEDED, body),
             Progress::Failed(message) => (FAILED, message.into()),
-            Progress::Refused(CallError { code: ErrorCode::TooLarge, message, .. }) => {
-                (REFUSED_FOR_SIZE, message.into())
-            }
-            Progress::Refused(error) => (REFUSED_BY_SQLITE, error.message.into()),
         };
         Self {
             fingerprint,
