@@ -15,6 +15,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [relay-disk-log](relay-disk-log.md) | How a relay writes on one thread, and tells a torn write from corruption |
 | | [backpressure-policy](backpressure-policy.md) | Which writers a full log refuses |
 | Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
+| | [restarted-relays](restarted-relays.md) | When a restarted relay's disk may be trusted |
 | | [short-leases](short-leases.md) | A lease that is shorter than the failure timeout, and closed ports |
 | | [recovered-tail](recovered-tail.md) | Uploading a dead host's tail, or serving it from the relays |
 | | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |

@@ -18,7 +18,7 @@ pub struct Arguments {
 enum Command {
     /// List the recoveries that cannot finish, with what blocks them and what to do
     List,
-    /// Close a log although more than two of its relays are lost. Acknowledged writes may be lost for good
+    /// Close a log with what its remaining relays hold. Acknowledged writes that they lack are lost for good
     AcceptLoss {
         /// The log's id, from `pindb recovery list`
         log_id: String,

@@ -1,4 +1,4 @@
-//! After the loss of an owner and three of its relays, recovery stops until an operator decides (R7).
+//! Recoveries that could lose acknowledged writes stop until an operator decides (R7).
 
 use std::sync::Arc;
 
@@ -7,6 +7,7 @@ use pindb_client::{Method, Statement};
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::NodeConfig;
 use pindb_test_support::{TestCluster, send_request, wait_until};
+use rustix::process::Signal;
 use serde_json::Value;
 
 const APPLICATION: &str = r#"import { Entity } from "pindb:runtime"; export class Flight extends Entity {}"#;
@@ -52,6 +53,33 @@ async fn an_operator_removes_lost_relays_and_accepts_the_possible_loss() {
     let results = flight.query_sql(&[Statement::new("SELECT seat FROM holds")]).await.unwrap();
     assert_eq!(results[0].rows, [["1A".into()]]);
     assert!(!cluster.run_command(&["recovery", "list"]).await.expect_success().contains(&log_id));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_confirms_the_disk_of_a_restarted_relay_after_the_loss_of_two_others() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
+    let flight = cluster.get_entity("Flight", "MF100");
+    let location = cluster.wait_for_full_ensemble(&flight).await;
+    let [first, second, restarted] = [0, 1, 2].map(|index| location.relays[index].as_str());
+    cluster
+        .set_node_faults(&location.owner, serde_json::json!({ "blocked_nodes": location.relays[3..] }))
+        .await;
+    flight.execute_sql(&[Statement::new("CREATE TABLE holds AS SELECT '1A' AS seat")]).await.unwrap();
+    for node_id in [first, second, restarted, &location.owner] {
+        cluster.send_signal(node_id, Signal::STOP);
+    }
+    cluster.stop_process(restarted, Signal::KILL).await;
+    cluster.destroy_nodes(&[&location.owner, first, second]).await;
+    cluster.start_process(restarted);
+
+    let log_id = wait_for_report(&cluster, &location.owner, "pindb node remove").await;
+    for relay in [first, second] {
+        cluster.run_command(&["node", "remove", relay]).await.expect_success();
+    }
+    wait_for_report(&cluster, &location.owner, &format!("the relays {restarted} have restarted")).await;
+    cluster.run_command(&["recovery", "accept-loss", &log_id]).await.expect_success();
+    let results = flight.query_sql(&[Statement::new("SELECT seat FROM holds")]).await.unwrap();
+    assert_eq!(results[0].rows, [["1A".into()]]);
 }
 
 #[tokio::test]

@@ -9,3 +9,4 @@
   the recovery then ends.
 - **Test:** `writes_survive_a_power_loss_of_every_member` in crates/replication covers the wait. The case is
   `known_recovery_blocks_after_relay_restart`.
+- **Later:** The wait is [a limit by design](../restarted-relays.md), and also needs `accept-loss`.

@@ -17,4 +17,5 @@
   A tail that ends before the archived index is also what a slow relay has.
 - **Test:** `only_a_disk_that_lacks_published_frames_counts_as_a_copy` in crates/relay, and
   `a_snapshot_that_precedes_the_published_progress_counts_as_the_third_loss` in crates/replication. The case `relay_snapshot_loses_write`
-  is the first history above, and still fails.
+  was the first history above.
+- **Later:** [Both histories now wait for an operator](../restarted-relays.md).

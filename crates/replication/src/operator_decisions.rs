@@ -17,7 +17,7 @@ pub const DECISIONS_PATH: &str = "recovery/decisions.json";
 pub struct OperatorDecisions {
     /// These nodes will never run again.
     pub removed_nodes: BTreeSet<NodeId>,
-    /// These logs may be closed although more than two of their relays are lost.
+    /// These logs may be closed although their remaining relays may lack acknowledged writes.
     pub accepted_loss_logs: BTreeSet<LogId>,
 }
 

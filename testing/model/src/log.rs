@@ -22,7 +22,7 @@ use std::time::Duration;
 
 use pindb_protocol::{
     BatchIndex, BootId, Ensemble, Generation, LogChange, LogId, LogManifest, MemberStatus, NodeInstance,
-    SealedMember, SegmentReference, WRITE_QUORUM, evaluate_seal,
+    RecoveryBlocked, SealedMember, SegmentReference, WRITE_QUORUM, evaluate_seal,
 };
 use stateright::{Model, Property};
 
@@ -54,6 +54,8 @@ pub enum LogFlaw {
     RecordBeforeCatchUp,
     SkipJointQuorum,
     TrustRestartedMembers,
+    /// Needs no operator if two members are lost and another has restarted.
+    CloseWithTwoLostMembers,
     ForgetLeasesInRestart,
     CloseAnyEnsemble,
     SkipLeaseWait,
@@ -79,6 +81,19 @@ struct RelayProcess {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 struct Node {
     processes: [RelayProcess; 2],
+    /// Whether the second process knows that it lacks the data of the first.
+    has_detected_damage: bool,
+}
+
+/// The disk on which a node's second process starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Intact,
+    /// The worst case of an old or corrupt disk and of a duplicate node id: the disk holds nothing, that goes unnoticed,
+    /// and the first process keeps running.
+    UndetectedDamage,
+    /// The same, but the process reports itself as lost.
+    DetectedDamage,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -101,7 +116,7 @@ struct Manifest {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LogState {
     nodes: [Node; MAX_NODES],
-    damaged_count: u8,
+    undetected_damage_count: u8,
     manifest: Manifest,
     phase: ChangePhase,
     commit_index: u8,
@@ -115,6 +130,10 @@ pub struct LogState {
 }
 
 impl LogState {
+    fn count_detected_damage(&self) -> u8 {
+        self.nodes.iter().map(|node| u8::from(node.has_detected_damage)).sum()
+    }
+
     fn get_expired_round(&self, is_lease_short: bool) -> u8 {
         if is_lease_short { self.short_expired_round } else { self.expired_round }
     }
@@ -134,11 +153,10 @@ pub enum LogAction {
         node_index: usize,
         process_index: usize,
     },
-    /// Starts the second process. Damage is the worst case of an empty, old or corrupt disk and of a duplicate node
-    /// id: the disk holds nothing, that goes unnoticed, and the first process keeps running.
+    /// Starts the second process.
     Restart {
         node_index: usize,
-        is_damaged: bool,
+        disk: Disk,
     },
     Commit,
     SendHeartbeat,
@@ -165,7 +183,8 @@ pub struct LogModel {
     pub round_count: u8,
     pub max_restart_count: usize,
     pub has_short_leases: bool,
-    pub max_damaged_count: u8,
+    pub max_undetected_damage_count: u8,
+    pub max_detected_damage_count: u8,
     pub flaw: Option<LogFlaw>,
     roles: Vec<Role>,
     /// The log's manifest with each ensemble.
@@ -194,7 +213,8 @@ impl LogModel {
             max_restart_count: max_restart_count
                 .max(roles.iter().filter(|role| **role == Role::Rejoining).count()),
             has_short_leases: true,
-            max_damaged_count: 2,
+            max_undetected_damage_count: 2,
+            max_detected_damage_count: 0,
             flaw: None,
             roles: roles.into(),
             manifests,
@@ -245,7 +265,7 @@ impl LogModel {
             let replies = sealed.map(|(process_index, process)| SealedMember {
                 status: if process_index == member_index || self.has_flaw(LogFlaw::TrustRestartedMembers) {
                     MemberStatus::Running
-                } else if process_index < member_index {
+                } else if process_index < member_index || node.has_detected_damage {
                     MemberStatus::Lost
                 } else {
                     MemberStatus::Restarted
@@ -267,7 +287,20 @@ impl LogModel {
                 reply
             };
             let replies: Vec<_> = choices.iter().map(select_reply).collect();
-            let outcome = evaluate_seal(LogId(0), self.get_ensemble(ensemble_index), &replies, false).ok()?;
+            let evaluate = |accepts_loss| {
+                evaluate_seal(LogId(0), self.get_ensemble(ensemble_index), &replies, accepts_loss)
+            };
+            let outcome = match evaluate(false) {
+                // An operator confirms only what is true: that no disk was rolled back.
+                Err(RecoveryBlocked::PossibleRollback { .. })
+                    if state.undetected_damage_count == 0
+                        || self.has_flaw(LogFlaw::CloseWithTwoLostMembers) =>
+                {
+                    evaluate(true)
+                }
+                result => result,
+            }
+            .ok()?;
             let has_waited = outcome.lease_end.as_secs() <= expired_round.into();
             (has_waited || self.has_flaw(LogFlaw::SkipLeaseWait)).then_some(outcome.end_index.0 as u8)
         };
@@ -291,7 +324,8 @@ impl LogModel {
         }
         let restart_count = state.nodes.iter().filter(|node| node.processes[1].is_running).count();
         if !node.processes[1].is_running && restart_count < self.max_restart_count {
-            actions.extend([false, true].map(|is_damaged| LogAction::Restart { node_index, is_damaged }));
+            let disks = [Disk::Intact, Disk::UndetectedDamage, Disk::DetectedDamage];
+            actions.extend(disks.map(|disk| LogAction::Restart { node_index, disk }));
         }
     }
 
@@ -410,12 +444,16 @@ impl Model for LogModel {
             LogAction::Seal { node_index, process_index } => {
                 state.nodes[node_index].processes[process_index].is_sealed = true
             }
-            LogAction::Restart { node_index, is_damaged } => {
-                let [first, second] = &mut state.nodes[node_index].processes;
-                state.damaged_count += u8::from(is_damaged);
-                if state.damaged_count > self.max_damaged_count {
+            LogAction::Restart { node_index, disk } => {
+                state.undetected_damage_count += u8::from(disk == Disk::UndetectedDamage);
+                state.nodes[node_index].has_detected_damage = disk == Disk::DetectedDamage;
+                if state.undetected_damage_count > self.max_undetected_damage_count
+                    || state.count_detected_damage() > self.max_detected_damage_count
+                {
                     return None;
                 }
+                let is_damaged = disk != Disk::Intact;
+                let [first, second] = &mut state.nodes[node_index].processes;
                 first.is_running = is_damaged;
                 // A restarted relay reports a lease from its start, which outlasts every round sent before.
                 let granted_round =

@@ -6,8 +6,9 @@ use std::time::Duration;
 use futures::future::join_all;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
-use pindb_protocol::{EntityKey, LogId};
+use pindb_protocol::{EntityKey, LogId, RecoveryBlocked};
 use pindb_relay::MemoryDisk;
+use pindb_replication::{RecoveryError, accept_loss, list_blocked_recoveries, recover_log_if_silent};
 use pindb_transport::MemoryNetwork;
 use tokio::time::{sleep, timeout};
 
@@ -16,6 +17,7 @@ use crate::object_store::StoreConnection;
 use crate::process::{format_node_id, parse_node_index};
 use crate::{MemoryCacheDisk, NetworkFaults, Operation, Process, Settings, Simulator, StoreFaults, Traffic};
 
+const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(10);
 pub(crate) const DISK_CAPACITY_BYTES: u64 = 1 << 34;
 /// How long a cluster without faults may take until every entity accepts a write.
 pub(crate) const AVAILABILITY_TIMEOUT: Duration = Duration::from_secs(60);
@@ -207,7 +209,7 @@ impl World {
         self.clear_faults();
         tokio::select! {
             biased;
-            _ = futures::future::join(self.restart_failed_nodes(), self.remove_destroyed_nodes()) => {}
+            _ = futures::future::join3(self.restart_failed_nodes(), self.remove_destroyed_nodes(), self.confirm_restarted_disks()) => {}
             _ = condition => {}
         }
     }
@@ -221,6 +223,31 @@ impl World {
                 self.start_if_stopped(node_index);
             }
             sleep(5 * POLL_INTERVAL).await;
+        }
+    }
+
+    /// Confirms each recovery that waits because two members are lost and another has restarted (R7). The checkers still
+    /// require every acknowledged write, since the faults damage at most two disks.
+    async fn confirm_restarted_disks(&self) {
+        loop {
+            sleep(CONFIRMATION_INTERVAL).await;
+            let mut processes = self.list_nodes_except(&[]).into_iter().map(|index| self.get_process(index));
+            let Some(process) = processes.find(|process| process.is_alive()) else { continue };
+            let (context, archive) = (process.context.clone(), process.archive.clone());
+            let confirm = async move |_| {
+                let mut confirmed_count = 0;
+                for report in list_blocked_recoveries(&context, &archive).await.unwrap_or_default() {
+                    if let Err(RecoveryError::Blocked(RecoveryBlocked::PossibleRollback { .. })) =
+                        recover_log_if_silent(&context, &archive, report.log_id).await
+                    {
+                        confirmed_count += usize::from(accept_loss(&archive, report.log_id).await.is_ok());
+                    }
+                }
+                confirmed_count
+            };
+            for _ in 0..process.run_on_cluster(confirm).await.unwrap_or_default() {
+                self.simulator.increment_counter("confirmed_recoveries");
+            }
         }
     }
 

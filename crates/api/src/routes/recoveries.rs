@@ -44,7 +44,9 @@ async fn accept_loss(
     let refuse = |message: String| ApiError::new(ErrorCode::BadRequest, message);
     let log_id: LogId = text.parse().map_err(|_| refuse(format!("{text:?} is not a hexadecimal log id")))?;
     match recover_log_if_silent(&node.context, &node.archive, log_id).await {
-        Err(RecoveryError::Blocked(RecoveryBlocked::PossibleLoss { .. })) => Ok(()),
+        Err(RecoveryError::Blocked(
+            RecoveryBlocked::PossibleLoss { .. } | RecoveryBlocked::PossibleRollback { .. },
+        )) => Ok(()),
         Err(RecoveryError::Blocked(blocked)) => Err(refuse(blocked.to_string())),
         Err(RecoveryError::NotFound) => {
             Err(ApiError::new(ErrorCode::NotFound, format!("log {log_id} does not exist")))

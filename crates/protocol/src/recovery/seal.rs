@@ -2,8 +2,8 @@
 //!
 //! Three members acknowledged each commit and granted each lease. Any `members - 2` of the recorded processes
 //! include one of the three, and a running process knows what it acknowledged. A restarted one does not, because its
-//! disk may be an old copy. So without enough running members, every member must reply: then one of the three has
-//! an intact disk unless more than two disks were lost.
+//! disk may be an old copy. So without enough running members, every member must reply, and at most one may be lost:
+//! then one of the three has an intact disk even if another disk was rolled back unnoticed.
 
 use std::time::Duration;
 
@@ -41,6 +41,14 @@ pub enum RecoveryBlocked {
         join_nodes(lost_nodes)
     )]
     PossibleLoss { log_id: LogId, lost_nodes: Vec<NodeId> },
+    #[error(
+        "the relays {} have lost their copies of log {log_id}, and the relays {} have restarted, so acknowledged writes \
+         are missing if a disk of those was rolled back; if none was, or once the current disks are attached, run \
+         `pindb recovery accept-loss {log_id}`",
+        join_nodes(lost_nodes),
+        join_nodes(restarted_nodes)
+    )]
+    PossibleRollback { log_id: LogId, lost_nodes: Vec<NodeId>, restarted_nodes: Vec<NodeId> },
 }
 
 fn join_nodes(nodes: &[NodeId]) -> String {
@@ -85,6 +93,11 @@ pub fn evaluate_seal(
     lost_nodes.extend(find_nodes(Some(MemberStatus::Copied)));
     if lost_nodes.len() >= WRITE_QUORUM && !accepts_loss {
         return Err(RecoveryBlocked::PossibleLoss { log_id, lost_nodes });
+    }
+    if lost_nodes.len() == WRITE_QUORUM - 1 && !accepts_loss {
+        let restarted_nodes = find_nodes(Some(MemberStatus::Restarted));
+        assert!(!restarted_nodes.is_empty(), "members - 2 running members are a seal quorum");
+        return Err(RecoveryBlocked::PossibleRollback { log_id, lost_nodes, restarted_nodes });
     }
     Ok(SealOutcome {
         end_index,

@@ -140,6 +140,21 @@ fn restarted_members_suffice_only_if_every_member_replies() {
     assert_eq!(harness.blocked, Some(RecoveryBlocked::Unreachable { log_id: LOG_ID, unreachable_nodes }));
     assert!(!harness.manifest.is_closed());
 
+    let removed_nodes = vec![NodeId::from("relay-4")];
+    harness.start_recovery(RecoveryOptions { removed_nodes: removed_nodes.clone(), accepts_loss: false });
+    harness.run_for(ms(3000));
+    assert!(!harness.manifest.is_closed(), "relay-0 and relay-4 are lost, and the others have restarted");
+
+    harness.start_recovery(RecoveryOptions { removed_nodes, accepts_loss: true });
+    harness.run_for(ms(3000));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
+fn restarted_members_need_no_operator_beside_one_removed_member() {
+    let mut harness = start_with_dead_writer(5);
+    (0..4).for_each(|index| harness.restart_relay(index, true));
+    harness.relays[4].is_up = false;
     harness.start_recovery(RecoveryOptions { removed_nodes: vec!["relay-4".into()], accepts_loss: false });
     harness.run_for(ms(3000));
     harness.assert_closed_without_loss();
@@ -153,6 +168,13 @@ fn only_copy_is_read_from_a_relay_whose_sync_has_failed() {
     // This disk is an old copy, which the recovery cannot detect.
     harness.relays[2].disk.clear();
     harness.restart_relay(2, true);
+    harness.run_for(ms(3000));
+    assert!(
+        matches!(harness.blocked, Some(RecoveryBlocked::PossibleRollback { .. })),
+        "{:?}",
+        harness.blocked
+    );
+    harness.start_recovery(RecoveryOptions { removed_nodes: Vec::new(), accepts_loss: true });
     harness.run_for(ms(3000));
     harness.assert_closed_without_loss();
 }
@@ -309,20 +331,26 @@ fn frequent_stalls_of_200_ms_do_not_delay_a_failover() {
 fn a_copied_disk_counts_as_lost() {
     use MemberStatus::*;
     let manifest = Harness::start(5).manifest;
-    for (statuses, is_loss_expected) in [
-        ([Lost, Lost, Copied, Running, Running], true),
-        ([Copied, Copied, Copied, Restarted, Running], true),
-        ([Lost, Lost, Restarted, Running, Running], false),
-        ([Lost, Copied, Restarted, Running, Running], false),
-        ([Copied; 5], true),
+    for (statuses, expected_result) in [
+        ([Lost, Lost, Copied, Running, Running], "loss"),
+        ([Copied, Copied, Copied, Restarted, Running], "loss"),
+        ([Copied; 5], "loss"),
+        ([Lost, Lost, Restarted, Running, Running], "rollback"),
+        ([Lost, Copied, Restarted, Running, Running], "rollback"),
+        ([Lost, Copied, Running, Running, Running], "closed"),
+        ([Copied, Restarted, Restarted, Restarted, Restarted], "closed"),
     ] {
         let replies =
             statuses.map(|status| Some(SealedMember { status, last_index: BatchIndex(1), lease_end: ms(0) }));
-        let result = evaluate_seal(manifest.log_id, &manifest.ensemble, &replies, false);
-        assert_eq!(
-            matches!(result, Err(RecoveryBlocked::PossibleLoss { .. })),
-            is_loss_expected,
-            "{statuses:?}"
-        );
+        let evaluate =
+            |accepts_loss| evaluate_seal(manifest.log_id, &manifest.ensemble, &replies, accepts_loss);
+        let result = match evaluate(false) {
+            Ok(_) => "closed",
+            Err(RecoveryBlocked::PossibleLoss { .. }) => "loss",
+            Err(RecoveryBlocked::PossibleRollback { .. }) => "rollback",
+            Err(RecoveryBlocked::Unreachable { .. }) => "unreachable",
+        };
+        assert_eq!(result, expected_result, "{statuses:?}");
+        assert!(evaluate(true).is_ok(), "{statuses:?}");
     }
 }

@@ -231,8 +231,37 @@ async fn check_third_relay(
             "{result:?}"
         );
     } else {
-        entity.assert_restored(&cluster, &result.unwrap()).await;
+        assert!(
+            matches!(result, Err(RecoveryError::Blocked(RecoveryBlocked::PossibleRollback { .. }))),
+            "{result:?}"
+        );
+        accept_loss(&archive, log.log_id()).await.unwrap();
+        entity.assert_restored(&cluster, &recover_log(&context, &archive, log.log_id()).await.unwrap()).await;
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undetected_snapshot_beside_two_lost_disks_blocks_the_recovery_until_the_current_disk_returns() {
+    let (cluster, log, entity) = start_writing().await;
+    let (current_disk, snapshot) = (cluster.get_node(3).disk, cluster.get_node(3).disk.copy_disk());
+    [4, 5].into_iter().for_each(|index| cluster.get_node(index).disk.set_sync_delay(ONE_DAY));
+    sleep(SECOND / 2).await;
+    (0..=3).for_each(|index| cluster.get_node(index).crash());
+    for (index, disk) in (1..).zip([create_disk(), create_disk(), snapshot]) {
+        cluster.restart_node(index, disk).await.unwrap();
+    }
+    sleep(10 * SECOND).await;
+    let TestNode { context, archive, .. } = cluster.get_observer();
+    let reports = list_blocked_recoveries(&context, &archive).await.unwrap();
+    assert!(
+        matches!(&reports[..], [report] if report.message.contains("the relays node-3 have restarted")),
+        "{reports:?}"
+    );
+
+    cluster.get_node(3).crash();
+    cluster.restart_node(3, current_disk).await.unwrap();
+    accept_loss(&archive, log.log_id()).await.unwrap();
+    entity.assert_restored(&cluster, &recover_log(&context, &archive, log.log_id()).await.unwrap()).await;
 }
 
 #[tokio::test(start_paused = true)]

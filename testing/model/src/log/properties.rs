@@ -29,8 +29,12 @@ pub(super) fn list_properties() -> Vec<Property<LogModel>> {
                     let latest = state.nodes[node_index].processes.iter().rfind(|process| process.is_running);
                     latest.is_some_and(|process| process.durable_index >= state.commit_index)
                 };
+                // After a third loss, the only promise is that the log stays open.
+                let has_third_loss = state.undetected_damage_count + state.count_detected_damage() > 2;
                 state.trimmed_index <= state.manifest.archived_index
-                    && list_members(&model.roles, state.manifest.ensemble_index.into()).any(holds_commits)
+                    && (has_third_loss
+                        || list_members(&model.roles, state.manifest.ensemble_index.into())
+                            .any(holds_commits))
             },
         ),
         Property::<LogModel>::sometimes(
