@@ -1,4 +1,4 @@
-# An edit under 0.2.0 that changes only rows is not detected (open)
+# An edit under 0.2.0 that changes only rows is not detected
 
 - **Found by:** a model that tested upgrades and had not written them.
 - **Symptom:** An entity that applied the earlier text of the migration is served without `migration_failed`.
@@ -13,4 +13,8 @@
   - A last commit before the edit proves the earlier text, but misses `a` and every other entity that is in use.
 
   Version 0.3.0 stores the same history for an edit under 0.2.0 as for a forced one, which must be accepted.
-- **Test:** The case `edited_row_migration_is_not_detected`, as an expected failure.
+- **Later:** The second check was chosen after all. A refusal that names the class and its remedy is better than a silent wrong state, and the
+  operator, who knows the edit, decides. The comparison of schemas is gone. The history has a field for a forced deployment, so one that 0.3.0 or 0.4.0 wrote
+  needs the confirmation once more. SQL still runs on a refused entity, as after any failed migration, so that it can be repaired. An edit
+  whose deployments have left the manifest, or no longer load, has left no record anywhere.
+- **Test:** `a_database_without_hashes_is_refused_until_an_edit_is_confirmed` in crates/runtime.

@@ -7,7 +7,6 @@ use std::time::Duration;
 use pindb_storage::{PreparedCommit, Session, Storage, StorageConfig, quote_identifier};
 use tokio::time::Instant;
 
-use crate::administration::find_missing_element;
 use crate::application::Class;
 use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
 use crate::quarantine::QuarantineLevel;
@@ -162,19 +161,13 @@ pub(crate) fn apply_pending_migrations(session: &Session, class: &Class) -> Resu
     Ok(())
 }
 
-/// Version 0.2.0 stored no hashes, so only the schema can show that a database applied a migration before its edit.
-fn check_unhashed_migrations(storage: &Storage, session: &Session, class: &Class) -> Result<(), CallError> {
-    if !class.edits.has_unconfirmed_edit {
-        return Ok(());
-    }
-    let hashes = read_applied_hashes(session)?;
-    if hashes.contains(&UNKNOWN_HASH)
-        && let Some(migrations) = class.definition.migrations.get(..hashes.len())
-        && let Some(missing) = find_missing_element(storage, session, migrations)?
-    {
+/// Version 0.2.0 stored no hashes, so nothing shows whether a database applied a migration before or after its edit.
+fn check_unhashed_migrations(session: &Session, class: &Class) -> Result<(), CallError> {
+    if class.edits.has_unconfirmed_edit && read_applied_hashes(session)?.contains(&UNKNOWN_HASH) {
         let message = format!(
-            "the database lacks the {missing}, since it applied a migration of class {} that was edited under version \
-             0.2.0; add that with SQL, or accept the difference with `pindb deploy --force`",
+            "a migration of class {} has been edited, and this database does not record which text it applied, since \
+             version 0.2.0 migrated it; check or repair the class's entities with SQL, and accept them with \
+             `pindb deploy --force`",
             class.definition.name
         );
         return Err(CallError::not_applied(ErrorCode::MigrationFailed, message));
@@ -212,8 +205,7 @@ fn commit_pending_migrations(
     {
         return Err(store.abort(error));
     }
-    check_unhashed_migrations(&slot.get_host().storage, &store.session, class)
-        .map_err(|error| store.abort(error))?;
+    check_unhashed_migrations(&store.session, class).map_err(|error| store.abort(error))?;
     apply_pending_migrations(&store.session, class).map_err(|error| store.abort(error))?;
     store.commit(|| Ok(())).map_err(|error| match error.code {
         ErrorCode::SqlError => CallError::not_applied(

@@ -19,9 +19,13 @@ struct ClassHistory {
     /// The latest migrations that were replaced while the class seemed to have no entity.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     discarded_hashes: Vec<u64>,
-    /// See [`MigrationEdits::has_unconfirmed_edit`].
+    /// Whether version 0.2.0 deployed an edit, and no forced deployment has accepted it since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_unconfirmed_edit: bool,
+    /// Whether a forced deployment is known to have accepted `replaced_hashes`. Version 0.3.0 also stored the edits of
+    /// version 0.2.0 there, without any acceptance.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    has_forced_deployment: bool,
 }
 
 /// It keeps a class that was removed by force, because its entities return with it.
@@ -30,15 +34,16 @@ pub(super) struct MigrationHistory(BTreeMap<String, ClassHistory>);
 
 impl MigrationHistory {
     pub fn get_edits(&self, class: &str) -> MigrationEdits {
-        let ClassHistory { replaced_hashes, has_unconfirmed_edit, .. } =
-            self.0.get(class).cloned().unwrap_or_default();
-        MigrationEdits { replaced_hashes, has_unconfirmed_edit }
+        let history = self.0.get(class).cloned().unwrap_or_default();
+        let has_unconfirmed_edit = history.has_unconfirmed_edit
+            || !history.replaced_hashes.is_empty() && !history.has_forced_deployment;
+        MigrationEdits { replaced_hashes: history.replaced_hashes, has_unconfirmed_edit }
     }
 
     /// For a class that has no entity.
     pub fn discard_class(&mut self, class: &str) {
         let Some(history) = self.0.get_mut(class) else { return };
-        let ClassHistory { hashes, replaced_hashes, discarded_hashes, has_unconfirmed_edit } = history;
+        let ClassHistory { hashes, replaced_hashes, discarded_hashes, has_unconfirmed_edit, .. } = history;
         *has_unconfirmed_edit = false;
         discarded_hashes.extend(std::mem::take(replaced_hashes).into_iter().chain(hashes.drain(..)));
         discarded_hashes.drain(..discarded_hashes.len().saturating_sub(MAX_DISCARDED_HASHES));
@@ -47,7 +52,7 @@ impl MigrationHistory {
     /// For a forced deployment.
     pub fn accept_edits(&mut self) {
         for history in self.0.values_mut() {
-            history.has_unconfirmed_edit = false;
+            (history.has_unconfirmed_edit, history.has_forced_deployment) = (false, true);
             history.replaced_hashes.extend(history.discarded_hashes.drain(..));
         }
     }
@@ -118,6 +123,21 @@ mod tests {
             assert_eq!(history.get_edits("Flight").has_unconfirmed_edit, expected);
         }
         history.accept_edits();
+        assert!(!history.get_edits("Flight").has_unconfirmed_edit);
+    }
+
+    #[test]
+    fn an_edit_in_a_history_of_version_0_3_0_is_unconfirmed_until_a_forced_deployment() {
+        let stored = serde_json::json!({
+            "Flight": {"hashes": [2], "replaced_hashes": [1]},
+            "Passenger": {"hashes": [3], "replaced_hashes": []},
+        });
+        let mut history: MigrationHistory = serde_json::from_value(stored).unwrap();
+        history.record_deployment(&[("Flight".into(), vec![2, 4])].into());
+        assert!(history.get_edits("Flight").has_unconfirmed_edit);
+        assert!(!history.get_edits("Passenger").has_unconfirmed_edit);
+        history.accept_edits();
+        history.record_deployment(&[("Flight".into(), vec![5, 4])].into());
         assert!(!history.get_edits("Flight").has_unconfirmed_edit);
     }
 

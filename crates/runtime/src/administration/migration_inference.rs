@@ -50,23 +50,14 @@ fn create_scratch_session(storage: &Storage, migrations: &[String]) -> Result<Se
     Ok(scratch)
 }
 
-/// Describes a schema element that `migrations` create and `database` lacks.
-pub(crate) fn find_missing_element(
-    storage: &Storage,
-    database: &Session,
-    migrations: &[String],
-) -> Result<Option<String>, CallError> {
-    let expected = list_schema_elements(&create_scratch_session(storage, migrations)?)?;
-    Ok(expected.difference(&list_schema_elements(database)?).next().cloned())
-}
-
 /// Fails unless `file` has every schema element that `migrations` create.
 pub(super) fn check_schema(
     storage: &Storage,
     file: &Session,
     migrations: &[String],
 ) -> Result<(), CallError> {
-    let Some(missing) = find_missing_element(storage, file, migrations)? else {
+    let expected = list_schema_elements(&create_scratch_session(storage, migrations)?)?;
+    let Some(missing) = expected.difference(&list_schema_elements(file)?).next().cloned() else {
         return Ok(());
     };
     Err(create_inference_error(&format!(

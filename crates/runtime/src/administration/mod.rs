@@ -16,7 +16,6 @@ use futures::FutureExt;
 pub use import::ImportOptions;
 pub use inspect::{EntityDescription, SchemaObject};
 pub use listing::{EntityListing, ListQuery};
-pub(crate) use migration_inference::find_missing_element;
 use pindb_storage::{Database, PreparedCommit};
 pub(crate) use replacement::Replacement;
 use serde_json::json;

@@ -138,23 +138,24 @@ async fn a_file_needs_every_clause_of_a_table_in_any_spelling() {
 }
 
 #[tokio::test]
-async fn a_database_without_hashes_needs_the_schema_of_an_unconfirmed_edit() {
+async fn a_database_without_hashes_is_refused_until_an_edit_is_confirmed() {
     let plain_index = UNIQUE_INDEX.replace("UNIQUE ", "");
-    for has_unconfirmed_edit in [false, true] {
-        let host = start_with_migrations(&[&plain_index]);
-        import_scripts(&host, &[FILE, &plain_index, RELEASED_TABLE], None).await.unwrap();
-        let edited = create_application(create_counter_class().with_migration(UNIQUE_INDEX));
-        let get_edits =
-            |_: &str| pindb_runtime::MigrationEdits { has_unconfirmed_edit, ..Default::default() };
-        host.runtime.set_edited_application(edited, get_edits);
-        if has_unconfirmed_edit {
-            let message =
-                assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::MigrationFailed);
-            assert!(message.contains("unique index"), "{message}");
-            for sql in ["DROP INDEX one", UNIQUE_INDEX] {
-                host.run_sql("Counter", "a", sql).await.unwrap();
-            }
-        }
+    let edits =
+        [(plain_index.as_str(), UNIQUE_INDEX), ("DELETE FROM counter WHERE 0", "DELETE FROM counter")];
+    for (applied_migration, edited_migration) in edits {
+        let host = start_with_migrations(&[applied_migration]);
+        import_scripts(&host, &[FILE, applied_migration, RELEASED_TABLE], None).await.unwrap();
+        let deploy_edit = |has_unconfirmed_edit| {
+            let edited = create_application(create_counter_class().with_migration(edited_migration));
+            let edits =
+                |_: &str| pindb_runtime::MigrationEdits { has_unconfirmed_edit, ..Default::default() };
+            host.runtime.set_edited_application(edited, edits);
+        };
+        deploy_edit(true);
+        let message = assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::MigrationFailed);
+        assert!(message.contains("pindb deploy --force"), "{message}");
+        assert_eq!(host.run_sql("Counter", "a", "SELECT count(*) FROM counter").await.unwrap(), json!([[1]]));
+        deploy_edit(false);
         assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 5);
     }
 }
