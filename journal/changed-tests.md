@@ -229,3 +229,13 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | Test | Change | Verdict |
 |---|---|---|
 | The runtime simulation's check of R1 | After [a failure](bugs/simulation_misses_recovered_commit.md), a commit that an open partition's archived state has reached counts as durable. | The product was correct, and the check is as strict in effect. Like the earlier one, it does not compare epochs. It has no negative test of its own. |
+
+## Changes since 0.4.0
+
+| Test | Change | Verdict |
+|---|---|---|
+| `restarted_members_suffice_only_if_every_member_replies`, `only_copy_is_read_from_a_relay_whose_sync_has_failed`, `a_copied_disk_counts_as_lost`, `check_third_relay` | R7 now waits with two lost members and a restarted one. Each asserts that wait, confirms it, and requires every write as before. | Unchecked |
+| The simulation's operator | It confirms such a recovery once the faults have ended, and no other. The checkers expect no loss after it. | Unchecked |
+| `archive_commands`: four tests with crashed or paused nodes | They expected a warning, or the search for running nodes. They expect a failure, and success with `--archived-only`. | Unchecked |
+| The tests of sampled lags in archive_wait.rs and archive_lag.rs | Deleted with that code, which served mixed clusters with 0.3.0. | Unchecked |
+| `a_database_without_hashes_needs_the_schema_of_an_unconfirmed_edit` | A repaired schema no longer admits the entity; only the confirmation does. It also covers an edit of rows. | Unchecked |

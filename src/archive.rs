@@ -47,7 +47,7 @@ impl SourceArguments {
 
 #[derive(clap::Args)]
 pub struct WaitArguments {
-    /// Do not wait for the hosts. The result lacks any acknowledged writes that they have not archived
+    /// Do not wait for the hosts. The result lacks any acknowledged writes that they have not archived. Needed if the nodes have crashed or are gone
     #[arg(long)]
     archived_only: bool,
 }
@@ -142,7 +142,7 @@ pub async fn wait_for_acknowledged_writes(
     let is_archived = wait_until_archived(archive, config).await?;
     if !is_archived {
         eprintln!(
-            "warning: not every host answered, so the result lacks any writes that they have not archived"
+            "warning: the bucket is a copy, so the result lacks any writes that were archived after the copy was made"
         );
     }
     Ok(is_archived)

@@ -72,7 +72,7 @@ async fn entities_are_verified_listed_and_exported_from_the_bucket_alone() {
     run_archive(&["export", "Flight", "a/b", &file]).await.expect_failure("already exists");
     assert_eq!(read_note(&file), "old");
 
-    run_archive(&["export-all", &all_files]).await.expect_success();
+    run_archive(&["export-all", &all_files, "--archived-only"]).await.expect_success();
     let catalog = std::fs::read_to_string(format!("{all_files}/entities.jsonl")).unwrap();
     let entities = catalog.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
     let mut notes: Vec<_> = entities
@@ -118,7 +118,7 @@ async fn an_export_asks_the_hosts_after_the_first_sites_were_removed_or_stopped(
     let body = json!({ "statements": [{ "sql": "CREATE TABLE IF NOT EXISTS notes (note)" }] });
     send_until_accepted(Method::POST, "/v1/entities/Flight/a/sql", body).await;
     let output = export_all(&cluster, &config_path).await;
-    assert!(!output.stderr.contains("not every host answered"), "{}", output.stderr);
+    assert!(!output.stderr.contains("warning"), "{}", output.stderr);
     assert!(output.expect_success().contains("Exported 1 entities"));
 }
 
@@ -136,17 +136,17 @@ async fn an_export_that_cannot_ask_the_hosts_waits_for_a_segment_interval() {
 }
 
 #[tokio::test]
-async fn an_incremental_export_that_cannot_ask_the_hosts_succeeds_only_if_they_have_stopped() {
+async fn an_incremental_export_that_cannot_ask_the_hosts_needs_archived_only() {
     let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
     let mut config: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
     config.retain(|section, _| section == "object_store");
     std::fs::write(&config_path, config.to_string()).unwrap();
     execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
-    let export_changes = async |directory_name: &str| {
+    let export_changes = async |directory_name: &str, options: &[&str]| {
         let export_path = cluster.get_data_directory().join(directory_name).display().to_string();
         let arguments =
             ["archive", "export-all", &export_path, "--config", &config_path, "--since=2020-01-01T00:00:00Z"];
-        cluster.run_command(&arguments).await
+        cluster.run_command(&[&arguments, options].concat()).await
     };
     let insert_notes = async {
         loop {
@@ -157,11 +157,12 @@ async fn an_incremental_export_that_cannot_ask_the_hosts_succeeds_only_if_they_h
         }
     };
     tokio::select! {
-        output = export_changes("running") => output.expect_failure("the cluster is running"),
+        output = export_changes("running", &[]) => output.expect_failure("have not confirmed"),
         () = insert_notes => {}
     }
     cluster.destroy_nodes(&NODE_IDS).await;
-    let output = export_changes("stopped").await;
+    export_changes("crashed", &[]).await.expect_failure("have not confirmed");
+    let output = export_changes("stopped", &["--archived-only"]).await;
     assert!(output.stderr.contains("the last export without a warning"), "{}", output.stderr);
     output.expect_success();
     let catalog =
@@ -170,18 +171,17 @@ async fn an_incremental_export_that_cannot_ask_the_hosts_succeeds_only_if_they_h
 }
 
 #[tokio::test]
-async fn a_backup_fails_with_paused_nodes_and_warns_without_nodes() {
+async fn a_backup_of_paused_or_crashed_nodes_needs_archived_only() {
     let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
     execute_sql(&cluster, "a", "CREATE TABLE notes (note)").await;
     NODE_IDS.iter().for_each(|node_id| cluster.send_signal(node_id, Signal::STOP));
     let back_up =
         async |options| run_copy_command(&cluster, &config_path, ["backup", "backup"], options).await;
     back_up(&[]).await.expect_failure("have not confirmed");
-    export_all(&cluster, &config_path).await.expect_failure("accepts connections");
+    export_all(&cluster, &config_path).await.expect_failure("have not confirmed");
     cluster.destroy_nodes(&NODE_IDS).await;
-    let output = back_up(&[]).await;
-    assert!(output.stderr.contains("not every host answered"), "{}", output.stderr);
-    output.expect_success();
+    back_up(&[]).await.expect_failure("add --archived-only");
+    back_up(&["--archived-only"]).await.expect_success();
 }
 
 #[tokio::test]
@@ -236,7 +236,7 @@ async fn a_backup_fails_while_a_blocked_recovery_holds_acknowledged_writes() {
     cluster.destroy_nodes(&lost_ids).await;
     let back_up =
         async |options| run_copy_command(&cluster, &config_path, ["backup", "backup"], options).await;
-    back_up(&[]).await.expect_failure("the cluster is running");
+    back_up(&[]).await.expect_failure("have not confirmed");
     back_up(&["--archived-only"]).await.expect_success();
 }
 

@@ -12,3 +12,4 @@
   Its bucket and its addresses equal those of a cluster whose crashed nodes hold an unarchived write, so no exit status satisfies both. A series of
   exports misses nothing only if `--since` is the start of the last one without a warning, as the manual and the warning say.
 - **Test:** `a_backup_fails_with_paused_nodes_and_warns_without_nodes`, `a_cluster_that_was_shut_down_is_backed_up_whole`, `an_incremental_export_that_cannot_ask_the_hosts_succeeds_only_if_they_have_stopped`.
+- **Later:** The search for evidence of a node is gone. The commands fail unless each log is closed or confirmed, and `--archived-only` states that the nodes are gone.

@@ -26,7 +26,7 @@ mod tokens;
 mod web_socket_codec;
 
 pub use application_logs::create_application_log_layer;
-pub use archive_lag::{ArchiveLag, query_archive_lag, query_sampled_archive_lags};
+pub use archive_lag::{ArchiveLag, query_archive_lag};
 pub use bucket_challenge::is_bucket_shared;
 pub use call_router::refuse_forwarded_requests;
 pub use config::{HttpConfig, SecurityConfig};

@@ -214,19 +214,6 @@ pub(crate) async fn query_node<Q: NodeQuery>(
     decode_json(&reply.ok_or_else(|| CallError::unknown(ErrorCode::Internal, "the reply is empty"))?.1?)
 }
 
-/// Like [`query_node`], but `delegate` also asks `recipients`. The result omits the nodes that do not answer.
-pub(crate) async fn query_through_delegate<Q: NodeQuery>(
-    network: &dyn Network,
-    delegate: &NodeId,
-    recipients: Vec<NodeId>,
-    query: &Q,
-) -> Result<BTreeMap<NodeId, Q::Reply>, CallError> {
-    let further_recipients = recipients.into_iter().filter(|node_id| node_id != delegate).collect();
-    let message = QueryMessage { further_recipients, ..QueryMessage::new(query) };
-    let replies = send_message(network, delegate, &message, Q::TIMEOUT + DELEGATE_TIMEOUT_MARGIN).await?;
-    Ok(decode_replies(vec![replies]).replies)
-}
-
 async fn send_message(
     network: &dyn Network,
     recipient: &NodeId,

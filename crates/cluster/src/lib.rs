@@ -45,8 +45,7 @@ pub use membership::acceptance::{
     create_accepted_peers, read_boot_version, read_registered_boot_id, record_boot,
 };
 pub use membership::registration::{
-    format_registration_path, is_node_removed, list_registered_nodes, read_latest_log_id,
-    read_registered_address,
+    format_registration_path, is_node_removed, list_registered_nodes, read_registered_address,
 };
 pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};

@@ -3,7 +3,7 @@
 //! In the bucket, a log whose uploads fail looks like an idle one, so only its host can tell the two apart. The
 //! partition manifests say which logs matter, since a node that is starting or isolated knows only some of them.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,23 +11,19 @@ use std::time::Duration;
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
-use pindb_api::{ArchiveLag, query_archive_lag, query_sampled_archive_lags};
+use pindb_api::{ArchiveLag, query_archive_lag};
 use pindb_archive::{Archive, ArchiveError};
-use pindb_cluster::{
-    list_registered_nodes, read_boot_version, read_coordinator_addresses, read_latest_log_id,
-    read_registered_address, read_registered_boot_id,
-};
-use pindb_executor::{SystemEnvironment, TaskScope};
+use pindb_cluster::{read_boot_version, read_coordinator_addresses, read_registered_boot_id};
+use pindb_executor::TaskScope;
 use pindb_protocol::partition_manifest::Ownership;
 use pindb_protocol::{BootId, LogId, LogManifest, NodeId, NodeInstance, ProtocolVersion};
-use pindb_transport::{Network, Refusal, TcpNetwork};
+use pindb_transport::{Network, TcpNetwork};
 use tokio::time::Instant;
 
 use crate::NodeConfig;
 use crate::backup::is_copied_bucket;
 use crate::bucket_probe::start_probe_network;
 use crate::identity::read_identity;
-use crate::listener_probe::find_listening_address;
 
 /// Each query reaches every host, so only the first coordinators that accept a connection are polled.
 const MAX_COORDINATOR_COUNT: usize = 5;
@@ -41,8 +37,7 @@ const FIRST_REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// Waits until the present commits are archived, and fails unless each log's host confirms that in time or the log is
 /// closed. It writes nothing to the bucket.
 ///
-/// Returns false instead of failing if `archive` is another tool's copy, or if there is no evidence of a node: none
-/// answers, changes a log's manifest or accepts a connection at its peer address.
+/// Returns false instead of failing if `archive` is another tool's copy, on which no host acknowledges writes.
 pub async fn wait_until_archived(archive: &Archive, config: &NodeConfig) -> anyhow::Result<bool> {
     let start_time = Instant::now();
     if read_identity(archive).await.ok().flatten().is_some_and(|identity| identity.copy_state.is_some()) {
@@ -50,12 +45,10 @@ pub async fn wait_until_archived(archive: &Archive, config: &NodeConfig) -> anyh
     }
     let (log_ids, damage) = list_owned_logs(archive).await?;
     let ages = log_ids.into_iter().map(|id| (id, None)).collect();
-    let mut logs = PendingLogs { archive, start_time, ages, has_reached_node: false };
+    let mut logs = PendingLogs { archive, start_time, ages };
     logs.remove_closed_logs(&[]).await;
-    let initial_manifests = logs.list_manifests();
     let segment_interval = Duration::from_millis(config.log.segment_interval_ms);
-    // A running cluster also gives no reply during an election, behind a firewall, or with another secret. Its healthy
-    // hosts archive their commits before this deadline, which changes their manifests.
+    // A running cluster also gives no reply during an election.
     let reply_timeout = segment_interval + FIRST_REPLY_TIMEOUT;
     logs.repeat_polls(reply_timeout, segment_interval + UPLOAD_TIMEOUT, async |logs, timeout| {
         let tasks = TaskScope::new();
@@ -65,12 +58,6 @@ pub async fn wait_until_archived(archive: &Archive, config: &NodeConfig) -> anyh
     })
     .await
     .context("cannot find the coordinators")?;
-    if !logs.ages.is_empty()
-        && let (log_ids, None) = list_owned_logs(archive).await?
-    {
-        // A host below protocol version 3 confirms nothing once its last partition has moved.
-        logs.ages.retain(|log_id, _| log_ids.contains(log_id));
-    }
     let is_confirmed = logs.check_completion().await?;
     if is_confirmed && damage.is_none() {
         return Ok(true);
@@ -79,37 +66,16 @@ pub async fn wait_until_archived(archive: &Archive, config: &NodeConfig) -> anyh
     if is_copied_bucket(archive, config).await {
         return Ok(false);
     }
-    let evidence = if logs.has_reached_node || logs.list_manifests() != initial_manifests {
-        "the cluster is running".to_owned()
-    } else {
-        let addresses =
-            read_peer_addresses(archive).await.context("cannot read the nodes' peer addresses")?;
-        let Some(address) = find_listening_address(addresses).await else { return Ok(false) };
-        format!("the peer address {address} accepts connections")
-    };
     if let Some(error) = damage {
         return Err(error).context("the archive is damaged, so a partition's host is unknown");
     }
     let hosts =
         Vec::from_iter(logs.list_manifests().iter().map(|log| log.writer.node_id.to_string())).join(", ");
     bail!(
-        "{evidence}, but the hosts [{hosts}] have not confirmed that their acknowledged writes are archived; check \
-         `pindb recovery list`, paused nodes, the cluster secret and the access to the nodes' peer ports, or add \
-         --archived-only to omit unarchived writes"
+        "the hosts [{hosts}] have not confirmed that their acknowledged writes are archived; check that the nodes run, \
+         `pindb recovery list`, the cluster secret and the access to the nodes' peer ports, or add --archived-only to \
+         omit unarchived writes, as you must if the nodes are gone"
     )
-}
-
-/// Below protocol version 3, the bucket has only the addresses of coordinators.
-async fn read_peer_addresses(archive: &Archive) -> Result<BTreeSet<String>, ArchiveError> {
-    let node_ids = list_registered_nodes(archive).await?;
-    let reads = stream::iter(&node_ids).map(|node_id| read_registered_address(archive, node_id));
-    let addresses = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
-    let coordinators = read_coordinator_addresses(archive, usize::MAX).await?;
-    Ok(addresses
-        .into_iter()
-        .flatten()
-        .chain(coordinators.into_iter().map(|(_, peer)| peer.address))
-        .collect())
 }
 
 /// A damaged or incomplete bucket must not prevent an export, but any other error could hide a running host.
@@ -139,28 +105,12 @@ struct PendingLogs<'a> {
     start_time: Instant,
     /// The age of each log's oldest unarchived commit, once its host has answered.
     ages: BTreeMap<LogId, Option<Duration>>,
-    /// Whether a node with the cluster's secret has answered a handshake.
-    has_reached_node: bool,
 }
 
 impl PendingLogs<'_> {
     /// Omits the logs whose manifest `remove_closed_logs` could not read.
     fn list_manifests(&self) -> Vec<Arc<LogManifest>> {
         self.ages.keys().filter_map(|&log_id| self.archive.get_known_log_manifest(log_id)).collect()
-    }
-
-    /// The writers that `query_archive_lag` may not reach, because they or a coordinator do not answer it.
-    async fn find_outdated_writers(
-        &self,
-        min_coordinator_version: ProtocolVersion,
-    ) -> Result<Vec<(LogId, NodeInstance)>, ArchiveError> {
-        let reads = stream::iter(self.list_manifests()).map(async |log| {
-            let version =
-                read_boot_version(self.archive, &log.writer).await?.min(Some(min_coordinator_version));
-            Ok((version < Some(ProtocolVersion::V3)).then(|| (log.log_id, log.writer.clone())))
-        });
-        let writers = collect_intact(reads.buffer_unordered(CONCURRENT_READS).collect().await)?;
-        Ok(writers.into_iter().flatten().collect())
     }
 
     /// Calls `poll_cluster` until no log is pending, since an election changes the coordinators. Stops after
@@ -194,13 +144,11 @@ impl PendingLogs<'_> {
         tasks: &TaskScope,
         timeout: Duration,
     ) -> Result<bool, ArchiveError> {
-        let Some(Coordinators { network, node_ids, min_version }) =
+        let Some(Coordinators { network, node_ids }) =
             connect_to_coordinators(self.archive, config, tasks).await?
         else {
             return Ok(false);
         };
-        let (archive, outdated_writers) = (self.archive, self.find_outdated_writers(min_version).await?);
-        let has_reached_node = Cell::new(false);
         let selected_ids = RefCell::new(BTreeSet::new());
         let is_selected = |node_id: &NodeId| selected_ids.borrow().contains(node_id);
         let has_capacity = || selected_ids.borrow().len() < MAX_COORDINATOR_COUNT;
@@ -210,27 +158,18 @@ impl PendingLogs<'_> {
                     return None;
                 }
                 let acceptance = network.request_acceptance(node_id).await?;
-                if !matches!(acceptance, Err(Refusal::UnknownBootId)) {
-                    has_reached_node.set(true);
-                }
                 if acceptance.is_err() || !has_capacity() {
                     return None;
                 }
                 selected_ids.borrow_mut().insert(node_id.clone());
             }
-            let (lags, sampled_lags) = tokio::join!(
-                query_archive_lag(&*network, node_id),
-                query_outdated_writers(archive, &network, node_id, &outdated_writers)
-            );
-            let lags = lags.into_iter().chain(sampled_lags).reduce(|left, right| [left, right].concat());
+            let lags = query_archive_lag(&*network, node_id).await.ok();
             if lags.is_none() {
                 selected_ids.borrow_mut().remove(node_id);
             }
             lags
         };
-        let has_reply = self.poll_coordinators(&node_ids, query_lags, timeout).await;
-        self.has_reached_node |= has_reached_node.get();
-        Ok(has_reply)
+        Ok(self.poll_coordinators(&node_ids, query_lags, timeout).await)
     }
 
     /// Ends once no log is pending, the latest query of every coordinator has failed, or `timeout` has passed. Returns
@@ -303,39 +242,9 @@ impl PendingLogs<'_> {
     }
 }
 
-/// Has `node_id` ask `writers` for their sampled lags. Returns `None` if there is no writer or no reply.
-async fn query_outdated_writers(
-    archive: &Archive,
-    network: &TcpNetwork,
-    node_id: &NodeId,
-    writers: &[(LogId, NodeInstance)],
-) -> Option<Vec<ArchiveLag>> {
-    if writers.is_empty() {
-        return None;
-    }
-    let hosts = writers.iter().map(|(_, writer)| writer.node_id.clone()).collect();
-    let lags =
-        query_sampled_archive_lags(network, &SystemEnvironment::default(), node_id, hosts).await.ok()?;
-    Some(match_lags_to_logs(archive, writers, &lags).await)
-}
-
-/// A sample names no log. It describes another one after its node has restarted or has replaced a sealed log.
-async fn match_lags_to_logs(
-    archive: &Archive,
-    writers: &[(LogId, NodeInstance)],
-    lags: &BTreeMap<NodeId, Duration>,
-) -> Vec<ArchiveLag> {
-    let checks = writers.iter().map(async |(log_id, writer)| {
-        let lag = *lags.get(&writer.node_id)?;
-        (read_latest_log_id(archive, writer).await.ok()?? == *log_id).then_some((*log_id, lag))
-    });
-    join_all(checks).await.into_iter().flatten().collect()
-}
-
 struct Coordinators {
     network: Arc<TcpNetwork>,
     node_ids: Vec<NodeId>,
-    min_version: ProtocolVersion,
 }
 
 async fn connect_to_coordinators(
@@ -348,13 +257,13 @@ async fn connect_to_coordinators(
     // A new boot id would need a put. One that is already recorded shows as well that this process reads the bucket.
     // It has the highest protocol version, since nodes refuse a version below the cluster's.
     let boots = list_recorded_boots(archive, &node_ids).await?;
-    let Some((&(min_version, _), &(_, boot_id))) = boots.first().zip(boots.last()) else { return Ok(None) };
+    let Some(&(_, boot_id)) = boots.last() else { return Ok(None) };
     // A configuration without the cluster secret must not prevent an export.
     let Ok(network) = start_probe_network(archive, &config.security, boot_id, tasks) else { return Ok(None) };
     for (node_id, address) in coordinators {
         network.set_address(&node_id, address);
     }
-    Ok(Some(Coordinators { network, node_ids, min_version }))
+    Ok(Some(Coordinators { network, node_ids }))
 }
 
 async fn list_recorded_boots(
@@ -373,6 +282,7 @@ async fn list_recorded_boots(
 #[cfg(test)]
 mod tests {
     use pindb_archive::ArchiveConfig;
+    use pindb_executor::SystemEnvironment;
 
     use super::*;
 
@@ -385,54 +295,13 @@ mod tests {
         Archive::new(Arc::new(store), ArchiveConfig::default(), Arc::new(environment), TaskScope::new())
     }
 
-    #[tokio::test]
-    async fn a_sampled_lag_applies_only_to_the_latest_log_of_the_same_process() {
-        let writer = NodeInstance { node_id: "a".into(), boot_id: BootId(7) };
-        let lags = [(writer.node_id.clone(), Duration::ZERO)].into();
-        for (boot_id, log_ids, expected_count) in
-            [(7, vec![LOG_ID], 1), (8, vec![LOG_ID], 0), (7, vec![LOG_ID, LogId(2)], 0)]
-        {
-            let archive = create_archive();
-            let registration = serde_json::json!({
-                "incarnation": 1, "boot_id": BootId(boot_id), "site": "a", "log_ids": log_ids,
-                "is_drained": false, "is_removed": false,
-            });
-            archive.create_manifest("cluster/nodes/a", registration).await.unwrap();
-            let matched = match_lags_to_logs(&archive, &[(LOG_ID, writer.clone())], &lags).await;
-            assert_eq!(matched.len(), expected_count, "boot_id {boot_id}, log_ids {log_ids:?}");
-        }
-    }
-
-    #[tokio::test]
-    async fn an_upgraded_writer_is_sampled_while_a_coordinator_is_outdated() {
-        let (archive, writer) = (create_archive(), NodeInstance { node_id: "a".into(), boot_id: BootId(7) });
-        pindb_cluster::record_boot(&archive, &writer).await.unwrap();
-        archive
-            .create_log_manifest(LogManifest::new(LOG_ID, writer.clone(), Vec::new(), 1000))
-            .await
-            .unwrap();
-        let logs = PendingLogs {
-            archive: &archive,
-            start_time: Instant::now(),
-            ages: [(LOG_ID, None)].into(),
-            has_reached_node: false,
-        };
-        assert_eq!(logs.find_outdated_writers(ProtocolVersion::V3).await.unwrap(), []);
-        assert_eq!(logs.find_outdated_writers(ProtocolVersion::V2).await.unwrap(), [(LOG_ID, writer)]);
-    }
-
     /// Waits for one log. `get_reply` receives a coordinator's id and the elapsed time. Also returns the duration.
     async fn wait_for_log(
         get_reply: impl Fn(&NodeId, Duration) -> Option<Vec<ArchiveLag>>,
     ) -> (Option<bool>, u64) {
         let archive = create_archive();
         let start_time = Instant::now();
-        let mut logs = PendingLogs {
-            archive: &archive,
-            start_time,
-            ages: [(LOG_ID, None)].into(),
-            has_reached_node: false,
-        };
+        let mut logs = PendingLogs { archive: &archive, start_time, ages: [(LOG_ID, None)].into() };
         let query_lags = async |node_id: &NodeId| get_reply(node_id, start_time.elapsed());
         logs.repeat_polls(Duration::ZERO, UPLOAD_TIMEOUT, async |logs, timeout| {
             let node_id = if start_time.elapsed() < ELECTION_DELAY { "b" } else { "successor" };

@@ -16,7 +16,6 @@ mod exit_process;
 mod faults;
 mod fork;
 mod identity;
-mod listener_probe;
 mod memory_budget;
 mod paced_uploads;
 mod predecessor;

@@ -53,8 +53,8 @@ pub struct ClusterActivity {
 }
 
 #[derive(Serialize, Deserialize)]
-pub(crate) struct HistoryQuery {
-    pub sample_count: usize,
+struct HistoryQuery {
+    sample_count: usize,
 }
 
 impl NodeQuery for HistoryQuery {

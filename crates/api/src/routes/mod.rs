@@ -8,7 +8,6 @@ use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde_json::{Value, json};
 
 pub use self::activity::ClusterActivity;
-pub(crate) use self::activity::HistoryQuery;
 pub(crate) use self::entities::{call_method, split_call_path};
 pub(crate) use self::entity_listing::find_first_entity;
 pub(crate) use self::error::ApiError;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use pindb_archive::{Archive, ArchiveError, UpdateError};
-use pindb_protocol::{BootId, EntityKey, LogId, NodeId, NodeInstance, PartitionId, SiteId};
+use pindb_protocol::{BootId, EntityKey, LogId, NodeId, PartitionId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
@@ -89,17 +89,6 @@ pub async fn read_registered_address(
     let registration: Option<Registration> =
         archive.read_manifest(&format_registration_path(node_id)).await?;
     Ok(registration.filter(|current| !current.is_removed).and_then(|current| current.peer_address))
-}
-
-/// The last log that `instance` has registered. It is `None` if another process has registered the node's id since.
-pub async fn read_latest_log_id(
-    archive: &Archive,
-    instance: &NodeInstance,
-) -> Result<Option<LogId>, ArchiveError> {
-    let registration: Option<Registration> =
-        archive.read_manifest(&format_registration_path(&instance.node_id)).await?;
-    let registration = registration.filter(|current| current.boot_id == instance.boot_id);
-    Ok(registration.and_then(|current| current.log_ids.last().copied()))
 }
 
 /// Makes this process the latest incarnation of its node.
