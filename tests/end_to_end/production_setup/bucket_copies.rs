@@ -73,7 +73,7 @@ async fn a_backup_is_restored_beside_the_running_cluster() {
 
     let code_block = regex::Regex::new(r"(?s)```sh\n(.*?)```").unwrap();
     let scripts = code_block
-        .captures_iter(include_str!("../../docs/backup.md"))
+        .captures_iter(include_str!("../../../docs/backup.md"))
         .map(|block| block[1].trim().to_owned());
     let [back_up, copy_backup, fork, start_fork_node, check_fork] =
         <[String; 5]>::try_from(Vec::from_iter(scripts)).unwrap();

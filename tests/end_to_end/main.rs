@@ -1,0 +1,30 @@
+//! Tests of the `pindb` binary, most of them against a local cluster. They share one executable, which is linked once.
+
+mod archive_commands;
+mod backpressure;
+mod blocked_recovery;
+mod change_feed;
+mod chaos;
+mod client_routing;
+mod clocks;
+mod data_tools;
+mod deadlines;
+mod deployments;
+mod entity_runtime;
+mod handover;
+mod http_api;
+mod local_cluster;
+mod main_job;
+mod node_process;
+mod overload;
+mod partial_membership;
+mod placement;
+mod production_setup;
+mod quarantine;
+mod site_loss;
+mod sql_scripts;
+mod standbys;
+mod starting_nodes;
+mod tokens;
+mod tools;
+mod web_sockets;
