@@ -50,6 +50,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     let response: Value = connection.connect()?.request_json(Method::POST, &path, body.as_ref()).await?;
     let deployment = &response["deployment"];
     println!("Deployment {} is live, with the classes {}.", deployment["id"], format_classes(deployment));
+    for (class, reason) in response["shared_classes"].as_object().into_iter().flatten() {
+        println!("The calls of {class} share an instance, because {}.", format_value(reason));
+    }
     report_pending_nodes(&response);
     Ok(())
 }

@@ -65,6 +65,13 @@ pub(crate) struct Deployment {
     pub rollback_to: Option<u64>,
 }
 
+#[derive(Serialize)]
+pub(crate) struct CreatedDeployment {
+    deployment: Deployment,
+    /// The reason for each class whose calls share an instance.
+    shared_classes: BTreeMap<String, String>,
+}
+
 pub(crate) enum BundleSource {
     Upload(Bytes),
     /// The id of an earlier deployment. Without one, each rollback goes one bundle further back.
@@ -96,6 +103,21 @@ pub(crate) fn get_bundle_path(bundle_hash: &str) -> String {
 
 fn reject_request(message: impl Into<String>) -> CallError {
     CallError::not_applied(ErrorCode::BadRequest, message)
+}
+
+/// On a shared instance, one call's code can run another's callback, whose plain `ctx.step` would join the wrong call.
+fn check_steps(application: &dyn Application) -> Result<(), CallError> {
+    for class in application.list_classes() {
+        if let (Some(reason), Some(location)) = (&class.sharing_reason, &class.plain_step_location) {
+            return Err(reject_request(format!(
+                "{location}: {} uses ctx.step, but its calls share an instance, because {reason}. Either begin \
+                 the durable method with `const call = this.ctx.getCall()` and use `call.step`, or declare \
+                 `static instancePerCall = true` in a class that extends Entity",
+                class.name
+            )));
+        }
+    }
+    Ok(())
 }
 
 impl Deployments {
@@ -175,7 +197,7 @@ impl Deployments {
         node: &Node,
         source: BundleSource,
         is_forced: bool,
-    ) -> Result<Deployment, CallError> {
+    ) -> Result<CreatedDeployment, CallError> {
         if self.is_native {
             return Err(reject_request("this node runs an application that is compiled into its binary"));
         }
@@ -190,6 +212,14 @@ impl Deployments {
                 }
             };
             let application = self.load_bundle(bundle_json.clone(), &manifest).await?;
+            let bundle_hash = hex::encode(digest(&SHA256, &bundle_json));
+            // Code that has been deployed before can always be deployed again.
+            if !manifest.deployments.iter().any(|deployment| deployment.bundle_hash == bundle_hash) {
+                check_steps(&*application)?;
+            }
+            let shared_classes = (application.list_classes().iter())
+                .filter_map(|class| Some((class.name.clone(), class.sharing_reason.clone()?)))
+                .collect();
             let class_migrations = hash_classes(&*application);
             let scratch_directory = self.scratch_directory.clone();
             let validate = move || validate_migrations(&*application, &scratch_directory);
@@ -198,7 +228,7 @@ impl Deployments {
             let deployment = Deployment {
                 id: manifest.get_next_id(),
                 time_ms: self.context.environment.get_wall_time_ms(),
-                bundle_hash: hex::encode(digest(&SHA256, &bundle_json)),
+                bundle_hash,
                 classes: class_migrations.into_iter().map(|(class, hashes)| (class, hashes.len())).collect(),
                 rollback_to,
             };
@@ -210,7 +240,7 @@ impl Deployments {
                 current.deployments.drain(..current.deployments.len().saturating_sub(MAX_HISTORY_LENGTH));
             };
             if self.try_update_manifest(manifest.version, append_deployment).await? {
-                return Ok(deployment);
+                return Ok(CreatedDeployment { deployment, shared_classes });
             }
         }
     }

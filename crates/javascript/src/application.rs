@@ -10,6 +10,7 @@ use pindb_runtime::{Application, ClassDefinition, Entity, EntityError};
 use crate::isolate::{Isolate, Program};
 use crate::nesting::run_on_parser_stack;
 use crate::pool::{Instance, IsolatePool};
+use crate::statelessness::{ClassDescription, find_shared_classes};
 use crate::{Bundle, JavaScriptConfig};
 
 #[derive(Debug, thiserror::Error)]
@@ -57,10 +58,16 @@ pub fn load_application(
     Ok(Arc::new(result.unwrap_or_else(|error| Err(error.into())).map_err(LoadError::Evaluation)?))
 }
 
-fn evaluate_program(program: Program) -> Result<JavaScriptApplication, EntityError> {
+fn evaluate_program(mut program: Program) -> Result<JavaScriptApplication, EntityError> {
     Isolate::define_facades(&program)?;
     // The first isolate compiles the modules. The second loads their bytecode, as every later one will.
-    Isolate::create(&program)?;
+    program.modules.keeps_source_text = true;
+    let descriptions_json = Isolate::create(&program)?.0.describe_classes()?;
+    program.modules.keeps_source_text = false;
+    let descriptions: Vec<ClassDescription> = serde_json::from_str(&descriptions_json)?;
+    let mut shared_classes = find_shared_classes(&descriptions, &program.modules);
+    let names = descriptions.iter().map(|class| class.get_name().to_owned());
+    program.per_call_classes = names.filter(|name| !shared_classes.contains_key(name)).collect();
     let start_time = Instant::now();
     let (isolate, classes_json) = Isolate::create(&program)?;
     let startup_duration = start_time.elapsed();
@@ -69,7 +76,16 @@ fn evaluate_program(program: Program) -> Result<JavaScriptApplication, EntityErr
         serde_json::from_str::<Vec<(String, BTreeSet<String>, BTreeSet<String>, Vec<String>)>>(&classes_json)?
     {
         EntityKey::new(&name, "name")?;
-        classes.push(ClassDefinition { name, methods, durable_methods, migrations });
+        let (sharing_reason, plain_step_location) = (shared_classes.remove(&name))
+            .map_or((None, None), |sharing| (Some(sharing.reason), sharing.plain_step_location));
+        classes.push(ClassDefinition {
+            name,
+            methods,
+            durable_methods,
+            migrations,
+            sharing_reason,
+            plain_step_location,
+        });
     }
     Ok(JavaScriptApplication { classes, pool: IsolatePool::new(program, isolate, startup_duration) })
 }

@@ -20,6 +20,7 @@ mod nesting;
 mod plain_json;
 mod pool;
 mod raw;
+mod statelessness;
 mod templates;
 
 pub use application::{LoadError, load_application};

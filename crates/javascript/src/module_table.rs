@@ -31,7 +31,11 @@ struct ModuleEntry {
 }
 
 #[derive(Clone)]
-pub(crate) struct ModuleTable(Arc<HashMap<String, ModuleEntry>>);
+pub(crate) struct ModuleTable {
+    entries: Arc<HashMap<String, ModuleEntry>>,
+    /// Whether the application's modules are compiled even if they have bytecode, which lacks their source text.
+    pub keeps_source_text: bool,
+}
 
 impl ModuleTable {
     pub fn new(bundle: &Bundle) -> Self {
@@ -61,22 +65,22 @@ impl ModuleTable {
                 ModuleEntry { source: source.clone().into(), ..ModuleEntry::default() },
             );
         }
-        Self(Arc::new(entries))
+        Self { entries: Arc::new(entries), keeps_source_text: false }
     }
 
     /// Explains a failed load. QuickJS's own error does not tell deep nesting from a syntax error.
     pub fn find_compilation_error(&self) -> Option<BundleError> {
-        let mut uncompiled = self.0.iter().filter(|(_, entry)| entry.bytecode.get().is_none());
+        let mut uncompiled = self.entries.iter().filter(|(_, entry)| entry.bytecode.get().is_none());
         uncompiled.find_map(|(name, entry)| check_compilation(name, entry.source.get()?).err())
     }
 
     pub fn is_commonjs(&self, name: &str) -> bool {
-        self.0.get(name).is_some_and(|entry| entry.format == ModuleFormat::CommonJs)
+        self.entries.get(name).is_some_and(|entry| entry.format == ModuleFormat::CommonJs)
     }
 
     /// Lists the CommonJS modules that ES modules import.
     pub fn list_facade_targets(&self) -> BTreeSet<&str> {
-        let importers = self.0.values().filter(|entry| entry.format == ModuleFormat::Module);
+        let importers = self.entries.values().filter(|entry| entry.format == ModuleFormat::Module);
         importers
             .flat_map(|entry| entry.imports.values())
             .map(String::as_str)
@@ -84,10 +88,23 @@ impl ModuleTable {
             .collect()
     }
 
+    pub fn list_application_modules(&self) -> BTreeSet<&str> {
+        self.entries.keys().map(String::as_str).filter(|name| !name.starts_with("pindb:")).collect()
+    }
+
     /// Lists the application's ES modules.
     pub fn list_es_modules(&self) -> BTreeSet<&str> {
-        let names = self.0.keys().map(String::as_str);
-        names.filter(|name| !name.starts_with("pindb:") && !self.is_commonjs(name)).collect()
+        self.list_application_modules().into_iter().filter(|name| !self.is_commonjs(name)).collect()
+    }
+
+    /// Returns the text that QuickJS compiles.
+    pub fn get_source(&self, name: &str) -> Option<&str> {
+        self.entries.get(name)?.source.get().map(String::as_str)
+    }
+
+    pub fn is_compilable(&self, name: &str) -> bool {
+        self.entries.get(name).is_some_and(|entry| entry.bytecode.get().is_some())
+            || self.get_source(name).is_some_and(|source| check_compilation(name, source).is_ok())
     }
 
     pub fn define_facade(&self, name: &str, export_names: &[String]) {
@@ -105,14 +122,14 @@ impl ModuleTable {
             )
             .expect("writing to a string succeeds");
         }
-        self.0[&format!("{FACADE_PREFIX}{name}")].source.get_or_init(|| source);
+        self.entries[&format!("{FACADE_PREFIX}{name}")].source.get_or_init(|| source);
     }
 
     pub fn resolve_import(&self, ctx: &Ctx<'_>, importer: &str, specifier: &str) -> rquickjs::Result<String> {
         if importer.starts_with(BUILTIN_PREFIX) {
             return Ok(specifier.replacen("./", BUILTIN_PREFIX, 1));
         }
-        let bundled_name = || Some(self.0.get(importer)?.imports.get(specifier)?.as_str());
+        let bundled_name = || Some(self.entries.get(importer)?.imports.get(specifier)?.as_str());
         find_public_builtin(specifier).or_else(bundled_name).map(str::to_owned).ok_or_else(|| {
             Exception::throw_message(
                 ctx,
@@ -121,9 +138,16 @@ impl ModuleTable {
         })
     }
 
+    /// Formats the source position of a byte offset in the result of `get_source`.
+    pub fn map_offset(&self, name: &str, offset: usize) -> String {
+        let preceding = self.get_source(name).and_then(|source| source.get(..offset)).unwrap_or_default();
+        let column = preceding.chars().rev().take_while(|character| *character != '\n').count() + 1;
+        self.map_position(name, preceding.matches('\n').count() as u32 + 1, column as u32)
+    }
+
     /// Formats the source position of a generated one. Lines and columns start at 1.
     pub fn map_position(&self, name: &str, line: u32, column: u32) -> String {
-        let Some(entry) = self.0.get(name) else { return format!("{name}:{line}:{column}") };
+        let Some(entry) = self.entries.get(name) else { return format!("{name}:{line}:{column}") };
         let (tokens, line_index) = (&entry.source_map_tokens, line.saturating_sub(1));
         let column_index = column.saturating_sub(1);
         let tokens = &tokens[tokens.partition_point(|token| token.get_dst_line() < line_index)..];
@@ -166,8 +190,9 @@ impl Loader for ModuleTable {
         name: &str,
         _attributes: Option<ImportAttributes<'js>>,
     ) -> rquickjs::Result<Module<'js>> {
-        let entry = self.0.get(name).ok_or_else(|| rquickjs::Error::new_loading(name))?;
-        if let Some(bytecode) = entry.bytecode.get() {
+        let entry = self.entries.get(name).ok_or_else(|| rquickjs::Error::new_loading(name))?;
+        let needs_source_text = self.keeps_source_text && !name.starts_with("pindb:");
+        if let Some(bytecode) = entry.bytecode.get().filter(|_| !needs_source_text) {
             // SAFETY: this process's QuickJS wrote the bytecode below, and the runtime's loader keeps it alive.
             return unsafe { Module::load(ctx.clone(), bytecode) };
         }

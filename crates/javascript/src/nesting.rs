@@ -104,6 +104,12 @@ pub(crate) fn check_tree_depth(name: &str, program: &Program<'_>) -> Result<(), 
     reject_at_offset(name, program.source_text, checker.excess_offset)
 }
 
+pub(crate) fn is_within_depth_limit(expression: &Expression<'_>) -> bool {
+    let mut checker = DepthChecker::default();
+    checker.visit_expression(expression);
+    checker.excess_offset.is_none()
+}
+
 #[derive(Default)]
 struct DepthChecker {
     depth: usize,

@@ -18,6 +18,10 @@ pub struct ClassDefinition {
     pub durable_methods: BTreeSet<String>,
     /// SQL scripts. Each runs once per entity, in order and atomically, before the entity's next event.
     pub migrations: Vec<String>,
+    /// Why the calls of a JavaScript class share an instance, if they do. A deploy reports it.
+    pub sharing_reason: Option<String>,
+    /// The source position at which such a class uses plain `ctx.step`. A deploy refuses it.
+    pub plain_step_location: Option<String>,
 }
 
 pub trait Application: Send + Sync + 'static {

@@ -43,6 +43,9 @@ pub struct LocalClusterOptions {
 struct ChangeResponse {
     /// The nodes that have not confirmed the change, each with the reason.
     pending_nodes: BTreeMap<String, String>,
+    /// After a deploy, the reason for each class whose calls share an instance.
+    #[serde(default)]
+    shared_classes: BTreeMap<String, String>,
 }
 
 /// Running processes. Dropping the cluster kills them.
@@ -169,6 +172,9 @@ impl LocalCluster {
         // Only the new code may load with these values.
         for secret in refused_secrets {
             set_secret(secret, false).await?;
+        }
+        for (class, reason) in response.shared_classes {
+            tracing::info!("the calls of {class} share an instance, because {reason}");
         }
         for (node_id, reason) in response.pending_nodes {
             tracing::warn!(

@@ -49,9 +49,8 @@ async fn create_deployment(
     body: RequestBody,
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
-        let deployment =
-            node.deployments.create_deployment(&node, BundleSource::Upload(body.bytes), query.force).await?;
-        Ok(json!({ "deployment": deployment }))
+        let source = BundleSource::Upload(body.bytes);
+        Ok(json!(node.deployments.create_deployment(&node, source, query.force).await?))
     })
     .await
 }
@@ -71,7 +70,7 @@ async fn roll_back(
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
         let source = BundleSource::Rollback(query.id);
-        Ok(json!({ "deployment": node.deployments.create_deployment(&node, source, query.force).await? }))
+        Ok(json!(node.deployments.create_deployment(&node, source, query.force).await?))
     })
     .await
 }

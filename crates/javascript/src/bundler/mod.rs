@@ -17,7 +17,7 @@ use oxc_resolver::{ModuleType, ResolveError, ResolveOptions, Resolver};
 use self::analysis::ImportKind;
 use self::manifest::Manifest;
 pub use self::manifest::load_development_secrets;
-pub(crate) use self::transpile::{ClassFields, strip_types};
+pub(crate) use self::transpile::{ClassFields, parse_script, strip_types};
 use crate::builtins::find_public_builtin;
 use crate::{Bundle, BundleModule, ModuleFormat};
 

@@ -26,6 +26,7 @@ pub(super) fn create_application(observer: &Arc<HostObserver>) -> Arc<dyn Applic
         methods: [METHOD.into(), DURABLE_METHOD.into(), OVERLOADED_METHOD.into()].into(),
         migrations: vec!["CREATE TABLE ledger (sequence INTEGER PRIMARY KEY, digest INTEGER)".into()],
         durable_methods: [DURABLE_METHOD.into()].into(),
+        ..ClassDefinition::default()
     };
     let observer = observer.clone();
     Arc::new(NativeApplication::default().with_entity_factory(definition, move |_| {

@@ -1,0 +1,215 @@
+//! Finds `accept()` and plain `ctx.step` in all modules, since a class can reach them through a helper.
+
+use std::cell::OnceCell;
+use std::collections::HashSet;
+
+use oxc::allocator::Allocator;
+use oxc::ast::AstKind;
+use oxc::ast::ast::{BindingPattern, Expression, PropertyKey};
+use oxc::ast_visit::Visit;
+use oxc::span::{GetSpan, SourceType, Span};
+
+use super::this_usage::{as_member, get_member_name};
+use crate::bundler::parse_script;
+use crate::module_table::ModuleTable;
+
+pub(super) struct CallSite<'m> {
+    pub module: &'m str,
+    pub location: String,
+    /// The source text of the classes, methods and functions around the site. A static member has none of a class.
+    pub enclosing_texts: Vec<&'m str>,
+}
+
+impl CallSite<'_> {
+    pub fn is_in_package(&self) -> bool {
+        self.module.contains("node_modules/")
+    }
+}
+
+/// Parses a module only when a class needs the result, and only if it has the method's name.
+pub(super) struct CallSites<'m> {
+    modules: &'m ModuleTable,
+    accept_calls: OnceCell<Vec<CallSite<'m>>>,
+    plain_steps: OnceCell<Vec<CallSite<'m>>>,
+}
+
+impl<'m> CallSites<'m> {
+    pub fn new(modules: &'m ModuleTable) -> Self {
+        Self { modules, accept_calls: OnceCell::new(), plain_steps: OnceCell::new() }
+    }
+
+    pub fn list_accept_calls(&self) -> &[CallSite<'m>] {
+        self.accept_calls.get_or_init(|| self.find_sites(Method::Accept))
+    }
+
+    pub fn list_plain_steps(&self) -> &[CallSite<'m>] {
+        self.plain_steps.get_or_init(|| self.find_sites(Method::Step))
+    }
+
+    fn find_sites(&self, method: Method) -> Vec<CallSite<'m>> {
+        let mut sites = Vec::new();
+        let method_name = if method == Method::Accept { "accept" } else { "step" };
+        for module in self.modules.list_application_modules() {
+            let source = self.modules.get_source(module).unwrap_or_default();
+            if !source.contains(method_name) || !self.modules.is_compilable(module) {
+                continue;
+            }
+            let (allocator, mut finder) = (Allocator::default(), SiteFinder::new(method));
+            match parse_script(&allocator, module, source, SourceType::mjs()) {
+                Ok(parsed) => finder.visit_program(&parsed.program),
+                Err(_) if method == Method::Accept => finder.add_site(None, Span::default()),
+                Err(_) => {}
+            }
+            for (receiver, offset, enclosing_spans) in finder.sites {
+                if receiver.is_none_or(|name| finder.context_names.contains(&name)) {
+                    let location = self.modules.map_offset(module, offset as usize);
+                    let enclosing_texts =
+                        enclosing_spans.iter().map(|span| span.source_text(source)).collect();
+                    sites.push(CallSite { module, location, enclosing_texts });
+                }
+            }
+        }
+        sites
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Method {
+    Accept,
+    Step,
+}
+
+struct SiteFinder {
+    method: Method,
+    /// `ctx`, and the variables and fields of the module that are assigned from it.
+    context_names: HashSet<String>,
+    /// `None` stands for a static member.
+    enclosing_spans: Vec<Option<Span>>,
+    /// The receiver's name if it must be one of `context_names`, the offset, and the enclosing definitions.
+    sites: Vec<(Option<String>, u32, Vec<Span>)>,
+}
+
+impl SiteFinder {
+    fn new(method: Method) -> Self {
+        Self {
+            method,
+            context_names: ["ctx".to_owned()].into(),
+            enclosing_spans: Vec::new(),
+            sites: Vec::new(),
+        }
+    }
+
+    fn add_site(&mut self, receiver: Option<String>, span: Span) {
+        let enclosing_spans = self.enclosing_spans.iter().rev().map_while(|span| *span).collect();
+        self.sites.push((receiver, span.start, enclosing_spans));
+    }
+
+    fn add_alias(&mut self, name: Option<String>, value: Option<&Expression<'_>>) {
+        if value.and_then(get_last_name).is_some_and(|name| self.context_names.contains(&name)) {
+            self.context_names.extend(name);
+        }
+    }
+
+    /// `receiver` is the last name of the value that `pattern` binds.
+    fn visit_destructuring(&mut self, pattern: &BindingPattern<'_>, receiver: Option<String>) {
+        match pattern {
+            BindingPattern::BindingIdentifier(identifier)
+                if receiver.as_ref().is_some_and(|name| self.context_names.contains(name)) =>
+            {
+                self.context_names.insert(identifier.name.to_string());
+            }
+            BindingPattern::ObjectPattern(pattern) => {
+                for property in &pattern.properties {
+                    let name = property.key.static_name().map(String::from);
+                    if name.as_deref() == Some("step") && receiver.is_some() {
+                        self.add_site(receiver.clone(), property.span);
+                    }
+                    self.visit_destructuring(&property.value, name);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn find_step(&mut self, node: AstKind<'_>) {
+        match node {
+            AstKind::StaticMemberExpression(member) if member.property.name == "step" => {
+                self.add_step(&member.object, member.span);
+            }
+            AstKind::ComputedMemberExpression(member)
+                if member.expression.is_specific_string_literal("step") =>
+            {
+                self.add_step(&member.object, member.span);
+            }
+            AstKind::VariableDeclarator(declarator) => {
+                self.visit_destructuring(&declarator.id, declarator.init.as_ref().and_then(get_last_name));
+            }
+            AstKind::PropertyDefinition(field) => {
+                let name = match &field.key {
+                    PropertyKey::PrivateIdentifier(identifier) => Some(format!("#{}", identifier.name)),
+                    key => key.static_name().map(String::from),
+                };
+                self.add_alias(name, field.value.as_ref());
+            }
+            AstKind::AssignmentExpression(assignment) => {
+                let name = assignment.left.as_member_expression().and_then(get_member_name);
+                self.add_alias(name, Some(&assignment.right));
+            }
+            _ => {}
+        }
+    }
+
+    fn add_step(&mut self, receiver: &Expression<'_>, span: Span) {
+        if let Some(name) = get_last_name(receiver) {
+            self.add_site(Some(name), span);
+        }
+    }
+}
+
+/// Returns `b` for `b` and for `a.b`.
+fn get_last_name(expression: &Expression<'_>) -> Option<String> {
+    match expression.get_identifier_reference() {
+        Some(identifier) => Some(identifier.name.to_string()),
+        None => get_member_name(as_member(expression)?),
+    }
+}
+
+/// Returns the entry of `enclosing_spans` for `node`, if it has one.
+fn get_definition_span(node: AstKind<'_>) -> Option<Option<Span>> {
+    match node {
+        AstKind::MethodDefinition(method) => Some(Some(method.span).filter(|_| !method.r#static)),
+        AstKind::PropertyDefinition(field) if field.r#static => Some(None),
+        AstKind::StaticBlock(_) => Some(None),
+        AstKind::Class(_) | AstKind::Function(_) | AstKind::ObjectProperty(_) => Some(Some(node.span())),
+        _ => None,
+    }
+}
+
+impl<'a> Visit<'a> for SiteFinder {
+    fn enter_node(&mut self, node: AstKind<'a>) {
+        self.enclosing_spans.extend(get_definition_span(node));
+        if self.method == Method::Step {
+            self.find_step(node);
+        } else if let AstKind::CallExpression(call) = node
+            && let Some(mut callee) = as_member(&call.callee)
+        {
+            if matches!(callee.static_property_name(), Some("apply" | "bind" | "call")) {
+                callee = as_member(callee.object()).unwrap_or(callee);
+            }
+            if callee.static_property_name() == Some("accept") && !is_instance_method_call(callee.object()) {
+                self.add_site(None, call.span);
+            }
+        }
+    }
+
+    fn leave_node(&mut self, node: AstKind<'a>) {
+        if get_definition_span(node).is_some() {
+            self.enclosing_spans.pop();
+        }
+    }
+}
+
+/// An application can have a method named `accept` too.
+fn is_instance_method_call(receiver: &Expression<'_>) -> bool {
+    matches!(receiver, Expression::ThisExpression(_) | Expression::Super(_))
+}

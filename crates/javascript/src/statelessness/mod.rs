@@ -1,0 +1,145 @@
+//! Decides which entity classes get an instance per call. See docs/instances.md.
+//!
+//! The input is the evaluated application: the source text of each function on a class's prototype chain. Imports,
+//! mixins and decorators therefore need no analysis, and a bundle needs no annotation.
+
+mod call_sites;
+mod declarations;
+mod this_usage;
+
+use std::collections::BTreeMap;
+
+use oxc::allocator::Allocator;
+use oxc::ast::ast::Expression;
+use oxc::parser::{ParseOptions, Parser};
+use oxc::span::SourceType;
+use serde::Deserialize;
+
+use self::call_sites::{CallSite, CallSites};
+use self::declarations::analyze_chain;
+use crate::module_table::ModuleTable;
+use crate::nesting::is_within_depth_limit;
+
+/// An exported class, as `describeClasses` in `builtins/class-sources.ts` reports it.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub(crate) struct ClassDescription {
+    name: String,
+    is_durable_object: bool,
+    /// The value of `static instancePerCall`.
+    declared_setting: Option<bool>,
+    has_durable_methods: bool,
+    /// From `Entity` to the class itself.
+    chain: Vec<ChainLink>,
+}
+
+/// One prototype of a class's instances.
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct ChainLink {
+    /// `None` for a built-in base class.
+    class: Option<FunctionSource>,
+    /// Whether the constructors inherit from each other as their prototypes do.
+    is_regular: bool,
+    members: Vec<PrototypeMember>,
+}
+
+#[derive(Deserialize)]
+struct PrototypeMember {
+    name: String,
+    kind: MemberKind,
+    functions: Vec<FunctionSource>,
+}
+
+#[derive(Clone, Copy, Deserialize, PartialEq, Eq)]
+#[serde(rename_all = "camelCase")]
+enum MemberKind {
+    Method,
+    Accessor,
+    Value,
+}
+
+#[derive(Deserialize)]
+struct FunctionSource {
+    text: String,
+    /// Empty for a native function.
+    module: String,
+}
+
+/// Why the calls of a class share an instance.
+pub(crate) struct Sharing {
+    pub reason: String,
+    /// The source position of a plain `ctx.step` that the class can run.
+    pub plain_step_location: Option<String>,
+}
+
+/// Returns the classes whose calls share an instance, by name. It must run on the parser's stack.
+pub(crate) fn find_shared_classes(
+    classes: &[ClassDescription],
+    modules: &ModuleTable,
+) -> BTreeMap<String, Sharing> {
+    let call_sites = CallSites::new(modules);
+    let is_in_an_entity_class = |site: &CallSite<'_>| classes.iter().any(|class| class.contains_site(site));
+    let find_sharing = |class: &ClassDescription| {
+        if class.declared_setting == Some(true) && !class.is_durable_object {
+            return None;
+        }
+        let analysis = analyze_chain(&class.chain, modules);
+        let find_accept_call = || {
+            // Only `fetch` can connect a socket, so no other class gets one from a helper.
+            let has_fetch =
+                class.chain.iter().flat_map(|link| &link.members).any(|item| item.name == "fetch");
+            let site = (call_sites.list_accept_calls().iter())
+                .find(|site| class.contains_site(site) || (has_fetch && !is_in_an_entity_class(site)))?;
+            Some(format!("it can call accept() ({})", site.location))
+        };
+        let reason = match class.declared_setting {
+            _ if class.is_durable_object => "it is a DurableObject".to_owned(),
+            Some(_) => "it declares instancePerCall = false".to_owned(),
+            None => analysis.reason.or_else(find_accept_call)?,
+        };
+        let steps = if class.has_durable_methods { call_sites.list_plain_steps() } else { &[] };
+        let plain_step = steps.iter().find(|site| {
+            class.contains_site(site)
+                || (analysis.passes_context && !site.is_in_package() && !is_in_an_entity_class(site))
+        });
+        Some(Sharing { reason, plain_step_location: plain_step.map(|site| site.location.clone()) })
+    };
+    classes.iter().filter_map(|class| Some((class.name.clone(), find_sharing(class)?))).collect()
+}
+
+impl ClassDescription {
+    pub fn get_name(&self) -> &str {
+        &self.name
+    }
+
+    fn contains_site(&self, site: &CallSite<'_>) -> bool {
+        let mut sources = self.chain.iter().flat_map(|link| {
+            link.class.iter().chain(link.members.iter().flat_map(|member| &member.functions))
+        });
+        sources.any(|source| source.module == site.module && site.enclosing_texts.contains(&&*source.text))
+    }
+}
+
+impl FunctionSource {
+    /// Parses the text between `prefix` and `suffix`.
+    fn parse_expression<'a>(
+        &self,
+        allocator: &'a Allocator,
+        prefix: &str,
+        suffix: &str,
+    ) -> Option<Expression<'a>> {
+        let text = allocator.alloc_concat_strs_array([prefix, &self.text, suffix]);
+        let options = ParseOptions { preserve_parens: false, ..ParseOptions::default() };
+        let parser = Parser::new(allocator, text, SourceType::mjs()).with_options(options);
+        parser.parse_expression().ok().filter(is_within_depth_limit)
+    }
+
+    /// Appends to `reason` the source position of `offset` in the text.
+    fn locate_reason(&self, reason: &str, offset: usize, modules: &ModuleTable) -> String {
+        match modules.get_source(&self.module).and_then(|source| source.find(&self.text)) {
+            Some(start) => format!("{reason} ({})", modules.map_offset(&self.module, start + offset)),
+            None => reason.to_owned(),
+        }
+    }
+}

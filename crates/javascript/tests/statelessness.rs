@@ -1,0 +1,253 @@
+//! Which classes get an instance per call.
+
+use std::collections::BTreeMap;
+
+use pindb_javascript::{JavaScriptConfig, bundle_application, bundle_example, load_application};
+use pindb_runtime::ClassDefinition;
+
+const IMPORTS: &str =
+    r#"import { Entity } from "pindb:runtime"; import { DurableObject } from "cloudflare:workers";"#;
+
+/// The first of `files` is the main module. `IMPORTS` is added to the first line of each ES module.
+fn try_load_classes(files: &[(&str, &str)]) -> Result<BTreeMap<String, ClassDefinition>, String> {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::write(directory.path().join("pindb.toml"), format!("main = {:?}", files[0].0)).unwrap();
+    for (name, text) in files {
+        let imports = if name.ends_with(".js") || name.ends_with(".ts") { IMPORTS } else { "" };
+        std::fs::write(directory.path().join(name), format!("{imports}{text}")).unwrap();
+    }
+    let bundle = bundle_application(directory.path()).map_err(|error| error.to_string())?;
+    let application =
+        load_application(&bundle, &JavaScriptConfig::default()).map_err(|error| error.to_string())?;
+    Ok(application.list_classes().iter().map(|class| (class.name.clone(), class.clone())).collect())
+}
+
+#[track_caller]
+fn load_test_class(files: &[(&str, &str)]) -> ClassDefinition {
+    try_load_classes(files).unwrap_or_else(|error| panic!("{files:?}: {error}")).remove("Test").unwrap()
+}
+
+fn format_class(members: &str) -> String {
+    format!("export class Test extends Entity {{ {members} }}")
+}
+
+#[track_caller]
+fn assert_reason(files: &[(&str, &str)], expected: Option<&str>) {
+    match (load_test_class(files).sharing_reason, expected) {
+        (None, None) => {}
+        (Some(reason), Some(expected)) if reason.contains(expected) => {}
+        (reason, _) => panic!("{files:?}: expected {expected:?}, but the reason is {reason:?}"),
+    }
+}
+
+#[test]
+fn stateless_members_get_an_instance_per_call() {
+    for members in [
+        "",
+        "run() { return this.ctx.storage.sql.exec('SELECT 1').one() + this.env.NAME + this['ctx']?.id.name; }",
+        "#sql = this.ctx.storage.sql; run() { const sql = this.#sql; return sql.exec('SELECT 1'); }",
+        "storage = this.ctx.storage; sql = this.storage.sql; name = this.ctx.id.name; flights = this.env.Flight;",
+        "#sql; constructor(state, env) { super(state, env); this.#sql = state.storage.sql; this.env = env; }",
+        "constructor() { super(...arguments); this.kv = this.ctx.storage.kv; }",
+        "get sql() { return this.ctx.storage.sql; } get #kv() { return this.ctx.storage.kv; } run() { this.sql.exec(this.#kv); }",
+        "async *#list() {} static { this.count = 0; } static add() { this.count++; } run() { return [1].map(() => this.#list()); }",
+        "run() { const { ctx, env } = this; return [ctx.id, env]; }",
+        "get(a) {} run() { [1].map(this.get.bind(this)); this.get.call(this, 1); this.get?.(); this.get`text`; }",
+        "run() { return { count: 0, add() { this.count++; }, read: function () { return this; } }; }",
+        "accept() {} run() { this.accept(); } [Symbol.iterator]() { this.run(); }",
+        "fetch() { this.ctx.acceptWebSocket(new WebSocketPair()[1]); }",
+        "run() { return createDatabase(this.ctx.storage); }",
+        "static instancePerCall = true; cache = new Map();",
+    ] {
+        assert_reason(&[("index.js", &format_class(members))], None);
+    }
+}
+
+#[test]
+fn state_or_doubt_shares_an_instance() {
+    for (members, expected) in [
+        ("\n\n  cache = new Map();", "it has a field cache (index.js:3:3)"),
+        ("count;", "field count"),
+        ("#count = 0;", "field #count"),
+        ("[Symbol.species] = this.ctx;", "field with a computed name"),
+        ("run = () => this.ctx;", "field run"),
+        ("size = this.ctx.storage.sql.databaseSize;", "field size"),
+        ("call = this.ctx.getCall();", "field call"),
+        ("ctx = this.env;", "field ctx"),
+        ("set sql(value) {} constructor(c, e) { super(c, e); this.sql = c.storage.sql; }", "constructor"),
+        ("constructor(ctx, env) { super(ctx, env); ctx.storage.kv.put('a', 1); }", "constructor"),
+        ("constructor(ctx, env) { super(ctx, { ...env }); }", "constructor"),
+        ("constructor(ctx, env, time = start()) { super(ctx, env); }", "constructor"),
+        ("constructor(ctx, env) { super(env, ctx); }", "constructor"),
+        ("run() { this.count = 1; }", "changes a property count"),
+        ("run() { return this.count; }", "uses a property count"),
+        ("run() { this.run ??= 1; }", "changes a property run"),
+        ("run() { [this.ctx] = []; }", "changes a property ctx"),
+        ("run() { ({ a: this.env = 1 } = {}); }", "changes a property env"),
+        ("run() { for (this.ctx of []); }", "changes a property ctx"),
+        ("run() { delete this?.ctx; }", "changes a property ctx"),
+        ("run() { this.ctx.count++; }", "changes a property count"),
+        ("run() { const { ctx } = this; ctx.cache = 1; }", "changes a property cache"),
+        ("run() { return locks.get(this.ctx); }", "attaches data to ctx"),
+        ("#sql = this.ctx.storage.sql; run() { this.#sql = null; }", "changes a property #sql"),
+        ("run(name) { return this[name]; }", "computed name"),
+        ("run() { const self = this; }", "`this` as a value"),
+        ("run() { const { ctx, ...rest } = this; }", "`this` as a value"),
+        ("run(value = () => help(this)) {}", "`this` as a value"),
+        ("run() { help.call(this); }", "`this` as a value"),
+        ("run() { this.run.call(this, this); }", "`this` as a value"),
+        ("run() { return { [help(this)]() {} }; }", "`this` as a value"),
+        ("run() { return class extends help(this) {}; }", "`this` as a value"),
+        ("#run() { return this; }", "`this` as a value"),
+        ("get value() { return this.cached; }", "uses a property cached"),
+        ("set #value(value) { this.cached = value; }", "changes a property cached"),
+        ("get help() { return help; } run() { (this?.help)(); }", "calls help"),
+        ("get help() { return help; } run() { this.help`text`; }", "calls help"),
+        ("run() { return this.valueOf(); }", "uses a property valueOf"),
+        ("valueOf() { return super.valueOf(); }", "uses a property valueOf"),
+        ("run() { super.count = 1; }", "changes a property count"),
+        ("run() { eval('this.count = 1'); }", "eval"),
+        ("get ctx() {} set ctx(value) {}", "member named ctx"),
+        ("run(socket) { socket.accept(); }", "accept() (index.js:1:"),
+        ("static instancePerCall = false;", "instancePerCall = false"),
+    ] {
+        assert_reason(&[("index.js", &format_class(members))], Some(expected));
+    }
+}
+
+#[test]
+fn typescript_handles_are_stateless_under_each_field_option() {
+    for options in [r#""target": "esnext""#, r#""useDefineForClassFields": false"#, r#""target": "es2020""#] {
+        let config = format!(r#"{{ "compilerOptions": {{ {options} }} }}"#);
+        for (members, expected) in [
+            ("readonly #sql = this.ctx.storage.sql; run() { this.#sql.exec(''); }", None),
+            ("private readonly sql: Sql = this.ctx.storage.sql as Sql; #kv = this.ctx.storage.kv!;", None),
+            (
+                "sql: Sql; declare env: Env; constructor(c: C, e: E) { super(c, e); this.sql = c.storage.sql; }",
+                None,
+            ),
+            ("constructor(readonly ctx: C, readonly env: E) { super(ctx, env); }", None),
+            ("sql = this.ctx.storage.sql;\n\n count = 0;", Some("(index.ts:3:")),
+        ] {
+            assert_reason(&[("index.ts", &format_class(members)), ("tsconfig.json", &config)], expected);
+        }
+    }
+}
+
+#[test]
+fn inherited_and_assigned_members_count() {
+    let subclass =
+        r#"import { Base } from "./base.js"; export class Test extends Base { run() { super.help(); } }"#;
+    for (base, expected) in [
+        (
+            "export class Base extends Entity { #sql = this.ctx.storage.sql; help() { this.run(this.#sql); } }",
+            None,
+        ),
+        ("export class Base extends Entity { cache = {}; help() {} }", Some("field cache (base.js:1:")),
+        ("const mix = (B) => class extends B { help() {} }; export const Base = mix(Entity);", None),
+        (
+            "const mix = (B) => class extends B { help() { this.a = 1; } }; export const Base = mix(Entity);",
+            Some("property a"),
+        ),
+        ("export class Base extends Entity {} Base.prototype.help = function () { return this.ctx; };", None),
+        ("export class Base extends Entity {} Base.prototype.help = () => 1;", None),
+        (
+            "export class Base extends Entity {} Object.assign(Base.prototype, { help() { this.a = 1; } });",
+            Some("property a"),
+        ),
+        (
+            "export class Base extends Entity {} Object.assign(Base.prototype, { help() { super.help(); } });",
+            Some("property help"),
+        ),
+        (
+            "export class Base extends Entity { help() {} } const { help } = Base.prototype;
+          Base.prototype.help = function () { return help.call(this); };",
+            Some("`this` as a value"),
+        ),
+        (
+            "export class Base extends Entity {} Base.prototype.help = new Proxy(() => {}, {});",
+            Some("not available"),
+        ),
+        (
+            "export class Base extends Entity { help() { this.items.push(1); } } Base.prototype.items = [];",
+            Some("property items"),
+        ),
+        (
+            "Entity.prototype.help = function () { this.a = 1; }; export const Base = Entity;",
+            Some("property a"),
+        ),
+        ("export const Base = new Proxy(class extends Entity { help() {} }, {});", Some("not a class")),
+        (
+            "export function Base() {} Base.prototype = Object.create(Entity.prototype);",
+            Some("prototype chain"),
+        ),
+        (
+            "export class Base extends Entity { help() {} } Object.setPrototypeOf(Base, Map);",
+            Some("prototype chain"),
+        ),
+        ("export class Base extends DurableObject { static instancePerCall = true; }", Some("DurableObject")),
+    ] {
+        assert_reason(&[("index.js", subclass), ("base.js", base)], expected);
+    }
+}
+
+#[test]
+fn base_class_in_a_commonjs_module_is_analyzed() {
+    let subclass = r#"import { Base } from "./base.cjs"; export class Test extends Base {}"#;
+    for (members, expected) in
+        [("help() { this.ctx; }", None), ("help() { this.a = 1; }", Some("property a"))]
+    {
+        let base = format!("exports.Base = class extends require('pindb:runtime').Entity {{ {members} }};");
+        assert_reason(&[("index.js", subclass), ("base.cjs", &base)], expected);
+    }
+}
+
+#[test]
+fn accept_in_a_helper_shares_the_classes_with_fetch() {
+    for (other_code, members, expected) in [
+        ("function upgrade(socket) { socket.accept(); }", "fetch() {}", Some("accept()")),
+        ("function upgrade(socket) { socket.accept(); }", "run() {}", None),
+        ("export class Room extends Entity { fetch(socket) { socket.accept(); } }", "fetch() {}", None),
+        (
+            "export class Room extends Entity { static open(socket) { socket.accept(); } }",
+            "fetch() {}",
+            Some("accept()"),
+        ),
+    ] {
+        assert_reason(&[("index.js", &format!("{other_code} {}", format_class(members)))], expected);
+    }
+}
+
+#[test]
+fn plain_steps_of_a_shared_class_are_located() {
+    for (members, expected_line) in [
+        ("cache = {}; run() {\n return this.ctx.step('a', f); }", Some(2)),
+        ("cache = {}; run() { const { ctx: state } = this;\n state.step('a', f); }", Some(2)),
+        ("cache = {}; run() {\n const { step } = this.ctx; }", Some(2)),
+        ("cache = {}; run() {\n this.#state.step('a', f); } #state = this.ctx;", Some(2)),
+        ("cache = {}; run() {\n pay(this.ctx); }", Some(3)),
+        ("cache = {}; run() { const call = this.ctx.getCall(); call.step('a', f); pay(call); }", None),
+        ("run() { this.ctx.step('a', f); }", None),
+        ("static instancePerCall = true; cache = {}; run() { this.ctx.step('a', f); }", None),
+    ] {
+        let class = format_class(&format!("static durableMethods = ['run']; {members}"));
+        let source = format!("{class}\nfunction pay(ctx) {{ ctx.step('b', f); }}");
+        let location = load_test_class(&[("index.js", &source)]).plain_step_location;
+        let line = location.map(|location| location.split(':').nth(1).unwrap().parse::<u32>().unwrap());
+        assert_eq!(line, expected_line, "{members}");
+    }
+}
+
+#[test]
+fn declaration_that_is_not_a_boolean_is_refused() {
+    let error =
+        try_load_classes(&[("index.js", &format_class("static instancePerCall = 'true';"))]).unwrap_err();
+    assert!(error.contains("Test.instancePerCall must be a boolean, but its type is string"), "{error}");
+}
+
+#[test]
+fn example_has_no_shared_class() {
+    let application = load_application(&bundle_example().unwrap(), &JavaScriptConfig::default()).unwrap();
+    let reasons: Vec<_> = application.list_classes().iter().map(|class| &class.sharing_reason).collect();
+    assert_eq!(reasons, [&None; 4]);
+}
