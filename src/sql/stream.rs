@@ -89,7 +89,7 @@ pub struct Stream {
     entity_path: String,
     options: RequestOptions,
     baton: Option<String>,
-    /// The pragmas with which a new stream starts, after a failed request has ended the previous one.
+    /// The pragmas with which a new stream starts, as it does after a failed request.
     setting_pragmas: Vec<String>,
     /// Whether the stream's change counters may differ from those of a new stream.
     has_changed_rows: bool,
@@ -102,7 +102,7 @@ impl Stream {
             entity_path,
             options,
             baton: None,
-            setting_pragmas: Vec::new(),
+            setting_pragmas: vec!["PRAGMA foreign_keys = ON".into()],
             has_changed_rows: false,
         }
     }
@@ -160,10 +160,10 @@ impl Stream {
 
     /// Returns the response and the entity's sequence.
     async fn send_pipeline(&self, body: &Value) -> anyhow::Result<(PipelineResponse, u64)> {
-        let path = format!("{}/v3/pipeline", self.entity_path);
+        // Only this URL accepts a `PRAGMA foreign_keys = OFF` that outlasts its request.
+        let path = format!("{}/foreign-keys-off/v3/pipeline", self.entity_path);
         let build_request = || {
-            let mut request =
-                self.client.build_request(Method::POST, &path).header("user-agent", "pindb-sql");
+            let mut request = self.client.build_request(Method::POST, &path);
             if let Some(timeout) = self.options.timeout {
                 request = request.header("pindb-timeout-ms", timeout.as_millis() as u64).timeout(2 * timeout);
             }
@@ -211,7 +211,10 @@ mod tests {
         let transaction = ["BEGIN", "PRAGMA recursive_triggers = 1", "PRAGMA foreign_keys = 0", "COMMIT"];
         stream.execute_statements(&transaction.map(str::to_owned)).await.unwrap();
         let response = stream.execute_statements(&["INSERT".to_owned()]).await.unwrap();
-        assert_eq!(response.results[0].columns, [transaction[1], "INSERT", "ROLLBACK"]);
+        assert_eq!(
+            response.results[0].columns,
+            ["PRAGMA foreign_keys = ON", transaction[1], "INSERT", "ROLLBACK"]
+        );
 
         let error = stream.execute_statements(&["SELECT".to_owned()]).await.unwrap_err();
         assert!(error.to_string().contains("last_insert_rowid()"), "{error}");

@@ -11,12 +11,16 @@ import { Cluster } from "./cluster.ts";
 const cluster = await Cluster.start("tests/applications/programs/platform");
 after(() => cluster.stop());
 
+const REFUSAL = /append foreign-keys-off\/ to the entity's URL/;
+const FAMILY_TABLES = `CREATE TABLE parents (id PRIMARY KEY); INSERT INTO parents VALUES (1), (2), (3);
+  CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE); INSERT INTO children VALUES (1), (2), (3)`;
+
 /** Connects through a node that must forward, and that survives the owner. */
-async function connectClient(entity: string): Promise<Client> {
+async function connectClient(entity: string, suffix = ""): Promise<Client> {
   const { owner } = await cluster.locateEntity(entity);
   const [node] = cluster.listLiveNodes().filter((candidate) => candidate !== owner);
   return createClient({
-    url: `${node.url}/v1/entities/${entity}/`,
+    url: `${node.url}/v1/entities/${entity}/${suffix}`,
     authToken: cluster.getToken(),
     intMode: "bigint",
   });
@@ -98,89 +102,69 @@ test("a table rebuild keeps child rows, and an infinite REAL arrives", async () 
     "PRAGMA foreign_keys=ON",
   ];
   await client.migrate([...rebuild, ...rebuild]);
-  await client.executeMultiple(rebuild.join(";"));
-  await assert.rejects(client.batch(rebuild, "write"), /run the pragma before BEGIN/);
+  await assert.rejects(client.executeMultiple(rebuild.join(";")), REFUSAL);
+  await assert.rejects(client.batch(rebuild, "write"), REFUSAL);
+  const migrationClient = await connectClient("Account/rebuild", "foreign-keys-off/");
+  await migrationClient.executeMultiple(rebuild.join(";"));
+  for (const sql of rebuild) await migrationClient.execute(sql);
   assert.equal((await client.execute("SELECT id FROM children")).rows[0].id, Infinity);
 });
 
-test("a lost foreign key pragma refuses cascades until it is turned on", async () => {
-  const client = await connectClient("Account/lost-pragma");
-  await client.executeMultiple(`PRAGMA foreign_keys = OFF; CREATE TABLE parents (id PRIMARY KEY);
-    CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE);
-    INSERT INTO parents VALUES (1); INSERT INTO children VALUES (1)`);
-  await assert.rejects(client.execute("DELETE FROM parents"), /action of children.*PRAGMA foreign_keys = ON/);
-  await client.execute("PRAGMA foreign_keys = ON");
-  await client.execute("DELETE FROM parents");
-  assert.equal((await client.execute("SELECT id FROM children")).rows.length, 0);
-});
-
-/** Runs a script that fails with foreign keys off, on a connection of libSQL's Rust client. */
-async function failScript(entity: string): Promise<{ failed: Database.Database; other: Database.Database }> {
-  const { owner } = await cluster.locateEntity(entity);
-  const [node] = cluster.listLiveNodes().filter((candidate) => candidate !== owner);
+/** Opens a connection of libSQL's Rust client. */
+function openDatabase(path: string): Database.Database {
   const options = { authToken: cluster.getToken() } as Database.Options;
-  const [failed, other] = [0, 1].map(() => new Database(`${node.url}/v1/entities/${entity}`, options));
-  failed.exec(`CREATE TABLE parents (id PRIMARY KEY); INSERT INTO parents VALUES (1), (2), (3);
-    CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE); INSERT INTO children VALUES (1), (2), (3)`);
-  const script =
-    "PRAGMA foreign_keys = OFF; BEGIN; ALTER TABLE parents ADD id; COMMIT; PRAGMA foreign_keys = ON";
-  assert.throws(() => failed.exec(script), /duplicate column name/);
-  assert.throws(() => failed.exec("ROLLBACK"), /no transaction/);
-  return { failed, other };
+  return new Database(`${cluster.listLiveNodes()[0].url}/v1/entities/${path}`, options);
 }
 
-test("a failed script leaves foreign keys off for its own connection", async () => {
-  const { failed, other } = await failScript("Account/failed-script");
-  const readChildren = () => cluster.selectRows("Account/failed-script", "SELECT id FROM children");
-  assert.deepEqual(failed.prepare("PRAGMA foreign_keys").all(), [{ foreign_keys: 0 }]);
-  other.exec("DELETE FROM parents WHERE id = 1");
-  failed.exec("DELETE FROM parents WHERE id = 2");
-  assert.deepEqual(await readChildren(), [[2], [3]]);
-  failed.exec("PRAGMA foreign_keys = ON");
-  failed.exec("DELETE FROM parents");
-  assert.deepEqual(await readChildren(), [[2]]);
-});
-
-test("a write after a failed script does not block another connection's cascades", async () => {
-  const insert = "INSERT INTO parents VALUES (4)";
-  for (const [name, statements] of Object.entries({
-    autocommit: [insert],
-    commit: ["BEGIN", insert, "COMMIT"],
-    rollback: ["BEGIN", insert, "ROLLBACK"],
-    "in-transaction": ["BEGIN"],
-  })) {
-    const entity = `Account/write-after-script-${name}`;
-    const { failed, other } = await failScript(entity);
-    for (const sql of statements) failed.exec(sql);
-    if (name === "in-transaction") {
-      const script =
-        "COMMIT; PRAGMA foreign_keys = OFF; ALTER TABLE parents ADD id; PRAGMA foreign_keys = ON";
-      assert.throws(() => failed.exec(script), /duplicate column name/);
-    }
-    other.exec("DELETE FROM parents");
-    assert.deepEqual(await cluster.selectRows(entity, "SELECT id FROM children"), [], name);
+test("a request that can leave foreign keys off runs no statement", async () => {
+  const [client, database] = [await connectClient("Account/refused"), openDatabase("Account/refused")];
+  database.exec(FAMILY_TABLES);
+  const scripts = [
+    "PRAGMA foreign_keys = OFF",
+    "DELETE FROM children; pragma foreign_keys(0); DELETE FROM parents",
+    "DELETE FROM children; PRAGMA foreign_keys = OFF; ALTER TABLE parents ADD id; PRAGMA foreign_keys = ON",
+  ];
+  for (const script of scripts) {
+    await assert.rejects(client.executeMultiple(script), REFUSAL);
+    assert.throws(() => database.exec(script), REFUSAL);
   }
+  await assert.rejects(client.execute(scripts[0]), REFUSAL);
+  assert.throws(() => database.pragma("foreign_keys = OFF"), REFUSAL);
+  await assert.rejects(client.migrate(["DELETE FROM parents", "ALTER TABLE parents ADD id"]), /duplicate/);
+  database.exec("DELETE FROM parents WHERE id = 1");
+  assert.deepEqual(await cluster.selectRows("Account/refused", "SELECT id FROM children"), [[2], [3]]);
 });
 
-test("a foreign key pragma after a failed script is recorded", async () => {
-  const { failed } = await failScript("Account/pragma-after-script");
-  failed.exec("PRAGMA foreign_keys = OFF; INSERT INTO parents VALUES (4)");
-  assert.throws(() => failed.exec("DELETE FROM parents"), /action of children/);
+test("stored SQL and a cursor cannot leave foreign keys off", async () => {
+  const sql = "PRAGMA foreign_keys = OFF";
+  const sendBody = async (route: string, body: object): Promise<string> => {
+    const url = `${cluster.listLiveNodes()[0].url}/v1/entities/Account/stored/v3/${route}`;
+    const headers = { authorization: `Bearer ${cluster.getToken()}` };
+    return (await fetch(url, { method: "POST", headers, body: JSON.stringify(body) })).text();
+  };
+  const stored = await sendBody("pipeline", { requests: [{ type: "store_sql", sql_id: 1, sql }] });
+  const { baton } = JSON.parse(stored) as { baton: string };
+  const batch = { steps: [{ stmt: { sql_id: 1 } }] };
+  for (const request of [
+    { type: "execute", stmt: { sql_id: 1 } },
+    { type: "sequence", sql_id: 1 },
+    { type: "batch", batch },
+  ]) {
+    assert.match(await sendBody("pipeline", { baton, requests: [request] }), REFUSAL);
+  }
+  assert.match(await sendBody("cursor", { baton, batch }), REFUSAL);
 });
 
-test("a stream that closes with foreign keys off is recorded after another connection's pragma", async () => {
-  const { failed, other } = await failScript("Account/interleaved-pragmas");
-  failed.pragma("foreign_keys = OFF");
-  other.exec("PRAGMA foreign_keys = ON");
-  failed.exec("INSERT INTO parents VALUES (4)");
-  assert.throws(() => failed.exec("DELETE FROM parents"), /action of children/);
-});
-
-test("the stream of a failed script does not expire", async () => {
-  const { failed, other } = await failScript("Account/idle-script");
-  other.exec("DELETE FROM parents WHERE id = 1");
-  failed.exec("PRAGMA foreign_keys = ON; DELETE FROM parents WHERE id = 2");
-  assert.deepEqual(await cluster.selectRows("Account/idle-script", "SELECT id FROM children"), [[3]]);
+test("foreign keys stay off on the foreign-keys-off URL, whatever other connections do", async () => {
+  const [first, second] = [0, 1].map(() => openDatabase("Account/off/foreign-keys-off"));
+  first.exec(FAMILY_TABLES);
+  const script = "PRAGMA foreign_keys = OFF; ALTER TABLE parents ADD id; PRAGMA foreign_keys = ON";
+  assert.throws(() => first.exec(script), /duplicate column name/);
+  first.exec("INSERT INTO parents VALUES (4)");
+  second.exec("PRAGMA foreign_keys = ON; DELETE FROM parents WHERE id = 1");
+  openDatabase("Account/off").exec("DELETE FROM parents WHERE id = 2");
+  first.exec("DELETE FROM parents");
+  assert.deepEqual(await cluster.selectRows("Account/off", "SELECT id FROM children"), [[3]]);
 });
 
 test("an interactive transaction commits or rolls back", async () => {

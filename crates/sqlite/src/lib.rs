@@ -32,11 +32,6 @@ unsafe extern "C" {
     /// Whether the open transaction has changed the connection's parsed schema, even in a statement that failed.
     pub fn sqlite3_has_schema_change(connection: *mut sqlite3) -> c_int;
 
-    /// Makes a statement fail, with `reason` in its message, if an `ON DELETE` or `ON UPDATE` action changes a row.
-    /// `PRAGMA foreign_keys` and `pragma_foreign_keys` then return 0. `reason` must outlive the connection. A null
-    /// pointer allows the actions again.
-    pub fn sqlite3_refuse_foreign_key_actions(connection: *mut sqlite3, reason: *const c_char);
-
     /// Makes SQLite call `hook` for each row that is deleted from a full-text table or updated in it, unless the table
     /// sets FTS5's option `secure-delete`. `root_page` is that of the shadow table with the index's leaves. The result
     /// applies to all deletions that FTS5 has not flushed. It must be `None` if `index_bytes` is 0, which means that the

@@ -27,12 +27,12 @@ pub use error::StorageError;
 pub use export::{Export, PendingExport};
 pub use import::Import;
 pub use replacement::{count_staging_commits, may_have_staged_pages};
-pub use session::{ActionRefusal, ConnectionState, Session};
+pub use session::{ConnectionState, Session};
 pub use snapshot::Snapshot;
 pub use sqlite::{
-    BlobLocation, MAX_VALUE_BYTES, SqlPermissions, Statement, find_last_foreign_keys_value,
-    get_clock_read_count, install_math_functions, is_setting_pragma, quote_identifier,
-    set_statement_memory_budget, split_first_statement, split_token_list, tokenize_sql, unquote_name,
+    BlobLocation, MAX_VALUE_BYTES, SqlPermissions, Statement, find_foreign_keys_values, get_clock_read_count,
+    install_math_functions, is_setting_pragma, quote_identifier, set_statement_memory_budget,
+    split_first_statement, split_token_list, tokenize_sql, unquote_name,
 };
 pub use storage::{Storage, StorageUsage};
 pub use transaction::PreparedCommit;

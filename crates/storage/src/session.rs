@@ -10,7 +10,6 @@ use std::rc::Rc;
 use rusqlite::ffi;
 
 pub use self::connection_state::ConnectionState;
-pub use self::foreign_keys::ActionRefusal;
 use self::foreign_keys::ForeignKeyScope;
 use crate::database::DatabaseVersion;
 use crate::error::{Result, StorageError};
@@ -38,7 +37,6 @@ pub struct Session {
     has_refused_write: Cell<bool>,
     connection_state: Cell<ConnectionState>,
     foreign_key_scope: Cell<ForeignKeyScope>,
-    action_refusal: Cell<ActionRefusal>,
     /// The database's checksum when the latest transaction began.
     initial_checksum: Cell<u64>,
     /// The connection holds the check during a transaction.
@@ -65,7 +63,6 @@ impl Session {
             has_refused_write: Cell::default(),
             connection_state: Cell::default(),
             foreign_key_scope: Cell::default(),
-            action_refusal: Cell::default(),
             initial_checksum: Cell::default(),
             interrupt_check: Cell::default(),
         })
@@ -252,7 +249,6 @@ impl Session {
         }
         let connection = self.get_usable_connection().map_err(convert_to_sql_error)?;
         connection.apply_settings(self.connection_state.get().settings)?;
-        connection.set_action_refusal_reason(self.get_action_refusal_reason());
         let result = connection.prepare_application(sql, self.permissions.get()).inspect_err(|error| {
             if error.sqlite_error_code() == Some(rusqlite::ErrorCode::ReadOnly) {
                 self.has_refused_write.set(true);

@@ -18,7 +18,8 @@ const REFUSAL_INTERVAL_MS: u64 = 50;
 
 /// A route that can write is administrative unless it is listed here, so a new route is logged by default.
 fn is_administrative(method: &Method, route: &str) -> bool {
-    match route.strip_prefix("/v1/entities/{class}/{name}/").unwrap_or(route) {
+    let route = route.strip_prefix("/v1/entities/{class}/{name}/").unwrap_or(route);
+    match route.trim_start_matches("foreign-keys-off/") {
         "call/{method}" | "sql" | "query" | "migrate" | "v2/pipeline" | "v3/pipeline" | "v3/cursor" => false,
         "/v1/logs/query" | "/v1/probe" => false,
         "database" => true,

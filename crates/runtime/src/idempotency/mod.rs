@@ -6,7 +6,6 @@ mod deleted_entities;
 mod erasure;
 mod expiry;
 mod first_format;
-mod flags;
 mod key_index;
 mod key_store;
 mod key_store_erasure;
@@ -24,7 +23,6 @@ use bytes::Bytes;
 pub(crate) use deleted_entities::store_keys_of_deleted_entities;
 pub(crate) use erasure::{begin_erasure, finish_erasure};
 pub(crate) use first_format::convert_first_format;
-pub(crate) use flags::{StoredFlag, read_flag, write_flag};
 pub(crate) use key_index::Bucket;
 pub(crate) use key_store::{
     KeyStore, clear_unneeded_key_stores, compute_key_store_base_sequence, store_read_results,

@@ -8,7 +8,6 @@ use pindb_protocol::Sequence;
 use pindb_storage::{Database, Session};
 
 use super::erasure::PENDING_ERASURE;
-use super::flags::remove_row;
 use super::key_store::{create_deletion_marker, run_in_transaction};
 use super::lost_keys::LOST_KEYS;
 use super::{ERASED, Progress, ResultRow, UnstoredResults};
@@ -97,7 +96,10 @@ pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(),
             if !ResultRow::read(&store.session, row_id)?.is_superseded_by(&row) {
                 return Ok(());
             }
-            remove_row(store, row_id)?;
+            ResultRow::delete(&store.session, row_id)?;
+            if let Some(bucket) = store.transaction.key_bucket.take() {
+                bucket.remove_row_id(&store.session, row_id)?;
+            }
         }
         uncommitted_bytes += row.get_byte_count();
         Ok(row.insert_into(&store.session, store.transaction.key_bucket.take())?)

@@ -23,15 +23,12 @@ pub(super) struct Checkpoint {
     /// The entity's sequence after the latest of them.
     pub sequence: Sequence,
     pub connection_state: ConnectionState,
-    /// Whether foreign keys are off because a script has failed before its `PRAGMA foreign_keys = ON`.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_private_pragma: bool,
 }
 
 impl Default for Checkpoint {
     fn default() -> Self {
         let connection_state = ConnectionState::with_private_counters();
-        Self { request_count: 0, sequence: Sequence::default(), connection_state, has_private_pragma: false }
+        Self { request_count: 0, sequence: Sequence::default(), connection_state }
     }
 }
 
@@ -50,9 +47,12 @@ impl Checkpoint {
         }
     }
 
+    fn encode(&self) -> String {
+        serde_json::to_string(self).expect("serialization into memory cannot fail")
+    }
+
     pub fn to_step_output(&self) -> StepOutput {
-        let text = serde_json::to_string(self).expect("serialization into memory cannot fail");
-        StepOutput { rows: vec![vec![SqlValue::Text(text)]], ..Default::default() }
+        StepOutput { rows: vec![vec![SqlValue::Text(self.encode())]], ..Default::default() }
     }
 }
 
@@ -61,6 +61,12 @@ impl SqlStep {
     /// The condition is never true, so that an owner of version 0.2.0 skips the step during a rolling upgrade.
     pub fn resume_stream(checkpoint: String) -> Self {
         Self { condition: Some(StepCondition::Any(Vec::new())), command: SqlCommand::Describe(checkpoint) }
+    }
+
+    /// The first step of a new stream that starts with foreign keys off.
+    pub fn open_stream_without_foreign_keys() -> Self {
+        let connection_state = ConnectionState::with_private_counters().without_foreign_keys();
+        Self::resume_stream(Checkpoint { connection_state, ..Default::default() }.encode())
     }
 }
 

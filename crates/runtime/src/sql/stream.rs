@@ -13,7 +13,6 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::SqlStatement;
 use super::checkpoint::Checkpoint;
-use super::lost_pragmas::StreamClient;
 use super::stream_runner::{ResponseSize, StreamRunner};
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
@@ -169,7 +168,7 @@ impl EntityState {
             }
             None => (check_baton(slot, request, self.get_stored().metadata.sequence)?, Vec::new(), 0, 0),
         };
-        let (has_checkpoint, mut checkpoint) = (checkpoint.is_some(), checkpoint.unwrap_or_default());
+        let (has_checkpoint, checkpoint) = (checkpoint.is_some(), checkpoint.unwrap_or_default());
         // A client keeps its baton after an error, so only a successful ROLLBACK lets it use the stream again.
         let is_transaction_lost = is_in_transaction && self.exclusive_work.is_none();
         if is_transaction_lost && !starts_with_rollback(&request.steps) {
@@ -211,32 +210,16 @@ impl EntityState {
             is_suspended: false,
             script_offset,
         };
-        let client = StreamClient::from_stream_id(request.stream_id).filter(|_| !request.read_only);
         if !runner.transaction.is_open() {
-            client.map_or(Ok(()), |client| runner.load_lost_pragma(client, &request.steps))?;
             runner.store.session.set_connection_state(checkpoint.connection_state);
         }
         if is_transaction_lost {
             runner.transaction.track_control(TransactionControl::Begin { read_only: false })?;
             runner.transaction.is_aborted = true;
         }
-        let had_foreign_keys = runner.store.session.enforces_foreign_keys();
-        let mut result = request.steps[runner.results.len()..]
+        let result = request.steps[runner.results.len()..]
             .iter()
             .try_for_each(|step| if runner.is_suspended { Ok(()) } else { runner.run_step(step) });
-        let mut has_close_failed = false;
-        if result.is_ok() && has_checkpoint && !runner.is_suspended && !runner.transaction.is_open() {
-            let is_refused = is_closing
-                && had_foreign_keys
-                && !runner.store.session.enforces_foreign_keys()
-                && runner.store.get_sequence() == initial_sequence
-                && runner.refuse_unused_foreign_key_pragma(&request.steps);
-            result = client.map_or(Ok(()), |client| {
-                has_close_failed =
-                    runner.store_lost_pragma(client, request, &mut checkpoint, is_closing, is_refused)?;
-                Ok(())
-            });
-        }
         let StreamRunner { store, transaction, start_time, mut results, is_suspended, script_offset, .. } =
             runner;
         let sequence = store.get_sequence();
@@ -262,9 +245,7 @@ impl EntityState {
         }
         if has_checkpoint {
             let connection_state = store.session.get_connection_state();
-            // The stream then continues under a new id. Its client expects no baton, so that one must not expire.
-            let request_count = if has_close_failed { 0 } else { request_count };
-            let checkpoint = Checkpoint { request_count, sequence, connection_state, ..checkpoint };
+            let checkpoint = Checkpoint { request_count, sequence, connection_state };
             results[0] = Some(Ok(checkpoint.to_step_output()));
         }
 

@@ -7,7 +7,6 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Statement, ffi};
 use tokio::time::Instant;
 
-use super::statement::{create_sql_error, has_only_pragma_assignments};
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
 use super::{SqlStatement, SqlValue};
@@ -88,36 +87,7 @@ fn can_keep_changes(failure: &StepError) -> bool {
     })
 }
 
-/// Whether `command` runs no SQL other than pragma assignments.
-fn sets_only_pragmas(command: &SqlCommand) -> bool {
-    match command {
-        SqlCommand::Execute { statement: SqlStatement { sql, .. }, .. } | SqlCommand::ExecuteScript(sql) => {
-            has_only_pragma_assignments(sql)
-        }
-        SqlCommand::Describe(_) | SqlCommand::GetAutocommit | SqlCommand::Close => true,
-    }
-}
-
 impl StreamRunner<'_, '_> {
-    /// Fails the last statement of `steps`, which have turned foreign keys off and closed the stream, if they only set
-    /// pragmas. The client means the setting for its next streams, in which a table rebuild would then delete child
-    /// rows. Returns whether the statement was refused.
-    pub fn refuse_unused_foreign_key_pragma(&mut self, steps: &[SqlStep]) -> bool {
-        let is_statement = |step: &SqlStep| {
-            matches!(step.command, SqlCommand::Execute { .. } | SqlCommand::ExecuteScript(_))
-        };
-        if steps.iter().all(|step| sets_only_pragmas(&step.command))
-            && let Some(result) =
-                steps.iter().rposition(is_statement).and_then(|index| self.results.get_mut(index))
-        {
-            let message = "PRAGMA foreign_keys = OFF lasts only for its stream; send it together with the statements \
-                that need it (with drizzle-kit, use the dialect turso)";
-            *result = Some(Err(create_sql_error(message).into()));
-            return true;
-        }
-        false
-    }
-
     fn evaluate_condition(&self, condition: &StepCondition) -> bool {
         match condition {
             StepCondition::Succeeded(index) => matches!(self.results.get(*index), Some(Some(Ok(_)))),

@@ -13,7 +13,7 @@ const FORMAT_VERSION: u8 = 1;
 /// time, and a request that fails as a whole after it has started ends its transaction.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SqlStreamRequest {
-    /// The same for all requests of one stream. It is random, or from [`super::PragmaScope::create_stream_id`].
+    /// Random, and the same for all requests of one stream.
     pub stream_id: u128,
     /// The previous response's value. If that transaction no longer exists, the steps run only if they start with a rollback.
     pub is_in_transaction: bool,

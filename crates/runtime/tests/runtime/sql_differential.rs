@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use pindb_protocol::PartitionSource;
 use rand::prelude::*;
 use rusqlite::Connection;
 
@@ -19,8 +18,6 @@ const TABLES: &str = "
         INSERT OR IGNORE INTO item SELECT new.value + 1 WHERE new.value BETWEEN 20 AND 24;
     END;
     INSERT INTO parent VALUES (1, 'a'), (2, 'B'); INSERT INTO child VALUES (1), (2)";
-
-const FOREIGN_KEYS_OFF: &str = "PRAGMA foreign_keys = OFF";
 
 /// `{a|b}` stands for one of its alternatives, and `#` for a small number.
 const STATEMENT_TEMPLATES: &[&str] = &[
@@ -44,8 +41,8 @@ const STATEMENT_TEMPLATES: &[&str] = &[
 /// The rows, or SQLite's extended result code.
 type StatementResult = Result<Vec<Vec<SqlValue>>, i32>;
 
-fn generate_statement(random: &mut StdRng) -> String {
-    let template = STATEMENT_TEMPLATES.choose(random).unwrap();
+fn generate_statement(templates: &[&str], random: &mut StdRng) -> String {
+    let template = templates.choose(random).unwrap();
     let sql: String =
         template.split(['{', '}']).map(|part| part.split('|').choose(random).unwrap()).collect();
     sql.chars()
@@ -81,20 +78,12 @@ impl Stream {
         }
     }
 
-    fn with_client(name: &str, scope: PragmaScope, client: &str) -> Self {
-        Self { stream_id: scope.create_stream_id(client, rand::random()), ..Self::new(name) }
-    }
-
     async fn execute_statement(
         &mut self,
         host: &TestHost,
         statement: SqlStatement,
     ) -> Result<StatementResult, CallError> {
         self.send_commands(host, [SqlCommand::Execute { statement, returns_rows: true }]).await
-    }
-
-    async fn execute_and_close(mut self, host: &TestHost, script: &str) -> StatementResult {
-        self.send_commands(host, [SqlCommand::ExecuteScript(script.into()), SqlCommand::Close]).await.unwrap()
     }
 
     /// Returns the result of the first of `commands`.
@@ -105,6 +94,17 @@ impl Stream {
     ) -> Result<StatementResult, CallError> {
         let mut steps = vec![SqlStep::resume_stream(self.checkpoint.clone())];
         steps.extend(commands.into_iter().map(|command| SqlStep { condition: None, command }));
+        let result = self.send_steps(host, steps).await?.results.remove(0).unwrap();
+        Ok(result
+            .map(|output| output.rows)
+            .map_err(|error| error.sqlite_code.unwrap_or(rusqlite::ffi::SQLITE_ERROR)))
+    }
+
+    async fn send_steps(
+        &mut self,
+        host: &TestHost,
+        steps: Vec<SqlStep>,
+    ) -> Result<SqlStreamResponse, CallError> {
         let Self { stream_id, is_in_transaction, .. } = *self;
         let request = Arc::new(SqlStreamRequest { stream_id, is_in_transaction, read_only: false, steps });
         let response =
@@ -112,10 +112,7 @@ impl Stream {
         let mut response = SqlStreamResponse::decode(&response)?;
         (self.checkpoint, self.is_in_transaction) =
             (response.take_checkpoint().unwrap(), response.is_in_transaction);
-        let result = response.results.remove(0).unwrap();
-        Ok(result
-            .map(|output| output.rows)
-            .map_err(|error| error.sqlite_code.unwrap_or(rusqlite::ffi::SQLITE_ERROR)))
+        Ok(response)
     }
 
     async fn execute_sql(&mut self, host: &TestHost, sql: &str) -> Result<StatementResult, CallError> {
@@ -145,7 +142,8 @@ async fn interleaved_streams_behave_as_separate_sqlite_connections() {
             if !pairs[index].0.is_in_transaction {
                 index = random.random_range(0..pairs.len());
             }
-            let ((stream, connection), sql) = (&mut pairs[index], generate_statement(&mut random));
+            let ((stream, connection), sql) =
+                (&mut pairs[index], generate_statement(STATEMENT_TEMPLATES, &mut random));
             // Turned on after a deferred violation, this pragma makes SQLite's two violation counters cancel out.
             // SQLite's API reports each positive counter, so pindb would refuse the COMMIT.
             if stream.is_in_transaction && sql.contains("defer_foreign_keys") {
@@ -191,7 +189,10 @@ async fn a_batch_gives_the_results_of_a_script_that_succeeds_on_sqlite() {
         };
         let mut expected = Vec::new();
         // The counters of a batch belong to the entity, and do not include its migrations.
-        for sql in (0..40).map(|_| generate_statement(&mut random)).filter(|sql| !sql.contains("changes()")) {
+        for sql in (0..40)
+            .map(|_| generate_statement(STATEMENT_TEMPLATES, &mut random))
+            .filter(|sql| !sql.contains("changes()"))
+        {
             script.push(sql);
             match run_script(&script) {
                 Ok((results, true)) => expected = results,
@@ -407,196 +408,45 @@ async fn a_finished_rebuild_does_not_affect_a_later_pending_migration() {
     assert_eq!(count_child_rows(&host).await, 0);
 }
 
+/// Spellings of `PRAGMA foreign_keys`, valid or not, and statements that fail or only resemble the pragma.
+const PRAGMA_TEMPLATES: &[&str] = &[
+    "{|;|\u{feff}|/* ; */|explain |EXPLAIN QUERY PLAN }{PRAGMA|pragma}{ |/**/| \x0b|--\n}{|main.|'temp' . }\
+     {foreign_keys|[Foreign_Keys]|\"foreign_keys\"|`foreign_keys`|'foreign_keys'}\
+     {=OFF|=0|(no)| == off|=-1|=+0|=0.5|=.5|='of'|=0x0|=4294967296|=DEFAULT|=ON|(1)|='yes'|=ON x|}",
+    "PRAGMA foreign_keys = {ON|OFF}",
+    "PRAGMA foreign_keys = ON",
+    "SELECT {* FROM absent|'; PRAGMA foreign_keys = OFF'}",
+];
+
 #[tokio::test]
-async fn a_stream_that_only_turns_foreign_keys_off_is_refused() {
-    let host = start_host();
-    for (script, is_accepted) in [
-        ("PRAGMA foreign_keys = OFF", false),
-        ("PRAGMA foreign_keys = OFF; SELECT 1", true),
-        ("PRAGMA foreign_keys = ON", true),
-    ] {
-        for is_described in [false, true] {
-            let mut stream = Stream::new("a");
-            if is_described {
-                stream
-                    .send_commands(&host, [SqlCommand::Describe(FOREIGN_KEYS_OFF.into())])
-                    .await
-                    .unwrap()
-                    .unwrap();
-            }
-            let result = stream.execute_and_close(&host, script).await;
-            assert_eq!(result.is_ok(), is_accepted, "{script}, is_described = {is_described}");
+async fn an_accepted_request_leaves_foreign_keys_on() {
+    let (host, mut restored_count) = (start_host(), 0);
+    for seed in 0..3000 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let mut steps = vec![SqlStep::resume_stream(String::new())];
+        for index in 0..random.random_range(1..=3) {
+            let sql = generate_statement(PRAGMA_TEMPLATES, random);
+            let command = if random.random_bool(0.3) {
+                SqlCommand::ExecuteScript(format!("{sql}; {}", generate_statement(PRAGMA_TEMPLATES, random)))
+            } else {
+                SqlCommand::Execute {
+                    statement: SqlStatement { sql, ..Default::default() },
+                    returns_rows: false,
+                }
+            };
+            let condition = random.random_bool(0.3).then_some(StepCondition::Succeeded(index));
+            steps.push(SqlStep { condition, command });
         }
-    }
-}
-
-const FLIGHT_TABLES: &str = "CREATE TABLE flight (id INTEGER PRIMARY KEY); INSERT INTO flight VALUES (0), (1), (2);
-    CREATE TABLE booking (id REFERENCES flight ON DELETE CASCADE ON UPDATE CASCADE); INSERT INTO booking VALUES (1);
-    CREATE TABLE crew (id REFERENCES flight ON DELETE SET NULL); INSERT INTO crew VALUES (2)";
-
-async fn count_bookings(host: &TestHost, name: &str) -> SqlValue {
-    let rows = Stream::new(name).execute_sql(host, "SELECT count(*) FROM booking").await;
-    rows.unwrap().unwrap().remove(0).remove(0)
-}
-
-#[tokio::test]
-async fn a_drop_after_the_end_of_a_stream_without_foreign_keys_keeps_child_rows() {
-    let host = start_host();
-    for (name, first_sql, last_script, is_drop_refused) in [
-        ("refused", "SELECT 1", FOREIGN_KEYS_OFF, true),
-        ("closed", FOREIGN_KEYS_OFF, "CREATE TABLE new_flight (id)", true),
-        ("enabled", FOREIGN_KEYS_OFF, "PRAGMA foreign_keys = ON", false),
-        ("script", "SELECT 1", "PRAGMA foreign_keys = OFF; INSERT INTO flight VALUES (3)", true),
-    ] {
-        let open_stream = || Stream::with_client(name, PragmaScope::Stream, "client");
-        open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
-        let mut stream = open_stream();
-        stream.execute_sql(&host, first_sql).await.unwrap().unwrap();
-        assert_eq!(stream.execute_and_close(&host, last_script).await.is_err(), name == "refused");
-        let result = open_stream().execute_and_close(&host, "DROP TABLE flight").await;
-        assert_eq!(result.is_err(), is_drop_refused, "{name}");
-        assert_eq!(count_bookings(&host, name).await, SqlValue::Integer(is_drop_refused.into()), "{name}");
-        let rebuild = "PRAGMA foreign_keys = OFF; DROP TABLE IF EXISTS flight";
-        open_stream().execute_and_close(&host, rebuild).await.unwrap();
-    }
-}
-
-#[tokio::test]
-async fn a_client_with_a_lost_pragma_runs_no_foreign_key_action_even_after_a_failover() {
-    for scope in [PragmaScope::Stream, PragmaScope::Connection] {
-        let (mut host, open_stream) = (start_host(), || Stream::with_client("a", scope, "client"));
-        // The entity does not exist yet.
-        open_stream().execute_and_close(&host, "PRAGMA foreign_keys = OFF; SELECT 1").await.unwrap();
-        open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
-        host.fail_over();
-        let mut stream = open_stream();
-        stream
-            .send_commands(&host, [SqlCommand::Describe("PRAGMA foreign_keys = ON".into())])
-            .await
-            .unwrap()
-            .unwrap();
-        for sql in ["BEGIN", "PRAGMA foreign_keys = ON"] {
-            stream.execute_sql(&host, sql).await.unwrap().unwrap();
+        if pindb_runtime::check_foreign_keys_restored(&steps).is_err() {
+            continue;
         }
-        for sql in [
-            "DELETE FROM flight",
-            "DELETE FROM flight WHERE id = 2",
-            "REPLACE INTO flight VALUES (1)",
-            "UPDATE OR IGNORE flight SET id = id + 10",
-            "UPDATE OR FAIL flight SET id = id + 10 RETURNING id",
-            "DROP TABLE flight",
-        ] {
-            let result = stream.execute_sql(&host, sql).await.unwrap();
-            assert_eq!(result, Err(rusqlite::ffi::SQLITE_CONSTRAINT_FOREIGNKEY), "{sql}");
-            let select = "SELECT count(*), sum(flight.id), booking.id, crew.id FROM flight, booking, crew";
-            let rows = stream.execute_sql(&host, select).await.unwrap().unwrap();
-            assert_eq!(rows, [[3, 3, 1, 2].map(SqlValue::Integer)], "{sql}");
-        }
-        stream.execute_and_close(&host, "DELETE FROM flight WHERE id = 0; COMMIT").await.unwrap();
-
-        let delete = "DELETE FROM flight WHERE id = (SELECT max(id) FROM flight)";
-        for sql in ["PRAGMA foreign_keys = ON", delete] {
-            Stream::with_client("a", scope, "other").execute_and_close(&host, sql).await.unwrap();
-        }
-        open_stream().execute_and_close(&host, delete).await.unwrap_err();
-        open_stream().execute_and_close(&host, "PRAGMA foreign_keys = ON").await.unwrap();
-        open_stream().execute_and_close(&host, "DROP TABLE flight").await.unwrap_err();
-        open_stream().execute_and_close(&host, delete).await.unwrap();
-        assert_eq!(count_bookings(&host, "a").await, SqlValue::Integer(0));
+        restored_count += usize::from(pindb_runtime::check_foreign_keys_restored(&steps[..2]).is_err());
+        let mut stream = Stream::new("a");
+        stream.send_steps(&host, steps.clone()).await.unwrap();
+        let rows = stream.execute_sql(&host, "PRAGMA foreign_keys").await.unwrap();
+        assert_eq!(rows.unwrap(), [[SqlValue::Integer(1)]], "seed {seed}: {steps:?}");
     }
-}
-
-#[tokio::test]
-async fn a_lost_pragma_expires_only_for_a_client_whose_streams_are_connections() {
-    for (scope, expected_count) in [(PragmaScope::Stream, 0), (PragmaScope::Connection, 1)] {
-        let host = start_host();
-        let open_stream = || Stream::with_client("a", scope, "client");
-        open_stream()
-            .execute_and_close(&host, &format!("{FOREIGN_KEYS_OFF}; {FLIGHT_TABLES}"))
-            .await
-            .unwrap();
-        for offset_ms in [700_000, 1_400_000] {
-            host.environment.set_wall_clock_offset_ms(offset_ms);
-            let result = open_stream().execute_and_close(&host, "DELETE FROM flight").await;
-            assert_eq!(result.is_err(), scope == PragmaScope::Connection);
-            assert_eq!(count_bookings(&host, "a").await, SqlValue::Integer(expected_count));
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_failed_script_that_ends_with_foreign_keys_on_refuses_only_a_later_drop() {
-    for (last_value, expected_count) in [("ON", 0), ("OFF", 1)] {
-        let (host, open_stream) =
-            (start_host(), || Stream::with_client("a", PragmaScope::Connection, "client"));
-        open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
-        let script =
-            format!("{FOREIGN_KEYS_OFF}; ALTER TABLE flight ADD id; PRAGMA foreign_keys = {last_value}");
-        open_stream().execute_and_close(&host, &script).await.unwrap_err();
-        open_stream().execute_and_close(&host, "DROP TABLE flight").await.unwrap_err();
-        let result = open_stream().execute_and_close(&host, "DELETE FROM flight").await;
-        assert_eq!(result.is_ok(), last_value == "ON");
-        assert_eq!(count_bookings(&host, "a").await, SqlValue::Integer(expected_count));
-    }
-}
-
-#[tokio::test]
-async fn a_client_with_a_lost_pragma_reads_the_value_that_it_assigned() {
-    let (host, open_stream) = (start_host(), || Stream::with_client("a", PragmaScope::Connection, "client"));
-    open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
-    for value in [0, 1] {
-        open_stream()
-            .execute_and_close(&host, &format!("PRAGMA foreign_keys = {value}; SELECT 1"))
-            .await
-            .unwrap();
-        for sql in [
-            "PRAGMA foreign_keys",
-            "PRAGMA main.foreign_keys",
-            "SELECT * FROM pragma_foreign_keys",
-            "select (select foreign_keys from [PRAGMA_foreign_keys]())",
-        ] {
-            let rows = open_stream().execute_sql(&host, sql).await.unwrap();
-            assert_eq!(rows.unwrap(), [[SqlValue::Integer(value)]], "{sql}");
-            let rows =
-                Stream::with_client("a", PragmaScope::Connection, "other").execute_sql(&host, sql).await;
-            assert_eq!(rows.unwrap().unwrap(), [[SqlValue::Integer(1)]], "{sql}");
-        }
-    }
-}
-
-#[tokio::test]
-async fn a_restore_keeps_the_current_value_of_a_lost_pragma() {
-    for (restored_value, current_value) in [(1, 0), (0, 1), (0, 0)] {
-        let (host, open_stream) = (start_host(), || Stream::with_client("a", PragmaScope::Stream, "client"));
-        let script = format!("{FOREIGN_KEYS_OFF}; {FLIGHT_TABLES}");
-        open_stream().execute_and_close(&host, &script).await.unwrap();
-        let format_script = |value| format!("PRAGMA foreign_keys = {value}; SELECT 1");
-        open_stream().execute_and_close(&host, &format_script(restored_value)).await.unwrap();
-        host.archive_log();
-        let restored = host.source.restore_entity(&create_key("a")).await.unwrap();
-        host.environment.set_wall_clock_offset_ms(if current_value == 0 { 700_000 } else { 0 });
-        open_stream().execute_and_close(&host, &format_script(current_value)).await.unwrap();
-        let options = ImportOptions { keeps_idempotency_keys: true, ..Default::default() };
-        host.runtime.restore_database(&create_key("a"), restored, options).await.unwrap();
-        let result = open_stream().execute_and_close(&host, "DELETE FROM flight").await;
-        assert_eq!(result.is_ok(), current_value == 1, "restored_value = {restored_value}");
-        assert_eq!(count_bookings(&host, "a").await, SqlValue::Integer(1 - current_value));
-    }
-}
-
-#[tokio::test]
-async fn repeated_pragmas_do_not_grow_the_database() {
-    let (host, open_stream) = (start_host(), || Stream::with_client("a", PragmaScope::Connection, "client"));
-    open_stream().execute_and_close(&host, FLIGHT_TABLES).await.unwrap();
-    let page_count = open_stream().execute_sql(&host, "PRAGMA page_count").await.unwrap();
-    for index in 0..1000 {
-        open_stream()
-            .execute_sql(&host, &format!("PRAGMA foreign_keys = {}", index % 2))
-            .await
-            .unwrap()
-            .unwrap();
-    }
-    assert_eq!(open_stream().execute_sql(&host, "PRAGMA page_count").await.unwrap(), page_count);
+    assert!(restored_count > 100, "only {restored_count} requests turned foreign keys off and on");
 }
 
 #[tokio::test]

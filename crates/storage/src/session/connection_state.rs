@@ -15,15 +15,17 @@ pub struct ConnectionState {
     pub(super) data_version: u32,
     /// The database's checksum when this connection last observed or changed it.
     pub(super) checksum: Option<u64>,
-    /// Whether `PRAGMA foreign_keys` has been assigned since [`Session::take_foreign_keys_pragma`].
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub(super) has_foreign_keys_pragma: bool,
 }
 
 impl ConnectionState {
     /// A state whose `last_insert_rowid()`, `changes()` and `total_changes()` count only its own statements.
     pub fn with_private_counters() -> Self {
         Self { counters: Some(ChangeCounters::default()), ..Self::default() }
+    }
+
+    #[must_use]
+    pub fn without_foreign_keys(self) -> Self {
+        Self { settings: self.settings.with(Setting::ForeignKeys, false), ..self }
     }
 
     /// Advances `data_version` if another connection has changed the database, whose checksum is now `checksum`.

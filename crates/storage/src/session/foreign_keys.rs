@@ -7,26 +7,14 @@
 //! `DROP TABLE` all the same, SQLite runs the `ON DELETE` actions of the child tables. `protect_child_rows`
 //! prevents that.
 
-use std::ffi::CStr;
 use std::rc::Rc;
 
 use rusqlite::ffi;
 
-use super::{ConnectionState, Session, convert_to_sql_error};
+use super::{Session, convert_to_sql_error};
 use crate::sqlite::{
     EntityConnection, Setting, create_sql_error, quote_identifier, tokenize_sql, unquote_name,
 };
-
-/// The statements that fail instead of running a foreign key action, because their client may rely on the
-/// `PRAGMA foreign_keys = OFF` of an earlier stream.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum ActionRefusal {
-    #[default]
-    None,
-    DropTable,
-    /// Becomes `DropTable` once the session's own SQL has assigned the pragma.
-    All,
-}
 
 /// Lasts until the session's transaction ends.
 #[derive(Clone, Copy, Default)]
@@ -64,25 +52,6 @@ impl Session {
         self.is_enabled(Setting::ForeignKeys)
     }
 
-    pub fn set_action_refusal(&self, refusal: ActionRefusal) {
-        self.action_refusal.set(refusal);
-    }
-
-    /// Whether an assignment to `PRAGMA foreign_keys` has taken effect since the previous call of this function.
-    pub fn take_foreign_keys_pragma(&self) -> bool {
-        let state = self.connection_state.get();
-        self.connection_state.set(ConnectionState { has_foreign_keys_pragma: false, ..state });
-        state.has_foreign_keys_pragma
-    }
-
-    pub(super) fn get_action_refusal_reason(&self) -> Option<&'static CStr> {
-        static REASON: &CStr = c"because this client's PRAGMA foreign_keys = OFF has ended with an earlier stream; \
-            send that pragma and the statement as one script, or run PRAGMA foreign_keys = ON to allow the action";
-        (self.action_refusal.get() == ActionRefusal::All
-            && !self.connection_state.get().has_foreign_keys_pragma)
-            .then_some(REASON)
-    }
-
     /// Fails as SQLite's `COMMIT` would for a deferred violation, and leaves the transaction open.
     pub fn check_deferred_constraints(&self) -> rusqlite::Result<()> {
         if self.get_active_connection().is_ok_and(|connection| connection.has_deferred_violations()) {
@@ -117,7 +86,6 @@ impl Session {
             if scope.is_in_declared_transaction || scope.savepoint_depth > 0 {
                 return Ok(());
             }
-            self.connection_state.update(|state| ConnectionState { has_foreign_keys_pragma: true, ..state });
         }
         self.store_setting(setting, is_enabled);
         // This one affects the commit. The others can wait for the next statement.
@@ -134,12 +102,10 @@ impl Session {
             WHERE tables.type = 'table' AND tables.name <> ?1 COLLATE NOCASE \
             AND keys.\"table\" = ?1 COLLATE NOCASE AND keys.on_delete NOT IN ('NO ACTION', 'RESTRICT')";
         let scope = self.foreign_key_scope.get();
-        if !((scope.was_disabled || self.action_refusal.get() != ActionRefusal::None)
-            && self.enforces_foreign_keys())
-        {
+        if !(scope.was_disabled && self.enforces_foreign_keys()) {
             return Ok(());
         }
-        if scope.was_disabled && !scope.is_in_declared_transaction {
+        if !scope.is_in_declared_transaction {
             let connection = self.get_usable_connection().map_err(convert_to_sql_error)?;
             connection.forbid_new_orphans();
             // The next application statement turns foreign keys on again.
@@ -153,14 +119,9 @@ impl Session {
             .collect::<Result<_, _>>()?;
         for child in children {
             if self.prepare(&format!("SELECT 1 FROM {}", quote_identifier(&child)))?.exists([])? {
-                let reason = if scope.was_disabled {
-                    "has no effect inside a transaction; run the pragma before BEGIN"
-                } else {
-                    "has ended with an earlier stream; send a table rebuild as one script, or delete the rows first"
-                };
                 let message = format!(
                     "DROP TABLE {parent} would run the ON DELETE action of {child}, because PRAGMA foreign_keys = OFF \
-                     {reason}"
+                     has no effect inside a transaction; run the pragma before BEGIN"
                 );
                 return Err(create_sql_error(ffi::SQLITE_CONSTRAINT_FOREIGNKEY, message));
             }

@@ -35,7 +35,7 @@ pub use math::install_math_functions;
 pub(crate) use pool::ConnectionPool;
 pub use script::{quote_identifier, split_first_statement, split_token_list, tokenize_sql, unquote_name};
 pub(crate) use settings::{Setting, Settings};
-pub use settings::{find_last_foreign_keys_value, is_setting_pragma};
+pub use settings::{find_foreign_keys_values, is_setting_pragma};
 pub use statement::Statement;
 pub(crate) use temporary_file::TemporaryFile;
 pub(crate) use vfs::VfsConnection;

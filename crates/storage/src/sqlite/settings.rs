@@ -36,20 +36,35 @@ pub fn is_setting_pragma(statement: &str) -> bool {
         && setting.is_some_and(|setting| setting != Setting::DeferForeignKeys)
 }
 
-/// Returns the value of the last assignment to `PRAGMA foreign_keys` in `script`.
-pub fn find_last_foreign_keys_value(mut script: &str) -> Option<bool> {
-    let mut last_value = None;
-    while let Some((statement, tail)) = super::split_first_statement(script) {
-        let tokens: Vec<_> = super::tokenize_sql(statement).filter(|token| *token != ";").take(6).collect();
-        if let [keyword, _, ".", name, "=" | "(", value] | [keyword, name, "=" | "(", value, ..] = tokens[..]
-            && keyword.eq_ignore_ascii_case("pragma")
-            && Setting::from_pragma_name(&super::unquote_name(name)) == Some(Setting::ForeignKeys)
-        {
-            last_value = Some(parse_boolean(&super::unquote_name(value)));
+/// Returns a value for each assignment to `PRAGMA foreign_keys` in `script`, also after `EXPLAIN`, where it takes effect
+/// too. The value is true only for `PRAGMA foreign_keys = VALUE` or `(VALUE)` with one token that means `ON`.
+pub fn find_foreign_keys_values(script: &str) -> impl Iterator<Item = bool> {
+    // SQLite skips a vertical tab that follows other white space.
+    let mut tokens = super::tokenize_sql(script).filter(|token| *token != "\x0b");
+    let statements = std::iter::from_fn(move || {
+        let mut head = vec![tokens.find(|token| *token != ";")?];
+        // The longest head is `EXPLAIN QUERY PLAN PRAGMA main . foreign_keys =`.
+        for token in tokens.by_ref().take_while(|token| *token != ";") {
+            head.extend((head.len() < 8).then_some(token));
         }
-        script = tail;
-    }
-    last_value
+        Some(head)
+    });
+    statements.filter_map(|head| {
+        let is_prefix = |token: &&&str| {
+            ["explain", "query", "plan"].iter().any(|keyword| keyword.eq_ignore_ascii_case(token))
+        };
+        let prefix_count = head.iter().take_while(is_prefix).count();
+        let ([keyword, _, ".", name, tail @ ..] | [keyword, name, tail @ ..]) = &head[prefix_count..] else {
+            return None;
+        };
+        let is_assignment = keyword.eq_ignore_ascii_case("pragma")
+            && Setting::from_pragma_name(&super::unquote_name(name)) == Some(Setting::ForeignKeys)
+            && !tail.is_empty();
+        is_assignment.then(|| {
+            matches!(tail, ["=", value] | ["(", value, ")"] if parse_boolean(&super::unquote_name(value)))
+                && prefix_count == 0
+        })
+    })
 }
 
 /// One bit per `Setting`. Clients hold it in batons, so new settings go last.

@@ -10,13 +10,15 @@ mod responses;
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, Version, header};
+use axum::http::{StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router, middleware};
 use pindb_flow_control::MemoryCharge;
 use pindb_protocol::Sequence;
-use pindb_runtime::{CallError, Operation, SqlStep, SqlStreamRequest, SqlStreamResponse};
+use pindb_runtime::{
+    CallError, Operation, SqlStep, SqlStreamRequest, SqlStreamResponse, check_foreign_keys_restored,
+};
 use serde::de::DeserializeOwned;
 use serde_json::json;
 
@@ -36,9 +38,14 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/v1/entities/{class}/{name}/v2", get(report_version_support))
         .route("/v1/entities/{class}/{name}/v3", get(report_version_support))
-        .route("/v1/entities/{class}/{name}/v2/pipeline", post(execute_pipeline))
-        .route("/v1/entities/{class}/{name}/v3/pipeline", post(execute_pipeline))
-        .route("/v1/entities/{class}/{name}/v3/cursor", post(execute_cursor))
+        .route("/v1/entities/{class}/{name}/v2/pipeline", post(execute_pipeline::<true>))
+        .route("/v1/entities/{class}/{name}/v3/pipeline", post(execute_pipeline::<true>))
+        .route("/v1/entities/{class}/{name}/v3/cursor", post(execute_cursor::<true>))
+        .route("/v1/entities/{class}/{name}/foreign-keys-off/v2", get(report_version_support))
+        .route("/v1/entities/{class}/{name}/foreign-keys-off/v3", get(report_version_support))
+        .route("/v1/entities/{class}/{name}/foreign-keys-off/v2/pipeline", post(execute_pipeline::<false>))
+        .route("/v1/entities/{class}/{name}/foreign-keys-off/v3/pipeline", post(execute_pipeline::<false>))
+        .route("/v1/entities/{class}/{name}/foreign-keys-off/v3/cursor", post(execute_cursor::<false>))
         .route_layer(middleware::map_response(convert_error_response))
 }
 
@@ -65,15 +72,15 @@ fn parse_body<T: DeserializeOwned>(node: &Node, body: RequestBody) -> ApiResult<
     Ok(JsonBody::parse(body)?.0)
 }
 
-async fn execute_pipeline(
+/// `HAS_FOREIGN_KEYS` is the setting with which a new stream starts.
+async fn execute_pipeline<const HAS_FOREIGN_KEYS: bool>(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
     version: Version,
-    headers: HeaderMap,
     body: RequestBody,
 ) -> ApiResult<Response> {
     let body: PipelineBody = parse_body(&node, body)?;
-    let mut pipeline = Pipeline::new(body.baton, &headers, node.http_config.max_body_mib << 20)?;
+    let mut pipeline = Pipeline::new(body.baton, HAS_FOREIGN_KEYS, node.http_config.max_body_mib << 20)?;
     let kinds: Vec<_> =
         body.requests.into_iter().map(|request| pipeline.add_request(request)).collect::<ApiResult<_>>()?;
     let (results, sequence, memory) = run_steps(&node, &target, &mut pipeline).await?;
@@ -83,15 +90,14 @@ async fn execute_pipeline(
     Ok((headers, responses::create_response(version, encode, memory).await).into_response())
 }
 
-async fn execute_cursor(
+async fn execute_cursor<const HAS_FOREIGN_KEYS: bool>(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
     version: Version,
-    headers: HeaderMap,
     body: RequestBody,
 ) -> ApiResult<Response> {
     let body: CursorBody = parse_body(&node, body)?;
-    let mut pipeline = Pipeline::new(body.baton, &headers, node.http_config.max_body_mib << 20)?;
+    let mut pipeline = Pipeline::new(body.baton, HAS_FOREIGN_KEYS, node.http_config.max_body_mib << 20)?;
     pipeline.add_request(StreamRequest::Batch { batch: body.batch })?;
     let (results, _, memory) = run_steps(&node, &target, &mut pipeline).await?;
     let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });
@@ -107,6 +113,9 @@ async fn run_steps(
     pipeline: &mut Pipeline,
 ) -> ApiResult<(Vec<StepResult>, Sequence, MemoryCharge)> {
     target.permissions.require_scope(Scope::SqlRead)?;
+    if pipeline.has_foreign_keys {
+        check_foreign_keys_restored(&pipeline.steps)?;
+    }
     let request = SqlStreamRequest {
         stream_id: pipeline.stream.id,
         is_in_transaction: pipeline.stream.is_in_transaction,

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use axum::http::{HeaderMap, header};
 use pindb_runtime::{
-    EncodedRows, ErrorCode, PragmaScope, SqlCommand, SqlStatement, SqlStep, SqlStreamResponse, StepCondition,
+    EncodedRows, ErrorCode, SqlCommand, SqlStatement, SqlStep, SqlStreamResponse, StepCondition,
 };
 use serde::{Deserialize, Serialize};
 
@@ -45,52 +44,35 @@ pub(super) enum ResponseKind {
 pub(super) struct Pipeline {
     pub stream: StreamState,
     pub steps: Vec<SqlStep>,
+    /// False on an entity's `foreign-keys-off` URL.
+    pub has_foreign_keys: bool,
     is_closed: bool,
-    /// The stream's id after a failed close request.
-    next_stream_id: u128,
     /// Bounds the SQL text that references to stored SQL expand to.
     remaining_sql_bytes: usize,
 }
 
-/// Identifies the client by its token and its library. Its address and TCP connection can change between two streams.
-fn create_stream_id(headers: &HeaderMap) -> u128 {
-    // libSQL's Rust client and its bindings send `library_version`.
-    let (user_agent, library_version) =
-        (headers.get(header::USER_AGENT), headers.get("x-libsql-client-version"));
-    // The SQL shell has one stream for its whole session.
-    if user_agent.is_some_and(|user_agent| user_agent == "pindb-sql") {
-        return rand::random();
-    }
-    let scope = if library_version.is_some() { PragmaScope::Connection } else { PragmaScope::Stream };
-    scope.create_stream_id((headers.get(header::AUTHORIZATION), user_agent, library_version), rand::random())
-}
-
 impl Pipeline {
-    pub fn new(baton: Option<String>, headers: &HeaderMap, max_sql_bytes: usize) -> ApiResult<Self> {
+    /// `has_foreign_keys` is the setting with which a new stream starts.
+    pub fn new(baton: Option<String>, has_foreign_keys: bool, max_sql_bytes: usize) -> ApiResult<Self> {
         let stream: StreamState = match baton {
             Some(baton) => decode_token("baton", &baton)?,
-            None => StreamState {
-                id: create_stream_id(headers),
-                is_in_transaction: false,
-                stored_sql: BTreeMap::new(),
-            },
+            None => StreamState { id: rand::random(), is_in_transaction: false, stored_sql: BTreeMap::new() },
         };
-        let checkpoint = stream.stored_sql.get(&CHECKPOINT_ID).cloned().unwrap_or_default();
+        let first_step = match stream.stored_sql.get(&CHECKPOINT_ID) {
+            None if !has_foreign_keys => SqlStep::open_stream_without_foreign_keys(),
+            checkpoint => SqlStep::resume_stream(checkpoint.cloned().unwrap_or_default()),
+        };
         Ok(Self {
             stream,
-            steps: vec![SqlStep::resume_stream(checkpoint)],
+            steps: vec![first_step],
+            has_foreign_keys,
             is_closed: false,
-            next_stream_id: create_stream_id(headers),
             remaining_sql_bytes: max_sql_bytes,
         })
     }
 
     /// Updates the stream's state from `response`, and returns the results of the client's steps.
     pub fn apply_response(&mut self, mut response: SqlStreamResponse<EncodedRows>) -> Vec<StepResult> {
-        // The owner fails a close request to keep the stream's pragmas, and restarts the count of its requests.
-        if self.is_closed && matches!(response.results.last(), Some(Some(Err(_)))) {
-            (self.is_closed, self.stream.id) = (false, self.next_stream_id);
-        }
         self.stream
             .stored_sql
             .extend(response.take_checkpoint().map(|checkpoint| (CHECKPOINT_ID, checkpoint)));

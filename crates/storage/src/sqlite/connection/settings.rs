@@ -1,9 +1,7 @@
 //! Applies a user's settings to a pooled connection, and finds the foreign key violations that they can hide.
 
-use std::ffi::CStr;
 use std::rc::Rc;
 
-use pindb_sqlite::sqlite3_refuse_foreign_key_actions;
 use rusqlite::config::DbConfig;
 use rusqlite::ffi;
 
@@ -40,13 +38,6 @@ impl EntityConnection {
             self.settings.update(|applied| applied.with(setting, is_enabled));
         }
         Ok(())
-    }
-
-    /// With a `reason`, a statement fails if one of its foreign key actions changes a row.
-    pub fn set_action_refusal_reason(&self, reason: Option<&'static CStr>) {
-        let reason = reason.map_or(std::ptr::null(), CStr::as_ptr);
-        // SAFETY: The handle belongs to an open connection, and `reason` is null or static.
-        unsafe { sqlite3_refuse_foreign_key_actions(self.inner.sqlite.handle(), reason) };
     }
 
     pub fn has_deferred_violations(&self) -> bool {
