@@ -110,7 +110,7 @@ pub async fn export_entity(
     let partition = partitions.iter().find(|partition| partition.contains(&key));
     let partition = *partition.with_context(|| format!("no partition holds {key}"))?;
     let entity = archive.restore_entity_at(partition, &key, target).await?;
-    let (sequence, alarm_time_ms) = (entity.metadata.sequence, entity.metadata.decode_due_time_ms());
+    let (sequence, alarm_time_ms) = (entity.metadata.sequence, entity.metadata.get_due_time_ms());
     ensure!(sequence > Sequence(0), "the archive has no such commit of {key}");
     ensure!(
         entity.metadata.page_count > 0,
@@ -157,7 +157,7 @@ pub async fn export_bucket(
         .map(|(index, entity)| async move {
             let entity = entity?;
             let (key, mut description) = (entity.key.clone(), describe_entity(&entity.key, &entity.metadata));
-            description["alarm_time_ms"] = entity.metadata.decode_due_time_ms().into();
+            description["alarm_time_ms"] = entity.metadata.get_due_time_ms().into();
             let file_name = format_file_name(index, &key);
             let size_bytes =
                 exporter.write_file(entity, output_directory.join(&file_name)).await.context(key)?;

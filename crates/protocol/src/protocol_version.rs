@@ -15,8 +15,10 @@ impl ProtocolVersion {
     pub const V2: Self = Self(2);
     /// pindb 0.4.
     pub const V3: Self = Self(3);
+    /// pindb 0.5. Use a new message or stored format of this release only once the cluster's version has reached this.
+    pub const V4: Self = Self(4);
     /// The version of this build.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 }
 
 /// The version that every process understands.

@@ -158,7 +158,7 @@ fn load_archived_alarms(partition: &Partition) {
     let mut alarms = Vec::new();
     partition.owned.source.visit_entities(&mut |key, metadata| {
         if let Some(time_ms) = metadata
-            .decode_due_time_ms()
+            .get_due_time_ms()
             .filter(|_| !key.is_key_store() && partition.owned.partition.contains(key))
         {
             alarms.push((time_ms, key.clone()));

@@ -47,7 +47,7 @@ pub(crate) struct Partition {
     pub outgoing_streams: OutgoingStreams,
     pub restore_permits: Semaphore,
     pub load: Mutex<PartitionLoad>,
-    /// The rolling checksums of databases for which `may_have_staged_pages` was found to be a false positive.
+    /// The rolling checksums of databases whose `HAS_STAGED_PAGES`, as format 1 implies it, was a false positive.
     pub unstaged_checksums: Mutex<BTreeSet<u64>>,
     /// The slots that have kept results of reads in memory, because the cluster's version had no key stores.
     pub slots_with_read_results: Mutex<Vec<Weak<Slot>>>,

@@ -354,7 +354,7 @@ impl EntityState {
         let deadline_ms =
             slot.get_host().environment.get_wall_time_ms() + (deadline - Instant::now()).as_millis() as u64;
         let has_due_alarm =
-            self.get_stored().metadata.alarm_time_ms.is_some_and(|time_ms| time_ms < deadline_ms);
+            self.get_stored().metadata.get_due_time_ms().is_some_and(|time_ms| time_ms < deadline_ms);
         let Some(Instance { activity, .. }) = self.instance.as_deref() else { return false };
         let Some(first_call_id) = activity.first_background_call_id else { return false };
         first_call_id.0 < call_id_bound

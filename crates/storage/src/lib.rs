@@ -26,7 +26,7 @@ pub use database::Database;
 pub use error::StorageError;
 pub use export::{Export, PendingExport};
 pub use import::Import;
-pub use replacement::{count_staging_commits, may_have_staged_pages};
+pub use replacement::count_staging_commits;
 pub use session::{ConnectionState, Session};
 pub use snapshot::Snapshot;
 pub use sqlite::{

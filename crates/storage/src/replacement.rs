@@ -4,8 +4,10 @@
 //! the old file, otherwise after it. The last commit changes page 0 and releases the old file's pages. So
 //! after any earlier commit the entity still has its old database, and a failover needs no recovery step.
 
-use pindb_protocol::EntityMetadata;
-use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE, compute_page_checksum};
+mod format_1;
+
+use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE};
+use pindb_protocol::{CommitFlags, EntityMetadata, MetadataFormat};
 
 use crate::error::{Result, StorageError};
 use crate::layout::{Layout, Marker, write_empty_head};
@@ -14,27 +16,15 @@ use crate::snapshot::CHUNK_PAGES;
 use crate::transaction::{PreparedCommit, StagedCommit, StagedPages};
 use crate::{Database, Snapshot};
 
-/// These bits are all set in the rolling checksum of each commit that stages pages beside an existing file.
-const STAGING_CHECKSUM_BITS: u64 = 0xfff;
-
-/// Whether an unfinished replacement may have left pages beside the entity's file. This is also true by chance for one
-/// in 4,096 databases above 1 MiB.
-pub fn may_have_staged_pages(metadata: &EntityMetadata) -> bool {
-    metadata.page_count > CHUNK_PAGES && has_staging_bits(metadata.checksum)
-}
-
 /// The commits that an unfinished replacement has made to a name with only staged pages. Each adds one chunk, and the
 /// padding and the marker, at most 129 pages, are less than another.
 pub fn count_staging_commits(metadata: &EntityMetadata) -> u64 {
     (metadata.page_count / CHUNK_PAGES).into()
 }
 
-fn has_staging_bits(checksum: u64) -> bool {
-    checksum & STAGING_CHECKSUM_BITS == STAGING_CHECKSUM_BITS
-}
-
 pub(crate) struct Replacement {
     source: Snapshot,
+    format: MetadataFormat,
     old_layout: Layout,
     old_file_checksum: u64,
     new_file_start: u32,
@@ -59,6 +49,7 @@ struct Progress {
 /// Collects the pages of one commit.
 struct CommitWriter<'a> {
     database: &'a Database,
+    format: MetadataFormat,
     pages: PendingPages,
 }
 
@@ -67,34 +58,20 @@ impl CommitWriter<'_> {
         self.pages.write_page(self.database.get_cache(), page_index, page)
     }
 
-    /// Writes `marker` with a nonce that sets `STAGING_CHECKSUM_BITS`, and returns the commit's rolling checksum.
-    /// `other_checksum` is that of all other pages.
+    /// Returns the commit's rolling checksum. `other_checksum` is that of all pages but the marker.
     fn write_staging_marker(&mut self, page_index: u32, marker: &Marker, other_checksum: u64) -> Result<u64> {
-        let (mut page, mut nonce) = (marker.encode(), 0_u64);
-        while !has_staging_bits(other_checksum ^ compute_page_checksum(page_index, &page)) {
-            nonce += 1;
-            page[Marker::NONCE_RANGE].copy_from_slice(&nonce.to_be_bytes());
+        match self.format {
+            MetadataFormat::V1 => self.write_marker_with_staging_bits(page_index, marker, other_checksum),
+            MetadataFormat::V2 => Ok(other_checksum ^ self.write_page(page_index, &marker.encode())?),
         }
-        Ok(other_checksum ^ self.write_page(page_index, &page)?)
     }
 
-    /// Writes about 65 pages from `first_index` on whose rolling checksum is `checksum`, and returns the index
-    /// after them.
-    fn write_padding(&mut self, first_index: u32, checksum: u64) -> Result<u32> {
-        let mut nonzero_page = ZERO_PAGE;
-        nonzero_page[0] = 1;
-        let checksums = (first_index..).map(|page_index| compute_page_checksum(page_index, &nonzero_page));
-        let subset = find_xor_subset(checksums, checksum)
-            .ok_or(StorageError::InvalidState("no padding has the checksum of the staged pages"))?;
-        let page_count = u128::BITS - subset.leading_zeros();
-        for offset in 0..page_count {
-            let is_selected = subset >> offset & 1 == 1;
-            self.write_page(first_index + offset, if is_selected { &nonzero_page } else { &ZERO_PAGE })?;
-        }
-        Ok(first_index + page_count)
-    }
-
-    fn finish(self, page_count: u32, checksum: u64) -> Result<(PreparedCommit, StagedCommit)> {
+    fn finish(
+        self,
+        page_count: u32,
+        checksum: u64,
+        flags: CommitFlags,
+    ) -> Result<(PreparedCommit, StagedCommit)> {
         let mut builder = DeltaBuilder::default();
         self.pages.visit_pages(|page_index, page_checksum, page| {
             builder.add_checksummed_page(page_index, None, page, page_checksum);
@@ -107,35 +84,12 @@ impl CommitWriter<'_> {
             layout: None,
             changes_schema: true,
         };
-        Ok((PreparedCommit { deltas: builder.finish(), page_count, checksum }, staged))
+        Ok((PreparedCommit { deltas: builder.finish(), page_count, checksum, flags }, staged))
     }
-}
-
-/// Returns the bit mask of a subset of the first 128 `values` whose XOR is `target`, by Gaussian elimination over
-/// GF(2). For 128 hash values, the probability that no such subset exists is 2^-64.
-fn find_xor_subset(values: impl Iterator<Item = u64>, target: u64) -> Option<u128> {
-    // Entry `i` is a value with `i` leading zeros, and the subset whose XOR it is.
-    type Basis = [Option<(u64, u128)>; 64];
-    let reduce_value = |basis: &Basis, mut value: u64, mut subset: u128| {
-        while let Some(Some((basis_value, basis_subset))) = basis.get(value.leading_zeros() as usize) {
-            value ^= basis_value;
-            subset ^= basis_subset;
-        }
-        (value, subset)
-    };
-    let mut basis: Basis = [None; 64];
-    for (index, value) in (0..u128::BITS).zip(values) {
-        let (value, subset) = reduce_value(&basis, value, 1 << index);
-        if value != 0 {
-            basis[value.leading_zeros() as usize] = Some((value, subset));
-        }
-    }
-    let (remainder, subset) = reduce_value(&basis, target, 0);
-    (remainder == 0).then_some(subset)
 }
 
 impl Replacement {
-    pub fn new(database: &Database, source: Snapshot) -> Result<Self> {
+    pub fn new(database: &Database, source: Snapshot, format: MetadataFormat) -> Result<Self> {
         let limit_bytes = source.database.get_size_limit_bytes();
         if source.get_size_bytes() > limit_bytes {
             return Err(StorageError::DatabaseTooLarge { limit_bytes });
@@ -154,6 +108,7 @@ impl Replacement {
         }
         Ok(Self {
             source,
+            format,
             old_layout,
             old_file_checksum: database.lock_state().checksum
                 ^ old_layout.head_checksum
@@ -171,7 +126,7 @@ impl Replacement {
         if self.published.is_complete {
             return Ok(None);
         }
-        let mut writer = CommitWriter { database, pages: PendingPages::default() };
+        let mut writer = CommitWriter { database, format: self.format, pages: PendingPages::default() };
         self.prepared = self.copy_chunk(&mut writer)?;
         let Progress { copied_page_count, new_file_checksum, head_region_checksum, is_complete } =
             self.prepared;
@@ -193,8 +148,8 @@ impl Replacement {
                 Marker { file_start: self.old_layout.file_start, region_checksum: head_region_checksum };
             let other_checksum = head_region_checksum ^ self.old_file_checksum;
             (self.old_layout.get_file_end(), writer.write_staging_marker(0, &marker, other_checksum)?)
-        } else if self.old_layout.file_page_count == 0 {
-            // The padding cancels the staged pages' checksums, so that `EntityMetadata::exists` is false.
+        } else if self.old_layout.file_page_count == 0 && self.format == MetadataFormat::V1 {
+            // The padding cancels the staged pages' checksums, which implies `HAS_ONLY_STAGED_PAGES`.
             let marker_index = writer.write_padding(copied_end, new_file_checksum)?;
             let marker = Marker { file_start: 0, region_checksum: 0 };
             (marker_index + 1, writer.write_page(marker_index, &marker.encode())?)
@@ -203,7 +158,12 @@ impl Replacement {
             let other_checksum = self.old_layout.head_checksum ^ self.old_file_checksum ^ new_file_checksum;
             (copied_end + 1, writer.write_staging_marker(copied_end, &marker, other_checksum)?)
         };
-        writer.finish(page_count, checksum).map(Some)
+        let flags = match self.old_layout.file_page_count {
+            _ if is_complete => CommitFlags::empty(),
+            0 => CommitFlags::HAS_ONLY_STAGED_PAGES,
+            _ => CommitFlags::HAS_STAGED_PAGES,
+        };
+        writer.finish(page_count, checksum, flags).map(Some)
     }
 
     /// Records that the commit from the last `stage_commit` was published.

@@ -7,6 +7,7 @@ use std::cell::{Cell, Ref, RefCell};
 use std::ffi::CStr;
 use std::rc::Rc;
 
+use pindb_protocol::MetadataFormat;
 use rusqlite::ffi;
 
 pub use self::connection_state::ConnectionState;
@@ -364,10 +365,11 @@ impl Session {
         Snapshot::create(&self.database)
     }
 
-    /// Starts to replace the database with `source`. The session must stay open until that is complete.
-    pub fn begin_replacement(&self, source: Snapshot) -> Result<()> {
+    /// Starts to replace the database with `source`. The session must stay open until that is complete. `format` is
+    /// the earliest in which the metadata of its commits may be stored.
+    pub fn begin_replacement(&self, source: Snapshot, format: MetadataFormat) -> Result<()> {
         self.check_idle()?;
-        self.replacement.replace(Some(Box::new(Replacement::new(&self.database, source)?)));
+        self.replacement.replace(Some(Box::new(Replacement::new(&self.database, source, format)?)));
         Ok(())
     }
 

@@ -7,8 +7,8 @@ mod encoder;
 mod headroom;
 
 use bytes::Bytes;
-use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum, iterate_deltas};
+use pindb_protocol::{CommitFlags, PAGE_BYTES};
 
 use self::encoder::CommitEncoder;
 use self::headroom::DeltaEstimate;
@@ -22,11 +22,14 @@ use crate::sqlite::{VirtualFile, split_at_pages};
 const INITIAL_DELTA_CAPACITY_BYTES: usize = 1024;
 
 /// The storage fields of a commit's log record.
-#[derive(Clone, Debug, PartialEq, Eq)]
+/// The default value deletes the database.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PreparedCommit {
     pub deltas: Bytes,
     pub page_count: u32,
     pub checksum: u64,
+    /// The flags that describe the pages.
+    pub flags: CommitFlags,
 }
 
 pub(crate) enum StagedPages {
@@ -186,7 +189,7 @@ impl Transaction {
         let pages = table
             .map_or(StagedPages::Whole(self.pending), |table| StagedPages::Deltas(table, deltas.clone()));
         let staged = StagedCommit { pages, page_count, checksum, layout: Some(layout), changes_schema };
-        Ok((PreparedCommit { deltas, page_count, checksum }, staged))
+        Ok((PreparedCommit { deltas, page_count, checksum, flags: CommitFlags::empty() }, staged))
     }
 
     fn is_committed_page(&self, page_index: u32) -> bool {

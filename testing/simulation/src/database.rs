@@ -74,6 +74,7 @@ impl Database {
             checksum: compute_image_checksum(&image),
             alarm_time_ms: Some(random.u64(..1 << 52)),
             commit_time_ms: self.metadata.commit_time_ms.max(time_ms),
+            ..EntityMetadata::default()
         };
         (Self::new(metadata, image), builder.finish())
     }

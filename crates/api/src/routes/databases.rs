@@ -47,7 +47,7 @@ async fn export_database(State(node): State<Arc<Node>>, target: EntityTarget) ->
         ("pindb-sequence", export.metadata.sequence.to_string()),
     ];
     let alarm_header =
-        export.metadata.alarm_time_ms.map(|time_ms| [("pindb-alarm-time-ms", time_ms.to_string())]);
+        export.metadata.get_due_time_ms().map(|time_ms| [("pindb-alarm-time-ms", time_ms.to_string())]);
     Ok((headers, alarm_header, Body::from_stream(export.chunks)).into_response())
 }
 
@@ -187,7 +187,7 @@ async fn restore_database(
         Ok(()) => read_archived_entity(&node, &target.key, restore_target, target.timeout_ms).await,
         Err(error) => Err(error),
     };
-    let alarm_change = source.as_ref().ok().map(|restored| restored.metadata.decode_due_time_ms());
+    let alarm_change = source.as_ref().ok().map(|restored| restored.metadata.get_due_time_ms());
     let options =
         ImportOptions { alarm_change, keeps_idempotency_keys: true, fingerprint, ..ImportOptions::default() };
     replace_database(&node, &target, source, options).await

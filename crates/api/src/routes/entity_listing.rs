@@ -97,7 +97,7 @@ async fn list_entities(
             "name": key.name(),
             "sequence": metadata.sequence,
             "commit_time_ms": metadata.commit_time_ms,
-            "alarm_time_ms": metadata.alarm_time_ms,
+            "alarm_time_ms": metadata.get_due_time_ms(),
         })
     };
     let entities: Vec<_> = entities.into_iter().take(limit).map(describe_entity).collect();

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use pindb_archive::RestoreTarget;
+use pindb_protocol::format_1::Format1Metadata;
 use pindb_protocol::partition_manifest::Ownership;
 use pindb_protocol::{EntityKey, EntityMetadata, PartitionSource};
 
@@ -19,6 +20,18 @@ use crate::model::{Model, assert_commit, create_key};
 
 /// The metadata of every commit, by entity name.
 type Histories = BTreeMap<String, Vec<EntityMetadata>>;
+
+fn read_histories(fixture: &Path) -> Histories {
+    let json = std::fs::read(fixture.join("commits.json")).unwrap();
+    if !fixture.file_name().unwrap().to_str().unwrap().starts_with("format-1") {
+        return serde_json::from_slice(&json).unwrap();
+    }
+    let histories: BTreeMap<String, Vec<Format1Metadata>> = serde_json::from_slice(&json).unwrap();
+    histories
+        .into_iter()
+        .map(|(name, history)| (name, history.into_iter().map(Into::into).collect()))
+        .collect()
+}
 
 fn get_fixtures_directory() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/fixtures")
@@ -44,8 +57,7 @@ async fn every_commit_of_every_fixture_is_restored() {
         get_fixtures_directory().read_dir().unwrap().map(|entry| entry.unwrap().path()).collect();
     assert!(!fixtures.is_empty());
     for fixture in fixtures {
-        let histories: Histories =
-            serde_json::from_slice(&std::fs::read(fixture.join("commits.json")).unwrap()).unwrap();
+        let histories = read_histories(&fixture);
         let archive = TestCluster::new(load_bucket(&fixture.join("bucket")).await, Default::default(), 1)
             .create_archive();
         assert_eq!(archive.verify_contents(|_, _| {}).await.unwrap().problems, [""; 0]);

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 use bytes::Bytes;
 use pindb_protocol::commit_events::prepend_events;
 use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE, compute_image_checksum};
-use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence};
+use pindb_protocol::{
+    CommitFlags, EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence,
+};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -83,13 +85,20 @@ impl Model {
             checksum: compute_image_checksum(pages.as_flattened()),
             alarm_time_ms: self.random.random_bool(0.5).then_some(commit_time_ms + 1000),
             commit_time_ms,
+            ..EntityMetadata::default()
         };
         if key.is_key_store() {
             metadata.alarm_time_ms = None;
             if entity.pages.is_empty() && page_count > 0 {
-                metadata.alarm_time_ms = EntityMetadata::FIRST_KEY_STORE_COMMIT;
+                metadata.flags = CommitFlags::CREATES_KEY_STORE;
                 metadata.sequence = Sequence(metadata.sequence.0 + self.random.random_range(0..3));
             }
+        }
+        // The checksum chooses, so that segments and layers mix both formats.
+        match metadata.checksum % 4 {
+            0 => metadata = metadata.convert_to_format_1(),
+            1 => metadata.flags |= CommitFlags::NEEDS_PURGE,
+            _ => {}
         }
         let (events, mut deltas) = (create_events(&metadata), deltas.finish());
         if self.has_events && !events.is_empty() {

@@ -5,6 +5,7 @@ mod decoding;
 mod ensemble_change;
 mod failover;
 mod harness;
+mod metadata;
 mod relay;
 mod remote_members;
 mod write_path;

@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::Runtime;
-use crate::durable::RESUME_MARKER;
 use crate::partition::Partition;
 
 /// A host whose relays do not answer within this time lists none of its partitions.
@@ -33,17 +32,19 @@ async fn read_alarm_time_ms(partitions: &[Arc<Partition>], key: &EntityKey) -> O
     serde_json::from_slice(&response.await.ok()?.body).ok()
 }
 
-/// Replaces each [`RESUME_MARKER`] by the entity's own alarm time.
+/// Makes each entity's due time that of its own alarm, even if it has durable calls.
 async fn resolve_alarm_times(partitions: &[Arc<Partition>], listing: &mut EntityListing) {
-    for (_, metadata) in &mut listing.entities {
-        metadata.alarm_time_ms = metadata.decode_own_alarm().unwrap_or(metadata.alarm_time_ms);
+    let mut reads = Vec::new();
+    for (key, metadata) in &mut listing.entities {
+        match metadata.get_known_alarm() {
+            Some(alarm_time_ms) => metadata.set_due_time(alarm_time_ms, None),
+            None => reads.push(async {
+                if let Some(alarm_time_ms) = read_alarm_time_ms(partitions, key).await {
+                    metadata.set_due_time(alarm_time_ms, None);
+                }
+            }),
+        }
     }
-    // A commit of an earlier protocol version has the time only in the database.
-    let marked =
-        listing.entities.iter_mut().filter(|(_, metadata)| metadata.alarm_time_ms == Some(RESUME_MARKER));
-    let reads = Vec::from_iter(marked.map(async |(key, metadata)| {
-        metadata.alarm_time_ms = read_alarm_time_ms(partitions, key).await.unwrap_or(metadata.alarm_time_ms);
-    }));
     let reads = futures::stream::iter(reads).buffer_unordered(MAX_CONCURRENT_ALARM_READS).count();
     _ = tokio::time::timeout(ALARM_READ_TIMEOUT, reads).await;
 }

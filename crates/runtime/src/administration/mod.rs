@@ -77,7 +77,7 @@ impl EntityState {
         let exists = metadata.exists() && self.stored.as_ref().is_none_or(StoredEntity::exists);
         let has_pages = metadata.page_count > 0;
         if has_pages {
-            let commit = PreparedCommit { deltas: Default::default(), page_count: 0, checksum: 0 };
+            let commit = PreparedCommit::default();
             if let Err(error) = responder
                 .claim()
                 .and_then(|()| deleted.append_commit(slot, commit, None, None, Default::default()))

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use pindb_protocol::{EntityMetadata, Sequence};
+use pindb_protocol::{EntityMetadata, MetadataFormat, Sequence};
 use pindb_storage::{Database, Session, Snapshot, StorageError};
 use serde_json::{Value, json};
 use tokio::time::Instant;
@@ -35,7 +35,7 @@ pub(crate) struct Replacement {
     session: Session,
     responder: Responder,
     final_alarm_time_ms: Option<u64>,
-    /// See [`StoredEntity::own_alarm`].
+    /// The entity's own alarm, if it is known and the source has durable calls.
     final_own_alarm: Option<Option<u64>>,
     summary: Value,
     /// When the replacement began, or last appended a commit.
@@ -64,7 +64,7 @@ impl Replacement {
         let (alarm_time_ms, own_alarm) = if is_last {
             (self.final_alarm_time_ms, self.final_own_alarm)
         } else {
-            (stored.metadata.alarm_time_ms, stored.own_alarm)
+            (stored.metadata.get_due_time_ms(), stored.metadata.get_known_alarm())
         };
         stored
             .append_commit(slot, commit, alarm_time_ms, own_alarm, Default::default())
@@ -145,7 +145,8 @@ fn open_replacement(
     let snapshot = create_source_snapshot(slot, source.database, stored, options.fingerprint)?;
     let summary = create_summary(stored, snapshot.get_size_bytes());
     let session = slot.get_host().storage.open(&stored.database)?;
-    session.begin_replacement(snapshot.into_consuming())?;
+    let format = MetadataFormat::select_for_cluster((slot.get_host().get_cluster_version)());
+    session.begin_replacement(snapshot.into_consuming(), format)?;
     if options.requires_new_entity && stored.exists() {
         return Err(CallError::not_applied(
             ErrorCode::AlreadyExists,
@@ -178,7 +179,8 @@ impl EntityState {
                 Err(error) => return self.send_response(slot, responder, Err(error)),
             };
         let final_own_alarm = source.as_ref().ok().and_then(|database| {
-            let metadata = EntityMetadata { alarm_time_ms: final_alarm_time_ms, ..Default::default() };
+            let mut metadata = EntityMetadata::default();
+            metadata.set_due_time(final_alarm_time_ms, None);
             StoredEntity::new(database.clone(), metadata).read_alarm_time_ms(slot).ok()
         });
         let (session, summary) =

@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use pindb_storage::may_have_staged_pages;
+use pindb_protocol::CommitFlags;
 
 use crate::CallError;
 use crate::gate::ReadPolicy;
@@ -18,12 +18,12 @@ pub(crate) fn spawn_archived_page_cleanups(partition: &Arc<Partition>) {
     let (mut keys, mut key_stores) = (Vec::new(), Vec::new());
     let unstaged_checksums = std::mem::take(&mut *partition.unstaged_checksums.lock());
     partition.owned.source.visit_entities(&mut |key, metadata| {
-        let is_candidate = may_have_staged_pages(metadata);
+        let is_candidate = metadata.flags.contains(CommitFlags::HAS_STAGED_PAGES);
         if key.is_key_store() {
             key_stores.extend((metadata.page_count > 0).then(|| (key.clone(), *metadata)));
         } else if is_candidate && unstaged_checksums.contains(&metadata.checksum) {
             partition.unstaged_checksums.lock().insert(metadata.checksum);
-        } else if is_candidate || metadata.has_only_staged_pages() {
+        } else if is_candidate || metadata.flags.contains(CommitFlags::HAS_ONLY_STAGED_PAGES) {
             keys.push(key.clone());
         }
     });
@@ -37,12 +37,12 @@ fn remove_pages_beside_file(slot: &Arc<Slot>, stored: &mut StoredEntity) -> Resu
         stored.append_commit(
             slot,
             commit,
-            stored.metadata.alarm_time_ms,
-            stored.own_alarm,
+            stored.metadata.get_due_time_ms(),
+            stored.metadata.get_known_alarm(),
             Default::default(),
         )?;
         session.publish();
-    } else if may_have_staged_pages(&stored.metadata) {
+    } else if stored.metadata.flags.contains(CommitFlags::HAS_STAGED_PAGES) {
         slot.partition.unstaged_checksums.lock().insert(stored.metadata.checksum);
     }
     Ok(())

@@ -15,7 +15,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use hashlink::LinkedHashMap;
-use pindb_protocol::{EntityKey, EntityMetadata, Epoch, ProtocolVersion, RestoredEntity, Sequence};
+use pindb_protocol::{
+    CommitFlags, EntityKey, EntityMetadata, Epoch, ProtocolVersion, RestoredEntity, Sequence,
+};
 use pindb_storage::{Database, PreparedCommit, Session};
 use xxhash_rust::xxh3::xxh3_128;
 
@@ -138,16 +140,15 @@ impl KeyStore {
         Self::new(key, slot.get_host().storage.create_empty(), metadata)
     }
 
-    fn append_commit(&mut self, slot: &Arc<Slot>, commit: PreparedCommit) -> Result<(), CallError> {
-        let (base_sequence, mut previous, mut alarm_time_ms) =
-            (&slot.partition.key_store_base_sequence, self.metadata, None);
+    fn append_commit(&mut self, slot: &Arc<Slot>, mut commit: PreparedCommit) -> Result<(), CallError> {
+        let (base_sequence, mut previous) = (&slot.partition.key_store_base_sequence, self.metadata);
         if previous.page_count == 0 {
             previous.sequence = previous.sequence.max(Sequence(base_sequence.load(Ordering::SeqCst)));
-            alarm_time_ms = EntityMetadata::FIRST_KEY_STORE_COMMIT;
+            commit.flags |= CommitFlags::CREATES_KEY_STORE;
         } else if commit.page_count == 0 {
             base_sequence.fetch_max(previous.sequence.next().0, Ordering::SeqCst);
         }
-        self.metadata = slot.append_record(&self.key, previous, commit, alarm_time_ms, Duration::ZERO)?;
+        self.metadata = slot.append_record(&self.key, previous, commit, None, None, Duration::ZERO)?;
         slot.gate.lock().require_key_store_commit(self.metadata.sequence);
         Ok(())
     }
@@ -155,10 +156,7 @@ impl KeyStore {
     /// The store must be archived. The archive's lack of it then implies that it has archived this commit too.
     fn delete_pages(&mut self, slot: &Arc<Slot>) -> Result<(), CallError> {
         if self.metadata.page_count > 0 {
-            self.append_commit(
-                slot,
-                PreparedCommit { deltas: Default::default(), page_count: 0, checksum: 0 },
-            )?;
+            self.append_commit(slot, PreparedCommit::default())?;
             *self = Self::new(self.key.clone(), slot.get_host().storage.create_empty(), self.metadata);
         }
         Ok(())

@@ -46,7 +46,7 @@ fn import_file(storage: &Storage, file: &[u8]) -> Result<TestEntity, StorageErro
     let snapshot = storage.open(&import.finish(|| false)?)?.create_snapshot()?;
     let mut entity = TestEntity::new(storage);
     let session = entity.open();
-    session.begin_replacement(snapshot)?;
+    session.begin_replacement(snapshot, Default::default())?;
     while let Some(commit) = session.prepare_replacement()? {
         entity.publish(&session, &commit);
     }

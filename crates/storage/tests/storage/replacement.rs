@@ -2,6 +2,7 @@
 
 use std::sync::atomic::Ordering::SeqCst;
 
+use pindb_protocol::{CommitFlags, MetadataFormat};
 use pindb_storage::StorageError;
 use proptest::prelude::*;
 
@@ -9,9 +10,23 @@ use crate::support::*;
 
 /// Publishes at most `max_commit_count` commits, and returns whether the replacement is complete.
 fn replace_database(entity: &TestEntity, source: &TestEntity, max_commit_count: usize) -> bool {
+    replace_in_format(entity, source, max_commit_count, MetadataFormat::V2)
+}
+
+fn replace_in_format(
+    entity: &TestEntity,
+    source: &TestEntity,
+    max_commit_count: usize,
+    format: MetadataFormat,
+) -> bool {
+    let staging_flag = if entity.export().is_empty() {
+        CommitFlags::HAS_ONLY_STAGED_PAGES
+    } else {
+        CommitFlags::HAS_STAGED_PAGES
+    };
     let snapshot = source.open().create_snapshot().unwrap();
     let session = entity.open();
-    session.begin_replacement(snapshot).unwrap();
+    session.begin_replacement(snapshot, format).unwrap();
     for _ in 0..max_commit_count {
         let refused = session.prepare_replacement().unwrap().unwrap();
         session.discard();
@@ -19,8 +34,13 @@ fn replace_database(entity: &TestEntity, source: &TestEntity, max_commit_count: 
         assert!(commit == refused && commit.deltas.len() < 1_200_000);
         entity.publish(&session, &commit);
         if session.is_last_replacement_commit() {
-            assert_eq!(session.prepare_replacement(), Ok(None));
+            assert_eq!((session.prepare_replacement(), commit.flags), (Ok(None), CommitFlags::empty()));
             return true;
+        }
+        assert_eq!(commit.flags, staging_flag);
+        if format == MetadataFormat::V1 {
+            let decoded = entity.replica.metadata.lock().convert_to_format_1();
+            assert_eq!(decoded.flags & CommitFlags::STAGING, staging_flag);
         }
     }
     false
@@ -31,15 +51,16 @@ proptest! {
 
     #[test]
     fn every_prefix_of_a_replacement_is_the_old_or_the_new_database(
-        rounds in prop::collection::vec((0..5_usize, 1..6_usize, any::<Option<bool>>(), any::<bool>()), 1..16),
+        rounds in prop::collection::vec((0..5_usize, 1..6_usize, any::<Option<bool>>(), any::<bool>(), any::<bool>()), 1..16),
     ) {
         let storage = create_storage(4 << 20);
         let mut sources = Vec::from([10, 1100, 2100, 3300].map(|row_count| TestEntity::with_items(&storage, row_count)));
         sources.push(TestEntity::new(&storage));
         let mut entity = TestEntity::new(&storage);
-        for (source_index, max_commit_count, restore, has_write) in rounds {
+        for (source_index, max_commit_count, restore, has_write, is_format_1) in rounds {
+            let format = if is_format_1 { MetadataFormat::V1 } else { MetadataFormat::V2 };
             let old_file = entity.export();
-            let is_complete = replace_database(&entity, &sources[source_index], max_commit_count);
+            let is_complete = replace_in_format(&entity, &sources[source_index], max_commit_count, format);
             if let Some(is_on_demand) = restore {
                 entity.restore(is_on_demand);
             }
@@ -89,7 +110,7 @@ fn the_next_commit_or_a_cleanup_erases_the_pages_of_an_interrupted_replacement()
         let has_staged_rows =
             |entity: &TestEntity| entity.replica.image.lock().windows(10).any(|bytes| bytes == b"qzerasedqz");
         assert!(has_staged_rows(&entity));
-        assert!(pindb_storage::may_have_staged_pages(&entity.replica.metadata.lock()));
+        assert_eq!(entity.replica.metadata.lock().flags, CommitFlags::HAS_STAGED_PAGES);
         entity.restore(true);
         if has_write {
             entity.execute("DELETE FROM items WHERE id = 1").unwrap();

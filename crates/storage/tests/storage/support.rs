@@ -80,8 +80,9 @@ impl TestEntity {
         let mut image = self.replica.image.lock();
         apply_deltas(&mut image, &commit.deltas, commit.page_count).unwrap();
         verify_image(&image, commit.checksum).unwrap();
-        let (page_count, checksum) = (commit.page_count, commit.checksum);
-        *self.replica.metadata.lock() = EntityMetadata { page_count, checksum, ..EntityMetadata::default() };
+        let &PreparedCommit { page_count, checksum, flags, .. } = commit;
+        *self.replica.metadata.lock() =
+            EntityMetadata { page_count, checksum, flags, ..EntityMetadata::default() };
         session.publish();
     }
 

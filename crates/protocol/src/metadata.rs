@@ -1,0 +1,173 @@
+//! The metadata of a commit, and its two stored formats.
+//!
+//! ```text
+//! metadata = sequence, page_count, checksum, variant, commit_time_ms
+//! variant  = 0 | 1, alarm            (format 1)
+//!          | 2, flags, alarm option  (format 2)
+//! ```
+//!
+//! Each value names its own format, and keeps it in every batch, segment, layer and index into which it is copied. So
+//! only the owner that makes a commit consults the cluster's version.
+
+pub mod format_1;
+
+use serde::{Deserialize, Serialize};
+
+use self::format_1::Format1Metadata;
+use crate::{EntityKey, ProtocolVersion, Sequence};
+
+bitflags::bitflags! {
+    /// Properties of an entity after a commit. A decoder rejects a bit that is not listed here.
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+    pub struct CommitFlags: u16 {
+        /// The database has unfinished durable calls, which an owner must resume.
+        const HAS_DURABLE_CALLS = 1 << 0;
+        /// With `HAS_DURABLE_CALLS`: only the database knows the entity's alarm, and `alarm_time_ms` is `None`.
+        const HAS_UNKNOWN_ALARM = 1 << 1;
+        /// The commit gives an empty key store its first pages. It has no meaning for an entity.
+        const CREATES_KEY_STORE = 1 << 2;
+        /// An unfinished import, restore or fork may have left pages beside the database's file.
+        const HAS_STAGED_PAGES = 1 << 3;
+        /// All pages belong to an unfinished import, restore or fork to a name that has no database.
+        const HAS_ONLY_STAGED_PAGES = 1 << 4;
+        /// The pages may hold remnants of deleted data. Format 1 has no such field, so it is set in every decoded
+        /// value of that format that has pages.
+        const NEEDS_PURGE = 1 << 5;
+
+        const STAGING = Self::HAS_STAGED_PAGES.bits() | Self::HAS_ONLY_STAGED_PAGES.bits();
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum MetadataFormat {
+    /// Has no flags field. Only [`EntityMetadata::convert_to_format_1`] and the decoder create such a value.
+    V1,
+    #[default]
+    V2,
+}
+
+impl MetadataFormat {
+    /// The latest format that every node of a cluster with `cluster_version` decodes.
+    pub fn select_for_cluster(cluster_version: ProtocolVersion) -> Self {
+        if cluster_version >= ProtocolVersion::V4 { Self::V2 } else { Self::V1 }
+    }
+}
+
+/// What is known about an entity after a commit without opening its database.
+/// The default value describes an entity that was never written.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "EncodedMetadata", try_from = "EncodedMetadata")]
+pub struct EntityMetadata {
+    pub sequence: Sequence,
+    /// The database size in pages. It is 0 after a deletion, which keeps `sequence` rising.
+    pub page_count: u32,
+    /// The rolling checksum: the XOR of the checksums of all pages.
+    pub checksum: u64,
+    /// Unix time of the entity's own alarm. An owner schedules the entity by [`Self::get_due_time_ms`].
+    pub alarm_time_ms: Option<u64>,
+    /// The owner's Unix time at the commit. It never decreases within an entity.
+    pub commit_time_ms: u64,
+    pub flags: CommitFlags,
+    pub format: MetadataFormat,
+}
+
+impl EntityMetadata {
+    /// Whether this commit of `key` deletes the pages of a key store.
+    pub fn clears_key_store(&self, key: &EntityKey) -> bool {
+        key.is_key_store() && self.page_count == 0
+    }
+
+    /// Whether this commit of `key` needs none of its predecessors. The archive forgets a cleared key store, so such a
+    /// commit may follow any lower sequence (journal/key-stores.md).
+    pub fn resets_key_store(&self, key: &EntityKey) -> bool {
+        self.clears_key_store(key)
+            || key.is_key_store() && self.flags.contains(CommitFlags::CREATES_KEY_STORE)
+    }
+
+    /// Whether this commit of `key` can be applied to the state at sequence `previous`.
+    pub fn can_follow(&self, key: &EntityKey, previous: Sequence) -> bool {
+        self.sequence == previous.next() || self.sequence > previous && self.resets_key_store(key)
+    }
+
+    /// Whether the entity has a database.
+    pub fn exists(&self) -> bool {
+        self.page_count > 0 && !self.flags.contains(CommitFlags::HAS_ONLY_STAGED_PAGES)
+    }
+
+    /// When the owner must run the entity: at time 0 with unfinished durable calls, and otherwise at its alarm.
+    pub fn get_due_time_ms(&self) -> Option<u64> {
+        if self.flags.contains(CommitFlags::HAS_DURABLE_CALLS) { Some(0) } else { self.alarm_time_ms }
+    }
+
+    /// Returns `alarm_time_ms`, or `None` if only the database knows the alarm.
+    pub fn get_known_alarm(&self) -> Option<Option<u64>> {
+        (!self.flags.contains(CommitFlags::HAS_UNKNOWN_ALARM)).then_some(self.alarm_time_ms)
+    }
+
+    /// Sets the results of [`Self::get_due_time_ms`] and, if that is 0, of [`Self::get_known_alarm`].
+    pub fn set_due_time(&mut self, due_time_ms: Option<u64>, known_alarm: Option<Option<u64>>) {
+        let has_durable_calls = due_time_ms == Some(0);
+        self.flags.set(CommitFlags::HAS_DURABLE_CALLS, has_durable_calls);
+        self.flags.set(CommitFlags::HAS_UNKNOWN_ALARM, has_durable_calls && known_alarm.is_none());
+        self.alarm_time_ms = if has_durable_calls { known_alarm.flatten() } else { due_time_ms };
+    }
+
+    /// Returns what a decoder gets after this value is stored in format 1. The staging flags then follow from the
+    /// checksum, so the commit's pages must have been prepared for that format.
+    pub fn convert_to_format_1(self) -> Self {
+        Format1Metadata::from(self).into()
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedMetadata {
+    sequence: Sequence,
+    page_count: u32,
+    checksum: u64,
+    variant: Variant,
+    commit_time_ms: u64,
+}
+
+/// In postcard, the first two variants have the same bytes as the `Option<u64>` that format 1 defines.
+#[derive(Serialize, Deserialize)]
+enum Variant {
+    Format1WithoutAlarm,
+    Format1(u64),
+    Format2 { flags: u64, alarm_time_ms: Option<u64> },
+}
+
+impl From<EntityMetadata> for EncodedMetadata {
+    fn from(metadata: EntityMetadata) -> Self {
+        let EntityMetadata { sequence, page_count, checksum, alarm_time_ms, commit_time_ms, flags, format } =
+            metadata;
+        let variant = match format {
+            MetadataFormat::V1 => Format1Metadata::from(metadata)
+                .alarm_time_ms
+                .map_or(Variant::Format1WithoutAlarm, Variant::Format1),
+            MetadataFormat::V2 => Variant::Format2 { flags: flags.bits().into(), alarm_time_ms },
+        };
+        Self { sequence, page_count, checksum, variant, commit_time_ms }
+    }
+}
+
+impl TryFrom<EncodedMetadata> for EntityMetadata {
+    type Error = String;
+
+    fn try_from(encoded: EncodedMetadata) -> Result<Self, String> {
+        let EncodedMetadata { sequence, page_count, checksum, variant, commit_time_ms } = encoded;
+        let decode_format_1 = |alarm_time_ms| {
+            Format1Metadata { sequence, page_count, checksum, alarm_time_ms, commit_time_ms }.into()
+        };
+        match variant {
+            Variant::Format1WithoutAlarm => Ok(decode_format_1(None)),
+            Variant::Format1(alarm) => Ok(decode_format_1(Some(alarm))),
+            Variant::Format2 { flags: bits, alarm_time_ms } => {
+                let flags = u16::try_from(bits).ok().and_then(CommitFlags::from_bits).ok_or_else(|| {
+                    format!("the commit with sequence {sequence} has the flags {bits:#x}, of which this build does not know all")
+                })?;
+                let format = MetadataFormat::V2;
+                Ok(Self { sequence, page_count, checksum, alarm_time_ms, commit_time_ms, flags, format })
+            }
+        }
+    }
+}
