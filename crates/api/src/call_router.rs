@@ -16,7 +16,8 @@ use pindb_protocol::{
     DecodeError, EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned,
 };
 use pindb_runtime::{
-    CallError, ErrorCode, Operation, Outcome, Request, Response, Router, Runtime, TimingReport,
+    CallError, ErrorCode, Operation, Outcome, ROLLBACK_RESET_MESSAGE, Request, Response, Router, Runtime,
+    TimingReport,
 };
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
@@ -38,12 +39,12 @@ const MESSAGE_VERSION: u8 = 1;
 const GRANT_VERSION: u8 = 2;
 /// The version of a reply that is a result followed by its timings. It needs [`ProtocolVersion::V2`].
 const TIMED_RESULT_VERSION: u8 = 3;
-/// The version of a request that is followed by its [`Request::callers`]. It needs [`ProtocolVersion::V3`].
+/// The version of a request that is followed by a list of its callers. Only nodes of protocol 3 send it.
 const CALLERS_VERSION: u8 = 5;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
 pub(crate) const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
-/// How often a client's call starts again after another entity's code has cost it its JavaScript isolate.
+/// How often a client's call starts again after other code has ended its instance.
 const MAX_RESTART_COUNT: usize = 2;
 
 /// The start of a node's error for an operation that its release lacks. Released nodes send this exact text.
@@ -58,21 +59,15 @@ struct ForwardedRequest<R> {
     request: R,
 }
 
-fn encode_request(owner: &NodeId, request: &Request, cluster_version: ProtocolVersion) -> Bytes {
-    let forwarded = ForwardedRequest { owner: owner.clone(), request };
-    if request.callers.is_empty() || cluster_version < ProtocolVersion::V3 {
-        return encode_versioned(MESSAGE_VERSION, &forwarded);
-    }
-    encode_versioned(CALLERS_VERSION, &(forwarded, &request.callers))
+fn encode_request(owner: &NodeId, request: &Request) -> Bytes {
+    encode_versioned(MESSAGE_VERSION, &ForwardedRequest { owner: owner.clone(), request })
 }
 
 fn decode_request(payload: &[u8]) -> Result<ForwardedRequest<Request>, DecodeError> {
     if payload.first() != Some(&CALLERS_VERSION) {
         return decode_versioned(MESSAGE_VERSION, payload);
     }
-    let (mut forwarded, callers): (ForwardedRequest<Request>, _) =
-        decode_versioned(CALLERS_VERSION, payload)?;
-    forwarded.request.callers = callers;
+    let (forwarded, _callers): (_, Vec<(u64, u64)>) = decode_versioned(CALLERS_VERSION, payload)?;
     Ok(forwarded)
 }
 
@@ -318,8 +313,7 @@ impl CallRouter {
         let _credit = self.credits.acquire_credit(owner, request)?;
         request.sender_time_ms =
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
-        let cluster_version = self.context.network.accepted_peers().get_cluster_version();
-        let payload = encode_request(owner, request, cluster_version);
+        let payload = encode_request(owner, request);
         if payload.len() + cancellation::HEADER_BYTES > MAX_MESSAGE_BYTES {
             let message = format!(
                 "the request has {} bytes, and at most {MAX_MESSAGE_BYTES} can be forwarded to another host",
@@ -535,7 +529,7 @@ async fn execute_with_restarts(runtime: &Runtime, request: &Request, deadline: I
         match runtime.execute(attempt).await {
             Err(CallError {
                 code: ErrorCode::Unavailable, outcome: Outcome::NotApplied, message, ..
-            }) if message == ISOLATE_LOST_MESSAGE
+            }) if [ISOLATE_LOST_MESSAGE, ROLLBACK_RESET_MESSAGE].contains(&message.as_str())
                 && request.call_depth == 0
                 && restart_count < MAX_RESTART_COUNT => {}
             result => return result,
@@ -574,16 +568,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn callers_are_forwarded_only_in_an_upgraded_cluster() {
+    fn request_with_the_callers_of_protocol_3_is_decoded() {
         let owner: NodeId = serde_json::from_str(r#""node-1""#).unwrap();
-        let plain_request = create_sql_request("Ledger", "a", &serde_json::json!([]));
-        let mut request = plain_request.clone();
-        request.callers = serde_json::from_str(r#"[{"instance_id": 1, "call_id": 2}]"#).unwrap();
-        let payload = encode_request(&owner, &request, ProtocolVersion::V3);
+        let request = create_sql_request("Ledger", "a", &serde_json::json!([]));
+        let callers: &[(u64, u64)] = &[(u64::MAX, 2)];
+        let payload =
+            encode_versioned(CALLERS_VERSION, &(ForwardedRequest { owner, request: &request }, callers));
         assert_eq!(decode_request(&payload).unwrap().request, request);
-        let payload = encode_request(&owner, &request, ProtocolVersion::V2);
-        let forwarded: ForwardedRequest<Request> = decode_versioned(MESSAGE_VERSION, &payload).unwrap();
-        assert_eq!(forwarded.request, plain_request);
     }
 
     #[tokio::test]

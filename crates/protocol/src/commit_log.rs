@@ -47,6 +47,9 @@ pub trait CommitLog: Send + Sync + 'static {
         on_confirmed: ConfirmCallback,
     ) -> Result<Duration, AppendRefusal>;
 
+    /// Fails if backpressure or the lack of a quorum would now refuse an ordinary commit of `key`. It reserves nothing.
+    fn check_admission(&self, key: &EntityKey) -> Result<(), AppendRefusal>;
+
     /// The bytes of `key`'s records that are queued or in flight.
     fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64;
 

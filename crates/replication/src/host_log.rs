@@ -297,6 +297,12 @@ impl CommitLog for HostLog {
         result.inspect_err(count_refusal)
     }
 
+    fn check_admission(&self, key: &EntityKey) -> Result<(), AppendRefusal> {
+        let now = self.context.environment.get_monotonic_time();
+        let result = self.writer.lock().check_admission(now, key);
+        result.inspect_err(count_refusal)
+    }
+
     fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
         self.writer.lock().get_unconfirmed_bytes(key)
     }

@@ -12,15 +12,12 @@ use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::web_socket::WebSocketSender;
-use crate::{
-    CallError, CallOrder, Caller, Operation, OperationId, OperationOutput, WebSocketEvent, WebSocketId,
-};
+use crate::{CallError, CallOrder, Operation, OperationId, OperationOutput, WebSocketEvent, WebSocketId};
 
 pub(crate) struct RequestJob {
     pub operation: Operation,
     pub idempotency_key: Option<String>,
     pub call_depth: u32,
-    pub callers: Box<[Caller]>,
     /// Whether an outdated instance may be waiting for this call, or for a later one from the same entity.
     pub may_be_awaited: bool,
     pub responder: Responder,

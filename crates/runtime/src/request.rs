@@ -57,14 +57,6 @@ impl Operation {
     }
 }
 
-/// A call whose code has sent an entity call.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Caller {
-    /// See `Activity::caller_id`.
-    pub(crate) instance_id: u64,
-    pub(crate) call_id: u64,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub struct Request {
@@ -80,9 +72,6 @@ pub struct Request {
     pub sender_time_ms: Option<u64>,
     /// The number of entity calls between a client and this request.
     pub call_depth: u32,
-    /// The calls that may be waiting for this request, outermost first. A node forwards them beside the request.
-    #[serde(skip)]
-    pub callers: Box<[Caller]>,
     /// Identifies the connection or the node that the request came from. Clients take turns at a busy host.
     #[serde(skip)]
     pub client_id: u64,
@@ -98,7 +87,6 @@ impl Request {
             is_quorum_read: false,
             sender_time_ms: None,
             call_depth: 0,
-            callers: Box::default(),
             client_id: 0,
         }
     }

@@ -172,7 +172,6 @@ impl Runtime {
             is_quorum_read,
             sender_time_ms,
             call_depth,
-            callers,
             client_id,
         } = request;
         let submission = Submission {
@@ -203,7 +202,6 @@ impl Runtime {
                     operation,
                     idempotency_key,
                     call_depth,
-                    callers,
                     may_be_awaited: false,
                     responder,
                 })

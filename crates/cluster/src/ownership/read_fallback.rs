@@ -158,6 +158,10 @@ impl CommitLog for ReleasedLog {
         Err(LogEnded.into())
     }
 
+    fn check_admission(&self, _: &EntityKey) -> Result<(), AppendRefusal> {
+        Err(LogEnded.into())
+    }
+
     fn get_unconfirmed_bytes(&self, _: &EntityKey) -> u64 {
         0
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use super::member::Member;
 use super::{LogWriter, State};
-use crate::{AppendRefusal, LogEnded, LogRecord, Mutation};
+use crate::{AppendRefusal, EntityKey, LogEnded, LogRecord, Mutation};
 
 const MAX_SHARE_OF_FREE_SPACE: u64 = 2;
 /// A full relay outside the quorum reduces the credit to this fraction of the quorum's credit, and not to zero.
@@ -21,6 +21,8 @@ const MAX_THROTTLE_DELAY_MS: u64 = 500;
 const MIN_RELAY_COMMIT_LIMIT_BYTES: u64 = 64 << 10;
 /// A third of the default request timeout. The rest is for the commit's own fragments, and for errors of the estimate.
 const MAX_QUEUE_SECONDS: u64 = 10;
+/// The size that `check_admission` assumes. With a smaller one, it would admit the commit that reaches the limit.
+const ORDINARY_COMMIT_BYTES: u64 = 16 << 10;
 
 impl<T> LogWriter<T> {
     /// Reserves `record`'s bytes and queues it. `token` is completed once the record and every earlier batch are on
@@ -43,7 +45,7 @@ impl<T> LogWriter<T> {
         if !self.membership.get_quorum_value(Member::is_responsive) {
             return Err(AppendRefusal::NoQuorum);
         }
-        let share_bytes = MAX_SHARE_OF_FREE_SPACE * self.get_free_bytes(now).saturating_sub(commit_bytes);
+        let share_bytes = self.compute_share_bytes(now, commit_bytes);
         let held_bytes = self.queue.get_unarchived_bytes(&record.key);
         let entity_bytes = held_bytes.total + commit_bytes;
         if entity_bytes > share_bytes && !Mutation::R12AdmitEverything.is_active() {
@@ -73,6 +75,24 @@ impl<T> LogWriter<T> {
             self.get_batch_budget().total,
         );
         Ok(compute_throttle_delay(throttled_bytes, share_bytes))
+    }
+
+    /// See [`crate::CommitLog::check_admission`].
+    pub fn check_admission(&mut self, now: Duration, key: &EntityKey) -> Result<(), AppendRefusal> {
+        if !self.membership.get_quorum_value(Member::is_responsive) {
+            return Err(AppendRefusal::NoQuorum);
+        }
+        let entity_bytes = self.queue.get_unarchived_bytes(key).total + ORDINARY_COMMIT_BYTES;
+        if entity_bytes > self.compute_share_bytes(now, ORDINARY_COMMIT_BYTES) {
+            self.archiver.has_refused_commit = true;
+            return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
+        }
+        Ok(())
+    }
+
+    /// The most unarchived bytes that one entity may hold with a new commit of `commit_bytes`.
+    fn compute_share_bytes(&self, now: Duration, commit_bytes: u64) -> u64 {
+        MAX_SHARE_OF_FREE_SPACE * self.get_free_bytes(now).saturating_sub(commit_bytes)
     }
 
     pub(super) fn get_unarchived_bytes(&self) -> u64 {

@@ -133,6 +133,13 @@ impl CommitLog for MemoryLog {
         })
     }
 
+    fn check_admission(&self, _: &EntityKey) -> Result<(), AppendRefusal> {
+        let refusal = self.state.lock().refusal.clone();
+        refusal
+            .filter(|refusal| matches!(refusal, AppendRefusal::Backlog { .. } | AppendRefusal::NoQuorum))
+            .map_or(Ok(()), Err)
+    }
+
     fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
         let state = self.state.lock();
         let records = state.unconfirmed.iter().filter_map(|(record, _)| record.as_ref());

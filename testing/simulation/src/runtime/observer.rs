@@ -130,6 +130,10 @@ impl CommitLog for ObservedLog {
         self.log.log_id()
     }
 
+    fn check_admission(&self, key: &EntityKey) -> Result<(), AppendRefusal> {
+        self.log.check_admission(key)
+    }
+
     fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
         self.log.get_unconfirmed_bytes(key)
     }

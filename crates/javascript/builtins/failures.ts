@@ -1,0 +1,82 @@
+// Decides what the failures of a turn roll back (X2), and which instances end with them (X3, X4).
+//
+// docs/transactions.md states the rules.
+
+import { endCallInstances, takeSpareInstance } from "./call-instances.ts";
+import { attributeWrites, currentTurnId, type Handler, turnHandlers } from "./context.ts";
+import { cancelCall, failCausingCalls, newHandler, queueFailure, type TurnFailures } from "./handler.ts";
+import { host } from "./host.ts";
+import type { Session } from "./session.ts";
+import { undoChanges } from "./undo-log.ts";
+
+/** A handler may have changed a shared field for a write that has then thrown. */
+function hasFailedAfterFailedWrite(handler: Handler, { responses }: TurnFailures): boolean {
+  const { failedWriteTurnId } = handler;
+  return failedWriteTurnId === currentTurnId || (failedWriteTurnId !== undefined && responses.has(handler));
+}
+
+/** In the turn that ran the constructor, the constructor's writes count as those of the event's handler. */
+function needsRollback(session: Session, failures: TurnFailures, hasRunConstructor: boolean): boolean {
+  const { isDurableObject, hasInstancePerCall } = session.entityClass;
+  if (failures.mustRollBack) return true;
+  if (isDurableObject) return false;
+  if (attributeWrites() > 0 && hasRunConstructor) return true;
+  for (const cause of failures.causes.keys()) {
+    if (cause.readOnlyCallId !== undefined) continue;
+    if (cause.firstWriteIndex !== undefined) return true;
+    if (!hasInstancePerCall && hasFailedAfterFailedWrite(cause, failures)) return true;
+  }
+  return false;
+}
+
+/** Follows an implicit rollback, which no instance that has run in the turn outlives. */
+export function endRolledBackTurn(session: Session, failures: TurnFailures): void {
+  undoChanges(0, false);
+  failCausingCalls(failures);
+  for (const handler of failures.responses.keys()) queueFailure(handler, failures, true);
+  takeSpareInstance(session, newHandler);
+  if (!session.entityClass.hasInstancePerCall || !endCallInstances(session, turnHandlers))
+    return host.resetAfterRollback();
+  for (const handler of turnHandlers) if (!failures.responses.has(handler)) cancelCall(handler);
+  host.keepInstance();
+}
+
+/** Ends each failed call's own instance, unless that has other work. */
+function endIdleCallInstances(session: Session, failures: TurnFailures): void {
+  const idleHandlers = new Set(failures.responses.keys());
+  for (const { context } of session.operations?.values() ?? []) idleHandlers.delete(context.handler);
+  const { runningSections = [], waitingSections = [] } = session.gate ?? {};
+  for (const { handler } of [...runningSections, ...waitingSections]) idleHandlers.delete(handler);
+  takeSpareInstance(session, newHandler);
+  endCallInstances(session, idleHandlers);
+  for (const handler of failures.responses.keys()) queueFailure(handler, failures, idleHandlers.has(handler));
+}
+
+/** Follows failures that roll nothing back. An `Entity` instance without other work ends, for the outcome `not_applied`. */
+function endFailedTurn(session: Session, failures: TurnFailures): void {
+  const { entityClass, unansweredCallCount, operations, gate } = session;
+  // This ends the write transaction that a failed statement has opened, unless it may hold a running call's step.
+  if (
+    !entityClass.isDurableObject &&
+    attributeWrites() === 0 &&
+    turnHandlers.every((handler) => !handler.nestedSteps || failures.responses.has(handler))
+  )
+    host.rollBackFailedWrites();
+  if (failures.responses.size === 0) return;
+  if (entityClass.hasInstancePerCall) return endIdleCallInstances(session, failures);
+  const isIdle = unansweredCallCount === 0 && !operations?.size && gate === undefined;
+  const endsInstance = isIdle && !entityClass.isDurableObject;
+  if (endsInstance) host.endInstance();
+  for (const handler of failures.responses.keys()) queueFailure(handler, failures, endsInstance);
+}
+
+/** Queues the error responses, and returns whether the turn is rolled back. */
+export function applyFailures(session: Session, failures: TurnFailures, hasRunConstructor: boolean): boolean {
+  if (!needsRollback(session, failures, hasRunConstructor)) {
+    endFailedTurn(session, failures);
+    return false;
+  }
+  host.rollBack();
+  endRolledBackTurn(session, failures);
+  return true;
+}

@@ -1,0 +1,133 @@
+//! The end of a turn's transaction: its commit, and the release of its outputs to the output gate.
+
+use std::sync::atomic::Ordering;
+
+use pindb_protocol::Sequence;
+
+use super::operations::Effect;
+use super::{ActiveTurn, claim_call};
+use crate::durable::RESUME_MARKER;
+use crate::gate::Output;
+use crate::idempotency::{Progress, finish_erasure};
+use crate::read_only::InstanceAccess;
+use crate::{CallError, EntityError};
+
+impl ActiveTurn<'_> {
+    /// Whether the open transaction sends anything that can have an effect outside the entity.
+    fn has_external_effects(&self) -> bool {
+        self.effects.iter().any(|effect| matches!(effect, Effect::Operation(..) | Effect::WebSocketFrame(..)))
+    }
+
+    /// Whether the open transaction has external effects, or changes the state of a WebSocket.
+    pub(super) fn has_outputs(&self) -> bool {
+        self.has_external_effects() || self.web_sockets.has_changes()
+    }
+
+    /// Commits, and sends the transaction's effects to the output gate. Returns the sequence for its responses.
+    pub(super) fn end_transaction(&mut self) -> Result<Sequence, CallError> {
+        if !self.savepoints.is_empty() {
+            return Err(EntityError::new("a transaction cannot commit while a nested one is open").into());
+        }
+        if !self.activity.access.can_commit() && self.withhold_changes() {
+            self.send_effects();
+            return Ok(self.store.get_sequence());
+        }
+        // A constructor is exempt from `check_effect`, and a former owner could not commit the record of its effect.
+        if self.store.slot.partition.is_read_only.load(Ordering::Relaxed) && self.has_external_effects() {
+            return Err(CallError::not_owner());
+        }
+        if let Some(call_id) = self.new_call_id
+            && self.activity.calls.get(&call_id).is_some_and(|call| call.has_other_effect.is_none())
+        {
+            self.store_durable_call(call_id)?;
+        }
+        self.store.transaction.must_store_results =
+            self.activity.has_unstored_work && !self.store.stored.exists() && self.has_external_effects();
+        let has_started_calls =
+            !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls()?;
+        let has_alarm_change = self.store.transaction.alarm_change.is_some();
+        let has_hidden_alarm_change = self.update_resume_marker()?;
+        let new_call =
+            self.new_call_id.and_then(|call_id| self.activity.calls.get(&call_id)).map(Box::as_ref);
+        if self.has_outputs() {
+            claim_call(new_call)?;
+        }
+        self.store.commit(|| claim_call(new_call))?;
+        assert!(
+            self.store.has_committed || !has_started_calls,
+            "an inserted row did not change the database"
+        );
+        if has_hidden_alarm_change {
+            self.store.slot.partition.alarms.schedule(&self.store.slot.key, Some(RESUME_MARKER));
+        }
+        if has_alarm_change && let Some(alarm) = &mut self.activity.running_alarm {
+            alarm.is_superseded = true;
+        }
+        self.activity.effect_count += u64::from(self.store.has_committed || self.has_outputs());
+        self.web_sockets.commit();
+        let sequence = self.store.get_sequence();
+        self.erase_older_results();
+        self.send_effects();
+        Ok(sequence)
+    }
+
+    /// Keeps the effects of an instance that a read-only call has constructed from leaving it. Returns whether the
+    /// transaction has changes, and so must stay open.
+    fn withhold_changes(&mut self) -> bool {
+        if self.has_outputs() {
+            self.effects.retain(|effect| !matches!(effect, Effect::WebSocketFrame(..)));
+            self.web_sockets.roll_back(0);
+            self.activity.access.record_withheld_effect();
+        }
+        if self.store.has_changes() {
+            self.activity.access = InstanceAccess::Uncommitted(None);
+        }
+        self.store.has_changes()
+    }
+
+    fn send_effects(&mut self) {
+        for effect in self.effects.drain(..) {
+            match effect {
+                Effect::Operation(_, task) | Effect::ReadOnlyOperation(_, task) | Effect::Sync(_, task) => {
+                    self.store.send_output(Output::Task(task))
+                }
+                Effect::WebSocketFrame(socket_id, frame) => {
+                    if let Some(frame) = self.web_sockets.sockets.prepare_frame(socket_id, frame) {
+                        self.store.send_output(Output::WebSocketFrame(frame));
+                    }
+                }
+            }
+        }
+    }
+
+    /// Precedes the transaction's outputs, so that the response to `deleteAll()` waits for these commits too.
+    fn erase_older_results(&mut self) {
+        if !self.store.has_committed || !self.store.stored.may_have_pending_erasure {
+            return;
+        }
+        if let Err(error) = finish_erasure(&mut self.store) {
+            let (entity, error) = (&self.store.slot.key, self.store.abort(error));
+            tracing::warn!(%entity, %error, "the erasure of stored results continues after the next commit");
+        }
+        self.store.has_committed = true;
+    }
+
+    /// Records the idempotency keys of the unanswered calls for which this transaction is the first effect, so
+    /// that a retry after a failover does not repeat it. Returns whether there were any.
+    fn record_started_calls(&mut self) -> Result<bool, CallError> {
+        let has_outputs = self.has_outputs();
+        let mut calls = (self.activity.calls.values_mut().rev())
+            .take_while(|call| call.initial_effect_count == self.activity.effect_count)
+            .filter(|call| call.has_other_effect.is_none() && call.durable_run.is_none())
+            .filter_map(|call| Some((call.fingerprint?, call)))
+            .peekable();
+        if calls.peek().is_none() || (!has_outputs && !self.store.has_changes()) {
+            return Ok(false);
+        }
+        for (fingerprint, call) in calls {
+            fingerprint.insert_row(&mut self.store, Progress::Started)?;
+            call.postpone_moves(self.store.slot);
+        }
+        Ok(true)
+    }
+}
