@@ -10,7 +10,7 @@ use pindb_runtime::{Application, ClassDefinition, Entity, EntityError};
 use crate::isolate::{Isolate, Program};
 use crate::nesting::run_on_parser_stack;
 use crate::pool::{Instance, IsolatePool};
-use crate::statelessness::{ClassDescription, find_shared_classes};
+use crate::statelessness::{ClassDescription, Classification, classify_classes};
 use crate::{Bundle, JavaScriptConfig};
 
 #[derive(Debug, thiserror::Error)]
@@ -65,9 +65,9 @@ fn evaluate_program(mut program: Program) -> Result<JavaScriptApplication, Entit
     let descriptions_json = Isolate::create(&program)?.0.describe_classes()?;
     program.modules.keeps_source_text = false;
     let descriptions: Vec<ClassDescription> = serde_json::from_str(&descriptions_json)?;
-    let mut shared_classes = find_shared_classes(&descriptions, &program.modules);
-    let names = descriptions.iter().map(|class| class.get_name().to_owned());
-    program.per_call_classes = names.filter(|name| !shared_classes.contains_key(name)).collect();
+    let Classification { per_call_classes, mut shared_classes } =
+        classify_classes(&descriptions, &program.modules);
+    program.per_call_classes = per_call_classes;
     let start_time = Instant::now();
     let (isolate, classes_json) = Isolate::create(&program)?;
     let startup_duration = start_time.elapsed();

@@ -73,18 +73,20 @@ pub(crate) struct Sharing {
     pub plain_step_location: Option<String>,
 }
 
-/// Returns the classes whose calls share an instance, by name. It must run on the parser's stack.
-pub(crate) fn find_shared_classes(
-    classes: &[ClassDescription],
-    modules: &ModuleTable,
-) -> BTreeMap<String, Sharing> {
-    let call_sites = CallSites::new(modules);
+#[derive(Default)]
+pub(crate) struct Classification {
+    /// Whether each is stateless. A class that declares `instancePerCall` need not be.
+    pub per_call_classes: BTreeMap<String, bool>,
+    pub shared_classes: BTreeMap<String, Sharing>,
+}
+
+/// It must run on the parser's stack.
+pub(crate) fn classify_classes(classes: &[ClassDescription], modules: &ModuleTable) -> Classification {
+    let (call_sites, mut classification) = (CallSites::new(modules), Classification::default());
     let is_in_an_entity_class = |site: &CallSite<'_>| classes.iter().any(|class| class.contains_site(site));
-    let find_sharing = |class: &ClassDescription| {
-        if class.declared_setting == Some(true) && !class.is_durable_object {
-            return None;
-        }
+    for class in classes {
         let analysis = analyze_chain(&class.chain, modules);
+        let is_stateless = analysis.reason.is_none();
         let find_accept_call = || {
             // Only `fetch` can connect a socket, so no other class gets one from a helper.
             let has_fetch =
@@ -94,25 +96,27 @@ pub(crate) fn find_shared_classes(
             Some(format!("it can call accept() ({})", site.location))
         };
         let reason = match class.declared_setting {
-            _ if class.is_durable_object => "it is a DurableObject".to_owned(),
-            Some(_) => "it declares instancePerCall = false".to_owned(),
-            None => analysis.reason.or_else(find_accept_call)?,
+            _ if class.is_durable_object => Some("it is a DurableObject".to_owned()),
+            Some(true) => None,
+            Some(false) => Some("it declares instancePerCall = false".to_owned()),
+            None => analysis.reason.or_else(find_accept_call),
+        };
+        let Some(reason) = reason else {
+            classification.per_call_classes.insert(class.name.clone(), is_stateless);
+            continue;
         };
         let steps = if class.has_durable_methods { call_sites.list_plain_steps() } else { &[] };
         let plain_step = steps.iter().find(|site| {
             class.contains_site(site)
                 || (analysis.passes_context && !site.is_in_package() && !is_in_an_entity_class(site))
         });
-        Some(Sharing { reason, plain_step_location: plain_step.map(|site| site.location.clone()) })
-    };
-    classes.iter().filter_map(|class| Some((class.name.clone(), find_sharing(class)?))).collect()
+        let plain_step_location = plain_step.map(|site| site.location.clone());
+        classification.shared_classes.insert(class.name.clone(), Sharing { reason, plain_step_location });
+    }
+    classification
 }
 
 impl ClassDescription {
-    pub fn get_name(&self) -> &str {
-        &self.name
-    }
-
     fn contains_site(&self, site: &CallSite<'_>) -> bool {
         let mut sources = self.chain.iter().flat_map(|link| {
             link.class.iter().chain(link.members.iter().flat_map(|member| &member.functions))
