@@ -96,6 +96,8 @@ define_catalog! {
     Counter pindb_host_dropped_databases_total: "Archived databases that were dropped from the cache.";
     Counter pindb_host_failed_instances_total: "Instances that were dropped after an application error or an exceeded limit.";
     Gauge pindb_host_quarantined_entities: "Quarantined entities in the whole cluster, as this host knows them.";
+    Gauge pindb_host_purge_lag_seconds: "How long the most overdue unfinished purge of deleted rows' remnants has been due.";
+    Counter pindb_host_purges_total: "Purges of deleted rows' remnants that this host has completed.";
     Counter pindb_host_quorum_reads_total: "Reads that were confirmed by the relays instead of the lease.";
     Counter pindb_host_refused_requests_total: "Requests that were refused because a queue was full or too slow.";
     Counter pindb_host_replayed_requests_total: "Retries that were answered from their idempotency key.";

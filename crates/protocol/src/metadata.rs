@@ -16,6 +16,10 @@ use serde::{Deserialize, Serialize};
 use self::format_1::Format1Metadata;
 use crate::{EntityKey, ProtocolVersion, Sequence};
 
+/// An owner starts a purge within the retention window divided by this after the commit that needs it. The archive
+/// compacts a changed partition that much before its oldest layer is a window old, so that a purge delays no erasure.
+pub const PURGES_PER_RETENTION_WINDOW: u32 = 8;
+
 bitflags::bitflags! {
     /// Properties of an entity after a commit. A decoder rejects a bit that is not listed here.
     #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -30,10 +34,13 @@ bitflags::bitflags! {
         const HAS_STAGED_PAGES = 1 << 3;
         /// All pages belong to an unfinished import, restore or fork to a name that has no database.
         const HAS_ONLY_STAGED_PAGES = 1 << 4;
-        /// The pages may hold remnants of deleted data. Format 1 has no such field, so it is set in every decoded
-        /// value of that format that has pages.
+        /// Full-text indexes or index samples may hold data of deleted rows.
         const NEEDS_PURGE = 1 << 5;
+        /// Another build of SQLite has written pages, so any of them may hold data of deleted rows.
+        const NEEDS_FULL_PURGE = 1 << 6;
 
+        /// Format 1 has no such field, so both are set in every decoded value of that format that has pages.
+        const PURGE = Self::NEEDS_PURGE.bits() | Self::NEEDS_FULL_PURGE.bits();
         const STAGING = Self::HAS_STAGED_PAGES.bits() | Self::HAS_ONLY_STAGED_PAGES.bits();
     }
 }

@@ -16,6 +16,7 @@ use crate::host::Host;
 use crate::idempotency::store_keys_of_deleted_entities;
 use crate::job::Job;
 use crate::partition::Partition;
+use crate::purge::MAX_CONCURRENT_PURGES;
 use crate::slot::Slot;
 use crate::state::{EntityState, ExclusiveWork};
 use crate::store::StoredEntity;
@@ -46,11 +47,17 @@ pub(crate) struct BackgroundActivation {
     installs: Arc<Semaphore>,
     /// Large databases whose remaining pages are being fetched.
     page_ins: Semaphore,
+    /// Entities whose purge is running.
+    pub purges: Arc<Semaphore>,
 }
 
 impl Default for BackgroundActivation {
     fn default() -> Self {
-        Self { installs: Arc::new(Semaphore::new(256)), page_ins: Semaphore::new(2) }
+        Self {
+            installs: Arc::new(Semaphore::new(256)),
+            page_ins: Semaphore::new(2),
+            purges: Arc::new(Semaphore::new(MAX_CONCURRENT_PURGES)),
+        }
     }
 }
 

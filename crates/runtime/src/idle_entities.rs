@@ -181,14 +181,15 @@ impl EntityState {
     }
 
     /// Whether there is a database that no work needs and whose latest commit the archive has. A damaged one does not wait
-    /// for its snapshots, since it takes no writes until it is dropped.
+    /// for its snapshots or its purge, since it takes no writes until it is dropped.
     fn can_drop_database(&self, slot: &Slot) -> bool {
         let Some(stored) = &self.stored else { return false };
         let archived_sequence =
             slot.partition.owned.source.get_metadata(&slot.key).unwrap_or_default().sequence;
-        let is_needed_by_snapshot = stored.database.has_snapshots() && !stored.database.is_damaged();
+        let is_being_read = (stored.database.has_snapshots() || stored.database.has_page_sweep())
+            && !stored.database.is_damaged();
         archived_sequence == stored.metadata.sequence
-            && !is_needed_by_snapshot
+            && !is_being_read
             && self.is_idle()
             && slot.is_key_store_archived()
     }

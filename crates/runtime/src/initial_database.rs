@@ -67,6 +67,7 @@ impl InitialDatabase {
     pub fn build_first_commit(&self, change: Option<PreparedCommit>) -> PreparedCommit {
         let Some(change) = change else { return self.image.commit.clone() };
         let deltas = merge_deltas([&self.image.commit.deltas[..], &change.deltas[..]], change.page_count);
-        PreparedCommit { deltas: deltas.expect("storage produces valid deltas"), ..change }
+        let flags = self.image.commit.flags | change.flags;
+        PreparedCommit { deltas: deltas.expect("storage produces valid deltas"), flags, ..change }
     }
 }

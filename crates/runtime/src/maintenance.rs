@@ -61,6 +61,7 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
         entity_count += partition.table.lock().slots.len();
     }
     host.metrics.cached_entities.set(entity_count as f64);
+    host.metrics.purge_lag_seconds.set(crate::purge::measure_lag(&partitions).as_secs_f64());
     host.handlers.remove_unused_handlers();
 }
 

@@ -19,6 +19,7 @@ use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::drain::Drain;
 use crate::host::Host;
 use crate::idempotency::{compute_key_store_base_sequence, store_read_results};
+use crate::purge::PurgeQueue;
 use crate::retained_databases::RetainedSlots;
 use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
@@ -43,6 +44,7 @@ pub(crate) struct Partition {
     pub owned: OwnedPartition,
     pub table: Mutex<EntityTable>,
     pub alarms: AlarmQueue,
+    pub purges: PurgeQueue,
     pub incoming_streams: IncomingStreams,
     pub outgoing_streams: OutgoingStreams,
     pub restore_permits: Semaphore,
@@ -80,6 +82,7 @@ impl Partition {
             owned,
             table: Mutex::new(EntityTable { slots, called_slots: Vec::new(), new_slots: Vec::new() }),
             alarms: AlarmQueue::default(),
+            purges: PurgeQueue::default(),
             incoming_streams: IncomingStreams::default(),
             outgoing_streams: OutgoingStreams::default(),
             restore_permits: Semaphore::new(MAX_RESTORES_DURING_PREFETCH),

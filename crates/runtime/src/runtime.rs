@@ -79,7 +79,6 @@ impl Runtime {
             cache_bytes: config.get_cache_mib() << 20,
             spill_bytes: config.get_spill_mib() << 20,
             max_database_bytes: config.max_database_mib << 20,
-            max_log_commit_bytes: config.max_log_commit_bytes,
             wall_clock: Arc::new(move || clock.get_wall_time_ms()),
             ..Default::default()
         };
@@ -313,6 +312,7 @@ impl PartitionHost for Runtime {
         let partition = Partition::new(self.host.clone(), owned);
         alarms::start_alarms(&partition);
         partition.tasks.spawn(activation::prefetch_partition(partition.clone()));
+        partition.tasks.spawn(crate::purge::run_purges(partition.clone()));
         self.partitions.write().insert(partition_id, partition);
     }
 

@@ -9,15 +9,12 @@ use libsqlite3_sys::sqlite3;
 /// Its rollback journal does not outlast the process, and supplies the content of each page whose number it is given.
 pub const SQLITE_IOCAP_PRIVATE: c_int = 0x4000_0000;
 
-/// When FTS5 erases the terms of deleted rows in place.
-#[repr(C)]
-pub enum InPlaceErasure {
-    None = 0,
-    /// At its next flush.
-    Immediate = 1,
-    /// The flush writes delete markers and passes each to `marker_hook`, for a later command `pindb-erase`.
-    Deferred = 2,
-}
+/// A statement has deleted or updated a row of a full-text table, even if it was rolled back since.
+pub const FULL_TEXT_DELETED_ROW: c_int = 1;
+/// After a command `pindb-purge-start` or `pindb-purge-step`: the index needs a further `pindb-purge-step`.
+pub const FULL_TEXT_PURGE_CONTINUES: c_int = 2;
+/// After such a command of FTS5: it has removed terms without beginning a merge, so `pindb-purge-start` must follow.
+pub const FULL_TEXT_PURGE_RESTARTS: c_int = 4;
 
 unsafe extern "C" {
     /// Has the effect of `BEGIN`.
@@ -32,27 +29,8 @@ unsafe extern "C" {
     /// Whether the open transaction has changed the connection's parsed schema, even in a statement that failed.
     pub fn sqlite3_has_schema_change(connection: *mut sqlite3) -> c_int;
 
-    /// Makes SQLite call `hook` for each row that is deleted from a full-text table or updated in it, unless the table
-    /// sets FTS5's option `secure-delete`. `root_page` is that of the shadow table with the index's leaves. The result
-    /// applies to all deletions that FTS5 has not flushed. It must be `None` if `index_bytes` is 0, which means that the
-    /// index cannot erase in place.
-    pub fn sqlite3_full_text_delete_hook(
-        connection: *mut sqlite3,
-        hook: unsafe extern "C" fn(
-            context: *mut c_void,
-            root_page: u32,
-            term_count: u64,
-            index_bytes: u64,
-        ) -> InPlaceErasure,
-        marker_hook: unsafe extern "C" fn(
-            context: *mut c_void,
-            root_page: u32,
-            term: *const u8,
-            term_bytes: c_int,
-            row_id: i64,
-        ),
-        context: *mut c_void,
-    );
+    /// Returns and clears the connection's `FULL_TEXT_*` bits.
+    pub fn sqlite3_take_full_text_events(connection: *mut sqlite3) -> c_int;
 
     /// Passes `context`, and the rowid and blob of the last row up to `max_row_id`, to `reader`. A transaction must be
     /// open, and `table` must consist of an `INTEGER PRIMARY KEY` and a blob, with no index.

@@ -21,8 +21,6 @@ pub struct StorageConfig {
     pub max_database_bytes: u64,
     /// The limit on the encoded page deltas of one commit.
     pub max_commit_bytes: u64,
-    /// The largest commit that the log accepts. Only the erasure of full-text terms observes it.
-    pub max_log_commit_bytes: u64,
     /// The heap memory that SQLite may allocate for one statement.
     pub max_statement_memory_bytes: u64,
     /// The number of SQLite connections that stay open between sessions. 0 disables connection reuse.
@@ -36,10 +34,6 @@ impl StorageConfig {
     pub(crate) fn get_export_limit_bytes(&self) -> u64 {
         self.max_database_bytes.saturating_add((self.max_database_bytes / 8).max(64 << 20))
     }
-
-    pub(crate) fn get_effective_commit_limit_bytes(&self) -> u64 {
-        self.max_commit_bytes.min(self.max_log_commit_bytes)
-    }
 }
 
 impl Default for StorageConfig {
@@ -51,7 +45,6 @@ impl Default for StorageConfig {
             disk_reserve_bytes: 1 << 30,
             max_database_bytes: 10 << 30,
             max_commit_bytes: 128 << 20,
-            max_log_commit_bytes: u64::MAX,
             max_statement_memory_bytes: 384 << 20,
             max_idle_connections: 128,
             wall_clock: Arc::new(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64),

@@ -10,16 +10,17 @@ use futures::executor::block_on;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::{Mutex, MutexGuard};
-use pindb_protocol::page_delta::Page;
-use pindb_protocol::{PageSource, RestoredEntity, RestoredPages};
+use pindb_protocol::page_delta::{Page, iterate_deltas};
+use pindb_protocol::{CommitFlags, PageSource, RestoredEntity, RestoredPages};
 
 use crate::cache::{Cache, Origin, PageTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
 use crate::layout::Layout;
+use crate::purge::ChangedPages;
 use crate::schema_key::SchemaKey;
 use crate::snapshot::PreservedPages;
 use crate::sqlite::ChangeCounters;
-use crate::transaction::{StagedCommit, StagedPages};
+use crate::transaction::{PreparedCommit, StagedCommit, StagedPages};
 
 /// The number of object store requests that `page_in` keeps in flight for an idle database.
 const MIN_PAGE_IN_CONCURRENCY: usize = 4;
@@ -66,6 +67,10 @@ pub(crate) struct DatabaseState {
     pub schema_key: Option<SchemaKey>,
     pub counters: ChangeCounters,
     pub snapshots: Vec<Weak<PreservedPages>>,
+    /// The `CommitFlags::PURGE` that another database gets if this one replaces it.
+    pub purge_flags: CommitFlags,
+    /// Belongs to the purge that is sweeping the pages, if there is one.
+    changed_pages: Weak<ChangedPages>,
 }
 
 impl Database {
@@ -74,10 +79,12 @@ impl Database {
         source: Option<Arc<dyn PageSource>>,
         page_count: u32,
         checksum: u64,
+        purge_flags: CommitFlags,
     ) -> Self {
         static NEXT_ID: AtomicU64 = AtomicU64::new(0);
         let id = NEXT_ID.fetch_add(1, Ordering::Relaxed);
-        let state = Mutex::new(DatabaseState { page_count, checksum, ..DatabaseState::default() });
+        let state =
+            Mutex::new(DatabaseState { page_count, checksum, purge_flags, ..DatabaseState::default() });
         Self(Arc::new(SharedDatabase {
             id,
             pages,
@@ -104,7 +111,13 @@ impl Database {
                 None
             }
         };
-        Ok(Self::new(pages, source, metadata.page_count, metadata.checksum))
+        Ok(Self::new(
+            pages,
+            source,
+            metadata.page_count,
+            metadata.checksum,
+            metadata.flags & CommitFlags::PURGE,
+        ))
     }
 
     /// The size of the SQLite file. Before the first session after a restore or replacement, an upper bound.
@@ -144,6 +157,29 @@ impl Database {
     /// Whether a `Snapshot` exists. It can fail if the entity is restored again and written through another handle.
     pub fn has_snapshots(&self) -> bool {
         !self.list_snapshots().is_empty()
+    }
+
+    /// Whether a `Purge` is sweeping the pages. It starts again if the entity is restored.
+    pub fn has_page_sweep(&self) -> bool {
+        self.lock_state().changed_pages.strong_count() > 0
+    }
+
+    /// Makes later commits add their pages to `changed_pages`, and returns whether earlier ones have done so.
+    pub(crate) fn watch_changed_pages(&self, changed_pages: &Arc<ChangedPages>) -> bool {
+        let watcher = Arc::downgrade(changed_pages);
+        std::mem::replace(&mut self.lock_state().changed_pages, watcher.clone()).ptr_eq(&watcher)
+    }
+
+    /// A commit that is then discarded costs a purge only a little needless work.
+    pub(crate) fn record_prepared_commit(&self, commit: &PreparedCommit) {
+        let mut state = self.lock_state();
+        state.purge_flags |= commit.flags & CommitFlags::PURGE;
+        if let Some(changed_pages) = state.changed_pages.upgrade() {
+            drop(state);
+            let deltas = iterate_deltas(&commit.deltas);
+            (changed_pages.lock())
+                .extend(deltas.map(|delta| delta.expect("the commit's own deltas are valid").page_index));
+        }
     }
 
     /// Fails every `Snapshot`, because the entity has been deleted or replaced.

@@ -4,6 +4,7 @@
 //! connection. SQLite's writes stay pending until [`Session::publish`], so that a commit which the log
 //! refuses can still be discarded.
 
+mod btree;
 mod cache;
 mod config;
 mod database;
@@ -12,6 +13,7 @@ mod export;
 mod import;
 mod layout;
 mod pending_pages;
+mod purge;
 mod replacement;
 mod schema_key;
 mod session;
@@ -26,6 +28,7 @@ pub use database::Database;
 pub use error::StorageError;
 pub use export::{Export, PendingExport};
 pub use import::Import;
+pub use purge::Purge;
 pub use replacement::count_staging_commits;
 pub use session::{ConnectionState, Session};
 pub use snapshot::Snapshot;

@@ -159,7 +159,8 @@ impl Replacement {
             (copied_end + 1, writer.write_staging_marker(copied_end, &marker, other_checksum)?)
         };
         let flags = match self.old_layout.file_page_count {
-            _ if is_complete => CommitFlags::empty(),
+            _ if is_complete && page_count == 0 => CommitFlags::empty(),
+            _ if is_complete => self.source.database.lock_state().purge_flags,
             0 => CommitFlags::HAS_ONLY_STAGED_PAGES,
             _ => CommitFlags::HAS_STAGED_PAGES,
         };

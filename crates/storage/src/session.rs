@@ -21,7 +21,7 @@ use crate::sqlite::{
     is_bare_pragma, split_first_statement,
 };
 use crate::transaction::{StagedCommit, Transaction};
-use crate::{Database, PreparedCommit, Snapshot, SqlPermissions, Statement, Storage};
+use crate::{Database, PreparedCommit, Purge, Snapshot, SqlPermissions, Statement, Storage};
 
 /// Exclusive access to one database. It is cheap to open, and holds a connection until it is dropped.
 ///
@@ -396,6 +396,19 @@ impl Session {
         Ok(self.hold_commit(Some(Transaction::new(self.database.clone(), layout, checksum).stage_cleanup()?)))
     }
 
+    /// Prepares the next step of `purge`, or the same one again until [`Purge::advance`]. `None` means that the step
+    /// changes no page. Between two steps, any other session may use the database.
+    pub fn prepare_purge_step(&self, purge: &mut Purge) -> Result<Option<PreparedCommit>> {
+        self.check_idle()?;
+        self.replacement.take();
+        // The connection's cached pages would be outdated, and publishing would confirm them.
+        if let Some(connection) = self.connection.take() {
+            self.storage.0.pool.put(connection);
+        }
+        self.initial_checksum.set(self.database.lock_state().checksum);
+        Ok(self.hold_commit(purge.stage_step(&self.database)?))
+    }
+
     /// Whether the latest commit from `prepare_replacement` is the one that switches to the new content.
     pub fn is_last_replacement_commit(&self) -> bool {
         self.replacement.borrow().as_ref().is_some_and(|replacement| replacement.is_last_commit())
@@ -403,6 +416,7 @@ impl Session {
 
     fn hold_commit(&self, commit: Option<(PreparedCommit, StagedCommit)>) -> Option<PreparedCommit> {
         let (prepared, staged) = commit?;
+        self.database.record_prepared_commit(&prepared);
         self.staged_commit.replace(Some(staged));
         Some(prepared)
     }

@@ -4,7 +4,7 @@ use std::hash::RandomState;
 use std::io;
 use std::sync::Arc;
 
-use pindb_protocol::RestoredEntity;
+use pindb_protocol::{CommitFlags, RestoredEntity};
 
 use crate::cache::{Cache, PageTable};
 use crate::error::Result;
@@ -37,7 +37,7 @@ impl Storage {
     }
 
     pub fn create_empty(&self) -> Database {
-        Database::new(PageTable::new(&self.0.cache), None, 0, 0)
+        Database::new(PageTable::new(&self.0.cache), None, 0, 0, CommitFlags::empty())
     }
 
     /// Takes a restored database into the cache. This writes to the spill files when memory is short.

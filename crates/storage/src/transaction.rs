@@ -4,16 +4,16 @@
 //! the committed pages in place. If a write does not fit that pattern, the deltas so far become pending pages.
 
 mod encoder;
-mod headroom;
+
+use std::sync::Arc;
 
 use bytes::Bytes;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum, iterate_deltas};
 use pindb_protocol::{CommitFlags, PAGE_BYTES};
 
 use self::encoder::CommitEncoder;
-use self::headroom::DeltaEstimate;
 use crate::Database;
-use crate::cache::{PinnedTable, convert_to_bytes};
+use crate::cache::{Cache, PinnedTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
 use crate::layout::{Layout, write_empty_head};
 use crate::pending_pages::{MAX_SMALL_PAGES, PendingPages};
@@ -52,23 +52,35 @@ pub(crate) struct Transaction {
     layout: Layout,
     committed_checksum: u64,
     pending: PendingPages,
-    delta_estimate: DeltaEstimate,
     /// Present while SQLite writes a small commit. `pending` is then empty.
     small_commit: Option<(CommitEncoder, PinnedTable)>,
     file_page_count: u32,
+    size_limit_bytes: u64,
+    /// Whether the commit gets `CommitFlags::NEEDS_PURGE`.
+    pub needs_purge: bool,
 }
 
 impl Transaction {
     pub fn new(database: Database, layout: Layout, committed_checksum: u64) -> Self {
         Self {
+            size_limit_bytes: database.get_size_limit_bytes(),
+            needs_purge: false,
             database,
             layout,
             committed_checksum,
             pending: PendingPages::default(),
-            delta_estimate: DeltaEstimate::default(),
             small_commit: None,
             file_page_count: layout.file_page_count,
         }
+    }
+
+    /// Lets the file grow to the size of the largest export.
+    pub fn with_export_limit(self) -> Self {
+        Self { size_limit_bytes: self.get_cache().config.get_export_limit_bytes(), ..self }
+    }
+
+    pub fn get_cache(&self) -> &Arc<Cache> {
+        self.database.get_cache()
     }
 
     /// Called before SQLite writes the commit's pages.
@@ -189,7 +201,8 @@ impl Transaction {
         let pages = table
             .map_or(StagedPages::Whole(self.pending), |table| StagedPages::Deltas(table, deltas.clone()));
         let staged = StagedCommit { pages, page_count, checksum, layout: Some(layout), changes_schema };
-        Ok((PreparedCommit { deltas, page_count, checksum, flags: CommitFlags::empty() }, staged))
+        let flags = if self.needs_purge { CommitFlags::NEEDS_PURGE } else { CommitFlags::empty() };
+        Ok((PreparedCommit { deltas, page_count, checksum, flags }, staged))
     }
 
     fn is_committed_page(&self, page_index: u32) -> bool {
@@ -276,7 +289,7 @@ impl VirtualFile for Transaction {
         if offset == 0 && self.is_unchanged_header_page(page)? {
             return Ok(());
         }
-        let limit_bytes = self.database.get_size_limit_bytes();
+        let limit_bytes = self.size_limit_bytes;
         if offset + PAGE_BYTES as u64 > limit_bytes.max(self.get_size_bytes()) {
             return Err(StorageError::DatabaseTooLarge { limit_bytes });
         }
@@ -288,7 +301,6 @@ impl VirtualFile for Transaction {
                 self.layout.file_start + file_page_index,
                 page,
             )?;
-            self.delta_estimate.record_page_write();
         }
         self.file_page_count = self.file_page_count.max(file_page_index + 1);
         Ok(())

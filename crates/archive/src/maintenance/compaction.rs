@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use pindb_protocol::page_delta::iterate_deltas;
 use pindb_protocol::partition_manifest::{LayerKind, PartitionChange};
-use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
+use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PURGES_PER_RETENTION_WINDOW, Sequence};
 
 use super::layer_writer::{
     MaintenanceResult, PacedWriter, PieceTransform, count_uploaded_bytes, find_entities, merge_chunk,
@@ -77,7 +77,9 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
     let manifest = &state.view.manifest.body;
     let is_inherited =
         manifest.checkpoint.layers.iter().any(|layer| layer.id.partition != manifest.partition);
-    let has_old_deletions = age_seconds >= config.retention_seconds.max(config.checkpoint_age_seconds)
+    let purge_interval_seconds = config.retention_seconds / u64::from(PURGES_PER_RETENTION_WINDOW);
+    let has_old_deletions = age_seconds
+        >= (config.retention_seconds - purge_interval_seconds).max(config.checkpoint_age_seconds)
         && (is_inherited
             || oldest.summary.has_cleared_key_stores
             || newer.iter().any(|layer| layer.summary.has_deletions || is_rewrite_due));

@@ -56,7 +56,7 @@ impl From<Format1Metadata> for EntityMetadata {
             ),
             _ => (CommitFlags::empty(), alarm_time_ms),
         };
-        flags.set(CommitFlags::NEEDS_PURGE, page_count > 0);
+        flags.set(CommitFlags::PURGE, page_count > 0);
         if page_count > 0 && checksum == compute_page_checksum(page_count - 1, &EMPTY_MARKER_PAGE) {
             flags |= CommitFlags::HAS_ONLY_STAGED_PAGES;
         } else if page_count > STAGING_CHUNK_PAGES && has_staging_bits(checksum) {

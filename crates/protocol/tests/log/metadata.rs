@@ -83,10 +83,7 @@ fn format_1_implies_its_flags() {
         (321, compute_page_checksum(320, &marker), None, Flags::HAS_ONLY_STAGED_PAGES, None),
     ] {
         let metadata = decode_format_1(page_count, checksum, alarm);
-        assert_eq!(
-            (metadata.flags, metadata.alarm_time_ms),
-            (expected_flags | Flags::NEEDS_PURGE, expected_alarm)
-        );
+        assert_eq!((metadata.flags, metadata.alarm_time_ms), (expected_flags | Flags::PURGE, expected_alarm));
     }
     assert_eq!(decode_format_1(0, 0, None).flags, Flags::empty());
 }
@@ -101,6 +98,7 @@ fn stored_bits_of_format_2_are_decoded() {
         CommitFlags::HAS_STAGED_PAGES,
         CommitFlags::HAS_ONLY_STAGED_PAGES,
         CommitFlags::NEEDS_PURGE,
+        CommitFlags::NEEDS_FULL_PURGE,
     ];
     for (bit_index, flags) in flags.into_iter().enumerate() {
         let expected = EntityMetadata {

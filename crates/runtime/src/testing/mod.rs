@@ -137,6 +137,11 @@ impl TestHost {
         self.runtime.list_open_partitions().iter().map(|partition| partition.table.lock().slots.len()).sum()
     }
 
+    /// The value of `pindb_host_purge_lag_seconds`.
+    pub fn measure_purge_lag(&self) -> std::time::Duration {
+        crate::purge::measure_lag(&self.runtime.list_open_partitions())
+    }
+
     /// Loses all memory and unconfirmed commits, and serves the confirmed ones on a new log.
     pub fn fail_over(&mut self) {
         self.log.seal();

@@ -16,6 +16,7 @@ mod memory_limits;
 mod migrations;
 mod output_gate;
 mod overload;
+mod purges;
 mod random_faults;
 mod sql_batches;
 mod sql_differential;

@@ -105,6 +105,7 @@ fn damaged_copies_of_archived_pages_are_fetched_again() {
         Some(Arc::new(ImageSource(image))),
         page_count,
         checksum,
+        pindb_protocol::CommitFlags::empty(),
     );
     database.page_in(&|| true, &|| usize::MAX).unwrap();
     assert_eq!(database.get_cached_bytes(), database.get_size_bytes());

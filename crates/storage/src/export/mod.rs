@@ -1,12 +1,10 @@
 //! A snapshot as users receive it: without the remains of deleted rows, and without the stored results of calls.
 //!
-//! `secure_delete` is not enough for that. SQLite leaves copies of cells behind when it rebalances pages, and a file
-//! may have been written without the setting (journal/erasure.md).
+//! `secure_delete` is not enough for that. A file may have been written without the setting, and the entity's next purge
+//! may be hours away (journal/erasure.md).
 
-mod btree_page;
-mod derived_data;
-mod dividers;
 mod page_eraser;
+mod purged_copy;
 
 use std::sync::Arc;
 
@@ -58,7 +56,7 @@ impl PendingExport {
     pub fn prepare_file_until(self, should_stop: impl FnMut() -> bool + Send + 'static) -> Result<Export> {
         let (snapshot, original) = if self.has_derived_data {
             let original = Arc::new(self.snapshot);
-            (derived_data::create_purged_copy(original.clone(), should_stop)?, Some(original))
+            (purged_copy::create_purged_copy(original.clone(), should_stop)?, Some(original))
         } else {
             (self.snapshot, None)
         };

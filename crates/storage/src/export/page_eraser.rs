@@ -8,13 +8,13 @@ use std::ops::Range;
 use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE};
 
-use super::btree_page::{BtreePage, LINK_BYTES, LastEntry, OVERFLOW_PAYLOAD_BYTES, Payload, read_u32};
-use super::dividers::DividerEraser;
 use crate::Snapshot;
-use crate::error::{Result, StorageError};
+use crate::btree::{
+    BtreePage, FIRST_TRUNK_OFFSET, LINK_BYTES, LastEntry, OVERFLOW_PAYLOAD_BYTES, Payload,
+    create_corruption_error, lower_dividers, read_u32,
+};
+use crate::error::Result;
 use crate::layout::read_header_field;
-
-const FIRST_TRUNK_OFFSET: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum PageUse {
@@ -36,11 +36,8 @@ enum PageUse {
 pub(super) struct PageEraser {
     page_uses: Vec<PageUse>,
     scanned_count: u32,
-    divider_eraser: DividerEraser,
-}
-
-pub(super) fn create_corruption_error(page_number: u32) -> StorageError {
-    StorageError::Corrupt(format!("page {page_number} of the SQLite file is malformed, or is used twice"))
+    /// One element for each scanned page, since the snapshot may have returned a child before its parent.
+    last_entries: Vec<Option<LastEntry>>,
 }
 
 impl PageEraser {
@@ -48,7 +45,7 @@ impl PageEraser {
         let mut eraser = Self {
             page_uses: vec![PageUse::Unscanned; snapshot.page_count as usize],
             scanned_count: 0,
-            divider_eraser: DividerEraser::default(),
+            last_entries: Vec::new(),
         };
         if snapshot.page_count > 0 {
             eraser.mark_freelist(snapshot)?;
@@ -116,7 +113,7 @@ impl PageEraser {
                     && matches!(self.page_uses[page_index as usize], PageUse::Overflow { .. }))
             {
                 let last_entry = self.scan_page(snapshot, self.scanned_count)?;
-                self.divider_eraser.add_scanned_page(last_entry);
+                self.last_entries.push(last_entry);
                 self.scanned_count += 1;
             }
         }
@@ -160,7 +157,13 @@ impl PageEraser {
     /// `analyze_pages` must have covered `page_index`.
     pub fn erase_page(&self, snapshot: &Snapshot, page_index: u32, page: &mut Page) -> Result<()> {
         if self.page_uses[page_index as usize] == PageUse::Btree {
-            self.divider_eraser.erase_dividers(snapshot, page_index, page)?;
+            lower_dividers(page_index, page, |child_index| {
+                match self.last_entries.get(child_index as usize) {
+                    Some(&last_entry) => Ok(last_entry),
+                    None => Ok(BtreePage::parse(child_index, &snapshot.peek_page(child_index)?)
+                        .and_then(|child| child.read_last_entry())),
+                }
+            })?;
         }
         let mut erase_ranges = || {
             for range in self.list_erased_ranges(page_index, page)? {

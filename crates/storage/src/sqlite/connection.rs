@@ -8,10 +8,9 @@
 //! - Change counters, which are replaced (see `counters`).
 //! - Settings, which are replaced before each application statement. The guard forbids temporary objects.
 
-mod full_text;
 mod settings;
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::ffi::CStr;
 use std::ptr;
 use std::rc::Rc;
@@ -20,12 +19,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use pindb_protocol::PAGE_BYTES;
-use pindb_sqlite::{sqlite3_begin_deferred, sqlite3_has_schema_change};
+use pindb_sqlite::{FULL_TEXT_DELETED_ROW, sqlite3_begin_deferred, sqlite3_has_schema_change};
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::AuthContext;
 use rusqlite::{PrepFlags, ffi};
 
-use self::full_text::FullTextDeletions;
 use super::blob::{read_blob, write_blob};
 use super::catalog::list_filtered_forms;
 use super::counters::{get_counters, set_counters};
@@ -38,7 +36,7 @@ use super::statement::{CompiledStatement, StatementCache};
 use super::{
     BlobLocation, ChangeCounters, HeapLimit, MainFile, SqlPermissions, Statement, TemporaryFile,
     VfsConnection, create_sql_error, erase_free_pages, find_internal_name, split_first_statement,
-    tokenize_sql,
+    take_full_text_events, tokenize_sql,
 };
 use crate::cache::Cache;
 use crate::database::DatabaseVersion;
@@ -102,7 +100,7 @@ pub(crate) struct EntityConnection {
     settings: Cell<Settings>,
     /// If present, the commit scans for rows without a parent, and fails if it finds more than this.
     max_orphan_count: Cell<Option<u64>>,
-    full_text_deletions: RefCell<FullTextDeletions>,
+    has_inserted_samples: Cell<bool>,
 }
 
 impl EntityConnection {
@@ -127,7 +125,7 @@ impl EntityConnection {
         };
         inner.sqlite.authorizer(Some(authorize))?;
         inner.sqlite.progress_handler(INSTRUCTIONS_PER_INTERRUPT_CHECK, Some(should_interrupt))?;
-        let connection = Rc::new(Self {
+        Ok(Rc::new(Self {
             application_statements: StatementCache::new(),
             internal_statements: StatementCache::new(),
             inner,
@@ -148,10 +146,8 @@ impl EntityConnection {
             has_run_uncounted_write: Cell::new(false),
             settings: Cell::default(),
             max_orphan_count: Cell::new(None),
-            full_text_deletions: RefCell::default(),
-        });
-        connection.install_deletion_hook();
-        Ok(connection)
+            has_inserted_samples: Cell::new(false),
+        }))
     }
 
     /// The memory of the parsed schema of a reusable connection, whose schema never changes.
@@ -193,6 +189,8 @@ impl EntityConnection {
         self.has_changed_rows.set(false);
         self.has_run_write_statement.set(false);
         self.has_run_uncounted_write.set(false);
+        self.has_inserted_samples.set(false);
+        take_full_text_events(&self.inner.sqlite);
         self.guard.has_analyzed.store(false, Relaxed);
         files.main.replace(MainFile::Entity(transaction));
         files.journal.borrow_mut().was_written = false;
@@ -217,12 +215,14 @@ impl EntityConnection {
         }
     }
 
-    /// These pragmas read the schema, so they wait for the first transaction.
+    /// These pragmas read the schema, so they wait for the first transaction. With an `analysis_limit`, even one that no
+    /// index reaches, `ANALYZE` copies no index keys into `sqlite_stat4`, where they would outlast their rows.
     fn configure(&self) -> rusqlite::Result<()> {
         self.guard.is_internal.store(true, Relaxed);
         self.inner.sqlite.execute_batch(&format!(
             "PRAGMA page_size = {PAGE_BYTES}; PRAGMA synchronous = OFF; PRAGMA temp_store = FILE;
-             PRAGMA secure_delete = ON; PRAGMA cache_size = {CONNECTION_CACHE_PAGES}"
+             PRAGMA secure_delete = ON; PRAGMA cache_size = {CONNECTION_CACHE_PAGES};
+             PRAGMA analysis_limit = 2147483647"
         ))
     }
 
@@ -283,21 +283,22 @@ impl EntityConnection {
                 Err(StorageError::InvalidState("a statement is still open"))
             }
             None => self.check_orphan_count().and_then(|()| {
-                self.erase_full_text_terms()?;
                 if let MainFile::Entity(transaction) = &mut *self.inner.get_files().main.borrow_mut() {
                     transaction.begin_commit();
                 }
                 self.execute_internal("COMMIT")
             }),
         };
-        self.full_text_deletions.take();
         // SQLite ignores the errors of a few file operations.
         if let Some(error) = result.err().or_else(|| self.inner.get_files().failure.get().cloned()) {
             self.rollback();
             return Err(error);
         }
         match self.inner.get_files().main.take() {
-            MainFile::Entity(transaction) if self.has_changed_pages() => {
+            MainFile::Entity(mut transaction) if self.has_changed_pages() => {
+                let has_deleted_terms =
+                    take_full_text_events(&self.inner.sqlite) & FULL_TEXT_DELETED_ROW != 0;
+                transaction.needs_purge = has_deleted_terms || self.has_inserted_samples.get();
                 self.cached_version.set(None);
                 Ok(Some(transaction))
             }
@@ -340,7 +341,6 @@ impl EntityConnection {
             }
             self.confirm_schema();
         }
-        self.full_text_deletions.take();
         files.main.take();
     }
 
@@ -555,6 +555,9 @@ impl EntityConnection {
             if has_failed && traits.changes_schema {
                 self.reload_stale_schema();
             }
+        }
+        if traits.inserts_samples {
+            self.has_inserted_samples.set(true);
         }
         if traits.changes_schema {
             self.has_run_schema_statement.set(true);

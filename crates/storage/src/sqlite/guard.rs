@@ -98,6 +98,8 @@ pub(crate) struct StatementTraits {
     pub is_savepoint: bool,
     pub is_savepoint_rollback: bool,
     pub changes_rows: bool,
+    /// A sample in `sqlite_stat4` is a copy of an index key, which outlasts its row.
+    pub inserts_samples: bool,
     /// SQLite reports a `SELECT` as read-only even if it calls `optimize()` of FTS3, which rewrites the index.
     pub calls_writing_function: bool,
     pub changes_schema: bool,
@@ -166,6 +168,9 @@ impl Guard {
             }
             // Connecting a virtual table compiles an update of the schema table, which never runs.
             Update { table_name: "sqlite_master", .. } => {}
+            Insert { table_name: "sqlite_stat4" } => {
+                (traits.changes_rows, traits.inserts_samples) = (true, true)
+            }
             Insert { .. } | Update { .. } | Delete { .. } => traits.changes_rows = true,
             _ => {}
         }

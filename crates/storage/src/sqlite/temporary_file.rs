@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum};
+use pindb_protocol::{CommitFlags, PAGE_BYTES};
 
 use super::{VirtualFile, split_at_pages};
 use crate::cache::{Cache, Origin, PageTable};
@@ -50,7 +50,14 @@ impl TemporaryFile {
                 }
             })?;
         }
-        Ok(Database::new(self.pages, self.base.map(|base| base as _), page_count, checksum))
+        // An uploaded file may have been written without `secure_delete`.
+        Ok(Database::new(
+            self.pages,
+            self.base.map(|base| base as _),
+            page_count,
+            checksum,
+            CommitFlags::PURGE,
+        ))
     }
 
     fn read_page(&self, page_index: u32, mut reader: impl FnMut(&Page)) -> Result<()> {

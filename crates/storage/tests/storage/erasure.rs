@@ -1,10 +1,11 @@
 //! Deleted rows leave the database's pages, and no export contains them.
 
 use pindb_protocol::page_delta::compute_page_checksum;
-use pindb_protocol::{EntityMetadata, PAGE_BYTES};
+use pindb_protocol::{CommitFlags, EntityMetadata, PAGE_BYTES};
 use proptest::prelude::*;
 use rusqlite::Connection;
 
+use crate::purge::run_purge;
 use crate::support::*;
 
 pub const MARKER: &str = "qzerasedqz";
@@ -112,15 +113,16 @@ fn an_export_has_no_deleted_terms_coordinates_or_index_samples() {
             false => "",
         };
         let imported_entity = install_plain_database(&(sql + remnant_sql));
-        for (entity, is_erased) in [(imported_entity, false), (written_entity, definition.contains("USING"))]
-        {
-            assert_eq!(count_matches(&entity.export(), pattern) == 0, is_erased, "{definition}");
+        assert_ne!(count_matches(&imported_entity.export(), pattern), 0, "{definition}");
+        for entity in [imported_entity, written_entity] {
             let image = read_export(&entity, "");
             assert_eq!(count_matches(&image, pattern), 0, "{definition}");
             assert_eq!(
                 query_text(&image, &format!("SELECT group_concat(rowid) FROM a_b WHERE {condition}")),
                 "1"
             );
+            run_purge(&entity, CommitFlags::PURGE);
+            assert_eq!(count_matches(&entity.export(), pattern), 0, "{definition}");
         }
     }
 }
@@ -252,15 +254,14 @@ fn an_export_has_no_deleted_row_id() {
         let row_ids = (-row_count..row_count).map(|index| (index * 7919 % row_count) * factor + factor / 3);
         let row_ids = Vec::from_iter(std::collections::BTreeSet::from_iter(row_ids));
         let values = Vec::from_iter(row_ids.iter().rev().map(|row_id| format!("({row_id}, zeroblob(900))")));
-        let entity = TestEntity::with_sql(
-            &create_storage(64 << 20),
-            &format!(
-                "CREATE TABLE cards (id INTEGER PRIMARY KEY, data); INSERT INTO cards VALUES {}",
-                values.join(",")
-            ),
-        );
         let deleted_row_ids = Vec::from_iter(row_ids.iter().step_by(3).map(i64::to_string));
-        entity.execute(&format!("DELETE FROM cards WHERE id IN ({})", deleted_row_ids.join(","))).unwrap();
+        let sql = format!(
+            "CREATE TABLE cards (id INTEGER PRIMARY KEY, data); INSERT INTO cards VALUES {};
+             DELETE FROM cards WHERE id IN ({})",
+            values.join(","),
+            deleted_row_ids.join(",")
+        );
+        let entity = install_plain_database(&sql);
         let (original, image) = (entity.export(), read_export(&entity, "UPDATE cards SET data = random()"));
         let count_deleted_dividers = |image: &[u8]| {
             let dividers = list_dividers(image).into_iter().filter(|&row_id| row_id != 0);
@@ -268,6 +269,8 @@ fn an_export_has_no_deleted_row_id() {
         };
         assert_ne!(count_deleted_dividers(&original), 0, "{factor}");
         assert_eq!(count_deleted_dividers(&image), 0, "{factor}");
+        let written_entity = TestEntity::with_sql(&create_storage(64 << 20), &sql);
+        assert_eq!(count_deleted_dividers(&written_entity.export()), 0, "{factor}");
         let select = "SELECT group_concat(id) FROM cards AS outer WHERE EXISTS (SELECT 1 FROM cards WHERE id = outer.id)";
         assert!(query_text(&image, select) == query_text(&original, select));
     }

@@ -150,7 +150,7 @@ pub fn open_image(image: &[u8]) -> Connection {
     if !image.is_empty() {
         connection.deserialize_read_exact(rusqlite::MAIN_DB, image, image.len(), false).unwrap();
     }
-    connection.execute_batch("PRAGMA foreign_keys = ON").unwrap();
+    connection.execute_batch("PRAGMA foreign_keys = ON; PRAGMA analysis_limit = 2147483647").unwrap();
     connection
 }
 

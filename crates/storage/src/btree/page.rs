@@ -12,8 +12,8 @@ const TABLE_LEAF: u8 = 13;
 
 const FILE_HEADER_BYTES: usize = 100;
 /// An overflow page starts with the number of the next one.
-pub(super) const LINK_BYTES: usize = 4;
-pub(super) const OVERFLOW_PAYLOAD_BYTES: usize = PAGE_BYTES - LINK_BYTES;
+pub(crate) const LINK_BYTES: usize = 4;
+pub(crate) const OVERFLOW_PAYLOAD_BYTES: usize = PAGE_BYTES - LINK_BYTES;
 const MIN_LOCAL_BYTES: usize = (PAGE_BYTES - 12) * 32 / 255 - 23;
 const MAX_LOCAL_INDEX_BYTES: usize = (PAGE_BYTES - 12) * 64 / 255 - 23;
 const MAX_LOCAL_TABLE_BYTES: usize = PAGE_BYTES - 35;
@@ -22,7 +22,7 @@ fn read_u16(page: &Page, offset: usize) -> Option<usize> {
     Some(u16::from_be_bytes(*page.get(offset..)?.first_chunk()?).into())
 }
 
-pub(super) fn read_u32(page: &Page, offset: usize) -> Option<u32> {
+pub(crate) fn read_u32(page: &Page, offset: usize) -> Option<u32> {
     Some(u32::from_be_bytes(*page.get(offset..)?.first_chunk()?))
 }
 
@@ -52,20 +52,20 @@ fn encode_varint(value: u64) -> Vec<u8> {
 
 /// A cell of a table's interior page. No rowid in the subtree of `child_page` exceeds `row_id`.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Divider {
+pub(crate) struct Divider {
     pub child_page: u32,
     pub row_id: i64,
 }
 
 /// The last entry of a table's page.
 #[derive(Clone, Copy)]
-pub(super) enum LastEntry {
+pub(crate) enum LastEntry {
     RowId(i64),
     ChildPage(u32),
 }
 
 /// Replaces the cells of a table's interior page with as many `dividers`, and zeroes the remaining space.
-pub(super) fn write_dividers(page_index: u32, page: &mut Page, dividers: &[Divider]) -> Option<()> {
+pub(crate) fn write_dividers(page_index: u32, page: &mut Page, dividers: &[Divider]) -> Option<()> {
     let btree = BtreePage::parse(page_index, page)?;
     let (header_offset, pointers) = (btree.header_offset, btree.get_pointer_range()?);
     page.get_mut(pointers.start..)?.fill(0);
@@ -84,7 +84,7 @@ pub(super) fn write_dividers(page_index: u32, page: &mut Page, dividers: &[Divid
 }
 
 /// The record of one cell.
-pub(super) struct Payload {
+pub(crate) struct Payload {
     /// The part that is on the b-tree page.
     local_range: Range<usize>,
     pub overflow_bytes: usize,
@@ -92,7 +92,7 @@ pub(super) struct Payload {
     pub first_overflow_page: u32,
 }
 
-pub(super) struct BtreePage<'a> {
+pub(crate) struct BtreePage<'a> {
     page: &'a Page,
     header_offset: usize,
     kind: u8,
