@@ -9,7 +9,14 @@ import { type Platform, startWorkerd } from "./workerd.ts";
 
 const PROGRAM_DIRECTORY = join(import.meta.dirname, "programs/compatibility");
 
-const workerd = await startWorkerd(PROGRAM_DIRECTORY, ["Scenario", "Peer", "Plain", "Room", "Tracer"]);
+const workerd = await startWorkerd(PROGRAM_DIRECTORY, [
+  "Scenario",
+  "Account",
+  "Peer",
+  "Plain",
+  "Room",
+  "Tracer",
+]);
 const pindb = await Cluster.start(PROGRAM_DIRECTORY);
 const scenarioNames = await workerd.callMethod<string[]>("Scenario/list", "listScenarios");
 after(() => Promise.all([workerd.stop(), pindb.stop()]));

@@ -3,6 +3,7 @@
 import { DurableObject } from "cloudflare:workers";
 
 import * as eventScenarios from "./events.ts";
+import * as instanceScenarios from "./instances.ts";
 import * as libraryScenarios from "./libraries.ts";
 import { describeValue } from "./observation.ts";
 import { limitClauses } from "./limit-clauses.ts";
@@ -11,6 +12,7 @@ import * as stubScenarios from "./stubs.ts";
 import * as webScenarios from "./web.ts";
 import type { Env } from "./peer.ts";
 
+export { Account } from "./account.ts";
 export { Peer, Plain } from "./peer.ts";
 export { Probe } from "./probe.ts";
 export { Room } from "./room.ts";
@@ -21,6 +23,7 @@ const scenarios: Record<string, (ctx: DurableObjectState, env: Env) => unknown[]
   limitClauses,
   ...stubScenarios,
   ...eventScenarios,
+  ...instanceScenarios,
   ...webScenarios,
   ...libraryScenarios,
 };

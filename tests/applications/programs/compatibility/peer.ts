@@ -1,6 +1,9 @@
 import { DurableObject } from "cloudflare:workers";
 
+import type { Account } from "./account.ts";
+
 export interface Env {
+  ACCOUNT: DurableObjectNamespace<Account>;
   PEER: DurableObjectNamespace<Peer>;
   PLAIN: DurableObjectNamespace<Plain>;
 }
