@@ -36,9 +36,8 @@ export class Account extends Entity {
     await this.env.Account.getByName(lender).add(1);
   }
 
-  failWithStaleFields() {
-    this.balance = this.add(1000);
-    Object.freeze(this);
+  failAfterWrite() {
+    this.add(1000);
     throw new Error("failure");
   }
 
@@ -171,7 +170,7 @@ async fn a_runaway_entity_is_rolled_back_and_causes_no_failover() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn instance_with_stale_fields_accepts_a_callback_from_another_node() {
+async fn call_that_awaits_a_callback_from_another_node_outlives_the_rollback_of_another_call() {
     let cluster = start_cluster().await;
     let (owner, _) = locate_account(&cluster, "a").await;
     let mut borrower = String::from("b");
@@ -182,7 +181,7 @@ async fn instance_with_stale_fields_accepts_a_callback_from_another_node() {
     let ((status, body), ()) = tokio::join!(loan, async {
         wait_until("the debit is committed", async || (get_balance(&cluster, "a").await == -1).then_some(()))
             .await;
-        let (_, body) = call_once(&cluster, &owner, "a/call/failWithStaleFields", json!([]), "failure").await;
+        let (_, body) = call_once(&cluster, &owner, "a/call/failAfterWrite", json!([]), "failure").await;
         assert_eq!(body["error"]["code"], "application_error", "{body}");
         cluster.get_entity("Account", &borrower).call::<i64>("add", json!([1])).await.unwrap();
     });

@@ -7,7 +7,6 @@ use pindb_runtime::testing::{TEST_PARTITION, TestHost};
 use pindb_runtime::{WebSocketFrame, WebSocketMessage};
 use serde_json::json;
 
-use crate::durable_methods::wait_for_log;
 use crate::support::*;
 
 const REPLY_TIMEOUT: Duration = Duration::from_secs(5);

@@ -5,26 +5,37 @@ use serde_json::json;
 
 use crate::support::*;
 
+const BLOCK: &str = "const block = (callback) => this.ctx.blockConcurrencyWhile(callback);";
+
 #[tokio::test]
-async fn callback_can_await_what_its_own_call_has_started_beside_it() {
+async fn callback_can_await_the_work_that_it_has_started() {
     for work in ["scheduler.wait(5)", "this.env.Test.getByName('b').readLog()"] {
-        for body in [
-            "const done = block(() => shared); const shared = load(); await done;",
-            "let shared; await Promise.all([block(() => { shared = load(); }), block(() => shared)]);",
-        ] {
-            let members = format!(
-                "startTimer() {{ setTimeout(() => this.append('other'), 200); }}
-                 async run() {{
-                   const block = (callback) => this.ctx.blockConcurrencyWhile(callback);
-                   const load = async () => {{ await {work}; await {work}; this.append('loaded'); }};
-                   {body}
-                   return this.readLog().at(-1);
+        for kind in InstanceKind::ALL {
+            let host = kind.start_host(&format!(
+                "async run() {{
+                   {BLOCK} setTimeout(() => this.append('outside'));
+                   await block(async () => {{ await {work}; await {work}; this.append('inside'); }});
+                   return this.readLog();
                  }}"
-            );
-            for host in [start_class(&members), start_durable_object(&members)] {
-                call_method(&host, "a", "startTimer").await.unwrap();
-                assert_eq!(call_method(&host, "a", "run").await.expect(body), "loaded");
-            }
+            ));
+            assert_eq!(call_method(&host, "a", "run").await, Ok(json!(["inside"])), "{kind:?}: {work}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn callback_that_awaits_work_from_outside_fails_instead_of_hanging() {
+    for body in [
+        "const timer = scheduler.wait(5); await block(() => timer)",
+        "const done = block(() => timer), timer = scheduler.wait(5); await done",
+        "const done = block(() => later), later = this.ctx.storage.transaction(async () => this.append(1)); await done",
+        "let timer; await Promise.all([block(() => { timer = scheduler.wait(5); }), block(() => timer)])",
+    ] {
+        for kind in InstanceKind::ALL {
+            let host = kind.start_host(&format!("async run() {{ {BLOCK} {body}; }}"));
+            let error = call_method(&host, "a", "run").await.expect_err(body);
+            assert_contains(&error.message, "blocked its events");
+            assert_eq!(call_method(&host, "a", "readLog").await, Ok(json!([])), "{kind:?}: {body}");
         }
     }
 }
@@ -67,44 +78,65 @@ async fn timers_keep_their_order_across_consecutive_and_nested_callbacks() {
 
 #[tokio::test]
 async fn no_later_call_sees_the_fields_of_a_callback_whose_write_was_refused() {
-    for method in ["startTimer", "wait"] {
-        let host = start_class(
-            "startTimer() { setTimeout(() => {}, 1e6); }
-             async wait() { await scheduler.wait(100); this.append(1); }
-             initialize() {
-               return this.ctx.blockConcurrencyWhile(() => { this.state = 'partial'; this.append(0); this.state = 'ready'; });
-             }
-             getState() { return this.state; }",
-        );
-        let (other, ()) = tokio::join!(biased; call_method(&host, "a", method), async {
-            assert_eq!(call_read_only(&host, "a", "initialize").await.unwrap_err().code, ErrorCode::Forbidden);
-            assert_eq!(call_method(&host, "a", "getState").await.unwrap(), json!(null), "{method}");
-        });
-        other.unwrap();
+    let host = start_class(
+        "startTimer() { setTimeout(() => {}, 1e6); }
+         initialize() {
+           return this.ctx.blockConcurrencyWhile(() => { this.state = 'partial'; this.append(0); this.state = 'ready'; });
+         }
+         getState() { return this.state; }",
+    );
+    call_method(&host, "a", "startTimer").await.unwrap();
+    assert_eq!(call_read_only(&host, "a", "initialize").await.unwrap_err().code, ErrorCode::Forbidden);
+    assert_eq!(call_method(&host, "a", "getState").await.unwrap(), json!(null));
+}
+
+#[tokio::test]
+async fn only_a_timer_inside_the_callback_can_win_a_race_against_its_work() {
+    for (race, expected) in [
+        ("Promise.race([block(work), timeOut()])", "finished"),
+        ("Promise.race([timeOut(), block(work)])", "finished"),
+        ("block(() => Promise.race([work(), timeOut()]))", "timeout"),
+    ] {
+        for kind in InstanceKind::ALL {
+            let host = kind.start_host(&format!(
+                "run() {{
+                   {BLOCK}
+                   const work = () => scheduler.wait(50).then(() => 'finished');
+                   const timeOut = () => scheduler.wait(1).then(() => 'timeout');
+                   return {race};
+                 }}"
+            ));
+            assert_eq!(call_method(&host, "a", "run").await, Ok(json!(expected)), "{kind:?}: {race}");
+        }
     }
 }
 
 #[tokio::test]
-async fn timer_that_a_call_races_against_its_callback_fires_and_its_other_timers_wait() {
-    for race in [
-        "Promise.race([block(), scheduler.wait(5).then(() => 'timeout')])",
-        "Promise.race([Promise.all([block(), scheduler.wait(1).then(() => this.append('outside'))]), scheduler.wait(5).then(() => 'timeout')])",
-        "Promise.race([Promise.allSettled([block()]), scheduler.wait(5).then(() => 'timeout')])",
-        "Promise.race([new Promise((_, reject) => setTimeout(() => reject('timeout'), 5)), (async () => await block())()])",
-        "new Promise((resolve, reject) => { setTimeout(reject, 5, 'timeout'); block().then((value) => resolve(value)); })",
-    ] {
-        let host = start_class(&format!(
-            "async run() {{
-               const block = () => this.ctx.blockConcurrencyWhile(async () => {{
-                 for (let count = 0; count < 50 && !this.hasTimedOut; count++) await scheduler.wait(2);
-                 this.append('inside');
-               }});
-               setTimeout(() => this.append('outside'), 1);
-               const result = await {race}.catch((reason) => reason);
-               this.hasTimedOut = true;
-               return [result, this.readLog()];
-             }}"
-        ));
-        assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!(["timeout", []]), "{race}");
+async fn event_block_defers_the_operations_of_code_outside_its_callback() {
+    let waits = ["scheduler.wait(1)", "this.ctx.storage.sync()", "this.env.Test.getByName('b').readLog()"];
+    for wait in waits {
+        for calls in [
+            "deposit(), block()",
+            "block(), deposit()",
+            "block(), Promise.resolve().then().then().then(deposit)",
+            "new Promise((resolve) => this.ctx.blockConcurrencyWhile(() => resolve(deposit()))), block()",
+        ] {
+            let members = format!(
+                "async run() {{
+                   const deposit = async () => {{ await {wait}; this.append('outside'); }};
+                   const block = () => this.ctx.blockConcurrencyWhile(async () => {{
+                     const [timer] = await this.ctx.blockConcurrencyWhile(() => [scheduler.wait(50)]);
+                     await timer;
+                     this.append('inside');
+                   }});
+                   await Promise.all([{calls}]);
+                   return this.readLog();
+                 }}"
+            );
+            for host in [start_class(&members), start_durable_object(&members)] {
+                let log = call_method(&host, "a", "run").await.unwrap();
+                assert_eq!(log, json!(["inside", "outside"]), "{wait}: {calls}");
+            }
+        }
     }
 }

@@ -1,82 +1,17 @@
-//! The outcomes of failed calls, and what their retries get.
+//! The outcomes of failed calls, and what their retries get. Once a writing call's code has run, `not_applied` requires
+//! that its instance has ended and that nothing has committed since.
 
-use pindb_javascript::JavaScriptConfig;
-use pindb_protocol::{AppendRefusal, EntityKey};
+use pindb_protocol::EntityKey;
 use pindb_runtime::testing::{TestHost, create_call_request};
 use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request, Response};
 use serde_json::json;
 
-use crate::support::{
-    call_method, call_read_only, format_main_module, load_files, start_class, start_durable_object,
-};
+use crate::support::*;
 
 async fn call_with_key(host: &TestHost, method: &str) -> Result<Response, CallError> {
     let mut request = create_call_request("Test", "a", method, &json!([]));
     request.idempotency_key = Some("key".into());
     host.runtime.execute(request).await
-}
-
-#[tokio::test]
-async fn a_function_that_outlives_the_instance_makes_a_failure_unknown() {
-    let members = "queue = [];
-        async fail(getQueue, awaitCount) {
-          getQueue().push(() => this.env.Test.getByName('b').append(1));
-          for (let index = 0; index < awaitCount; index++) await scheduler.wait(1);
-          throw new Error('failure');
-        }
-        queueInField() { return this.fail(() => this.queue, 2); }
-        queueInModule() { return this.fail(() => moduleQueue, 2); }
-        queueInFirstTurn() { return this.fail(() => moduleQueue, 0); }
-        async queueInLastTurn() { await scheduler.wait(1); await this.fail(() => moduleQueue, 0); }
-        queueAmongMany() { this.many = Array.from({ length: 100 }, () => () => {}); return this.queueInModule(); }
-        queueInLeakedInstance() { moduleQueue.push(this); return this.queueInField(); }";
-    let source = format_main_module("const moduleQueue = [];", members);
-    let host = TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap());
-    for method in
-        ["queueInModule", "queueInFirstTurn", "queueInLastTurn", "queueAmongMany", "queueInLeakedInstance"]
-    {
-        assert_eq!(call_method(&host, "a", method).await.unwrap_err().outcome, Outcome::Unknown, "{method}");
-        assert_eq!(call_method(&host, "a", "queueInField").await.unwrap_err().outcome, Outcome::NotApplied);
-    }
-}
-
-#[tokio::test]
-async fn a_function_that_outlives_a_reset_makes_a_failure_unknown() {
-    let members = "queue = [];
-        async fail(isInModule, reset, awaits) {
-          (isInModule ? moduleQueue : this.queue).push(() => this.env.Test.getByName('b').append(1));
-          if (awaits) await scheduler.wait(1);
-          await this[reset]();
-        }
-        throwInBlock() { return this.ctx.blockConcurrencyWhile(async () => { throw new Error('failure'); }); }
-        abort() { this.ctx.abort(); }
-        write() { this.append(1); }";
-    let source = format_main_module("const moduleQueue = [];", members);
-    for (reset, awaits) in
-        [("throwInBlock", true), ("throwInBlock", false), ("abort", true), ("abort", false), ("write", true)]
-    {
-        let host =
-            TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap());
-        host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Default::default() }));
-        for (is_in_module, expected) in [(false, Outcome::NotApplied), (true, Outcome::Unknown)] {
-            let result = host.call_method("Test", "a", "fail", json!([is_in_module, reset, awaits])).await;
-            assert_eq!(result.unwrap_err().outcome, expected, "{reset}, awaits: {awaits}");
-        }
-    }
-}
-
-#[tokio::test]
-async fn the_retry_of_a_call_whose_function_outlives_a_reset_does_not_run() {
-    let members = "async run() {
-          moduleQueue.push(() => this.env.Test.getByName('b').append(1));
-          await scheduler.wait(1);
-          this.ctx.abort(`attempt ${moduleQueue.length}`);
-        }";
-    let source = format_main_module("const moduleQueue = [];", members);
-    let host = TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap());
-    let error = call_with_key(&host, "run").await.unwrap_err();
-    assert_eq!(error.outcome, Outcome::Unknown);
-    assert_eq!(call_with_key(&host, "run").await.unwrap_err(), error);
 }
 
 #[tokio::test]
@@ -159,4 +94,95 @@ async fn a_constructor_whose_delete_matches_nothing_creates_no_entity() {
             assert_eq!(call_with_key(&start_host(&members), "clear").await.unwrap().sequence.0, 1);
         }
     }
+}
+
+#[tokio::test]
+async fn work_that_a_failed_call_leaves_in_a_field_runs_only_after_unknown() {
+    for statement in [
+        "this.value = 1",
+        "this.callback = () => this.append(1)",
+        "this.callback = this.append.bind(this, 1); await scheduler.wait(1)",
+        "this.generator = this.#appendLater()",
+        "this.signal.promise.then(() => this.append(1))",
+    ] {
+        let members = format!(
+            "signal = Promise.withResolvers(); *#appendLater() {{ this.append(1); }}
+             startTimer() {{ setTimeout(() => {{}}, 1e6); }}
+             async run() {{ {statement}; throw new Error('failure'); }}
+             flush() {{ if (this.value) this.append(1); this.callback?.(); this.generator?.next(); this.signal.resolve(); }}"
+        );
+        for (kind, first_method, outcome) in [
+            (InstanceKind::Shared, "readLog", Outcome::NotApplied),
+            (InstanceKind::Shared, "startTimer", Outcome::Unknown),
+            (InstanceKind::DeclaredPerCall, "startTimer", Outcome::NotApplied),
+            (InstanceKind::DurableObject, "readLog", Outcome::Unknown),
+        ] {
+            let (host, label) = (kind.start_host(&members), format!("{kind:?}, {first_method}: {statement}"));
+            call_method(&host, "a", first_method).await.unwrap();
+            for _attempt in 0..2 {
+                let error = call_with_key(&host, "run").await.unwrap_err();
+                assert_eq!((error.code, error.outcome), (ErrorCode::ApplicationError, outcome), "{label}");
+            }
+            call_method(&host, "a", "flush").await.unwrap();
+            let expected = if outcome == Outcome::Unknown { json!([1]) } else { json!([]) };
+            assert_eq!(read_log(&host).await, expected, "{label}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn reset_is_not_applied_only_for_calls_that_began_after_the_last_commit() {
+    for ending in ["this.ctx.abort()", "this.append(2); throw new Error()"] {
+        let host = start_shared_class(&format!(
+            "wait() {{ return this.readLog().includes('go') || scheduler.wait(1e6); }}
+             write() {{ this.append(1); }} end() {{ {ending}; }}"
+        ));
+        let create_request = |key: &str| {
+            let mut request = create_keyed_request("wait");
+            request.idempotency_key = Some(key.into());
+            request
+        };
+        let (earlier, _, later, _) = tokio::join!(
+            biased;
+            host.execute_json(create_request("earlier")),
+            call_method(&host, "a", "write"),
+            host.execute_json(create_request("later")),
+            host.execute_json(create_keyed_request("end")),
+        );
+        let outcomes = [earlier, later].map(|result| result.unwrap_err().outcome);
+        assert_eq!(outcomes, [Outcome::Unknown, Outcome::NotApplied], "{ending}");
+        host.run_sql("Test", "a", "INSERT INTO log VALUES ('go')").await.unwrap();
+        assert_eq!(host.execute_json(create_request("earlier")).await.unwrap_err().outcome, Outcome::Unknown);
+        assert_eq!(host.execute_json(create_request("later")).await, Ok(json!(true)), "{ending}");
+    }
+}
+
+#[tokio::test]
+async fn failure_of_a_read_only_call_is_not_applied_on_a_surviving_instance() {
+    for kind in InstanceKind::ALL {
+        let host = kind.start_host(&format!("{TRANSFER_MEMBERS} run() {{ throw new Error(); }}"));
+        let (transfer, result) = run_beside_transfer(&host, call_read_only(&host, "a", "run")).await;
+        let expected = [None, Some((ErrorCode::ApplicationError, Outcome::NotApplied))];
+        assert_eq!([transfer, result].each_ref().map(get_failure), expected, "{kind:?}");
+    }
+}
+
+/// The response of `run` waits at the output gate until its deadline, behind an earlier call's commit.
+#[tokio::test]
+async fn success_whose_response_passes_its_deadline_is_not_reported_as_not_applied() {
+    let host = start_class(
+        "entries = []; write() { this.append(0); } run() { this.entries.push(1); }
+         flush() { for (const entry of this.entries) this.append(entry); }",
+    );
+    host.log.set_paused(true);
+    let mut request = create_call_request("Test", "a", "run", &json!([]));
+    request.timeout_ms = Some(1000);
+    let (_, result) = tokio::join!(biased; call_method(&host, "a", "write"), async {
+        let result = host.execute_json(request).await;
+        host.log.set_paused(false);
+        result
+    });
+    call_method(&host, "a", "flush").await.unwrap();
+    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([0, 1]));
+    assert_eq!(result.unwrap_err().outcome, Outcome::Unknown);
 }

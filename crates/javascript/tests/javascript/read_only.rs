@@ -42,44 +42,67 @@ async fn every_effect_fails_the_call_and_commits_nothing() {
 
 #[tokio::test]
 async fn code_that_outlives_the_call_cannot_write() {
-    let host = start_class(
-        "run() { setTimeout(() => this.append(1), 0); }
-         async readLater() { await scheduler.wait(50); return this.readLog(); }",
-    );
-    call_read_only(&host, "a", "run").await.unwrap();
-    assert_eq!(call_method(&host, "a", "readLater").await.unwrap(), json!([]));
+    for kind in InstanceKind::ALL {
+        let host = kind.start_host(&format!(
+            "{TRANSFER_MEMBERS} run() {{ setTimeout(() => this.append(1)); }} wait() {{ return scheduler.wait(50); }}"
+        ));
+        let (transfer, _) = run_beside_transfer(&host, async {
+            call_read_only(&host, "a", "run").await.unwrap();
+            call_method(&host, "a", "wait").await
+        })
+        .await;
+        let expected = if kind.is_shared() { json!(["debit"]) } else { json!(["debit", "credit"]) };
+        assert_eq!((transfer.is_err(), read_log(&host).await), (kind.is_shared(), expected), "{kind:?}");
+    }
 }
 
 #[tokio::test]
-async fn a_constructor_can_write_before_a_read_only_call() {
+async fn a_read_only_call_reads_the_writes_of_the_constructor_and_commits_none() {
     for set_up in [
         "this.createTable()",
         "this.ready = scheduler.wait(1).then(() => this.createTable())",
         "ctx.blockConcurrencyWhile(async () => this.createTable())",
         "ctx.blockConcurrencyWhile(async () => { await scheduler.wait(1); this.createTable(); })",
     ] {
-        let host = start_class(&format!(
-            "constructor(ctx, env) {{ super(ctx, env); {set_up}; }}
-             createTable() {{ this.sql.exec('CREATE TABLE IF NOT EXISTS settings AS SELECT 7 AS value'); }}
-             async getValue() {{ await this.ready; return this.sql.exec('SELECT value FROM settings').one().value; }}
-             async write() {{ await this.ready; this.append(1); }}"
-        ));
-        assert_eq!(call_read_only(&host, "a", "getValue").await.expect(set_up), 7);
-        assert_eq!(call_read_only(&host, "b", "write").await.expect_err(set_up).code, ErrorCode::Forbidden);
-        assert_eq!(call_method(&host, "b", "readLog").await.unwrap(), json!([]));
+        for kind in InstanceKind::SHARED {
+            let host = kind.start_host(&format!(
+                "constructor(ctx, env) {{ super(ctx, env); {set_up}; }}
+                 createTable() {{ this.sql.exec('CREATE TABLE IF NOT EXISTS settings AS SELECT 7 AS value'); }}
+                 async getValue() {{ await this.ready; return this.sql.exec('SELECT value FROM settings').one().value; }}
+                 async write() {{ await this.ready; this.append(await this.getValue()); }}"
+            ));
+            for _ in 0..2 {
+                assert_eq!(call_read_only(&host, "a", "getValue").await.expect(set_up), 7);
+            }
+            assert_eq!(
+                call_read_only(&host, "b", "write").await.expect_err(set_up).code,
+                ErrorCode::Forbidden
+            );
+            assert_eq!(host.log.take_confirmed_records(), [], "{kind:?}: {set_up}");
+            call_method(&host, "a", "write").await.expect(set_up);
+            assert_eq!(read_log(&host).await, json!([7]), "{kind:?}: {set_up}");
+        }
     }
 }
 
 #[tokio::test]
-async fn the_seed_rows_that_a_read_only_call_returns_are_durable() {
-    for value in ["'constant'", "crypto.randomUUID()"] {
-        let mut host = start_class(&format!(
-            "constructor(ctx, env) {{ super(ctx, env); if (this.readLog().length === 0) this.append({value}); }}"
-        ));
-        let expected = call_read_only(&host, "a", "readLog").await.unwrap();
-        assert_eq!(host.run_sql("Test", "a", "SELECT value FROM log").await.unwrap(), json!([expected]));
+async fn only_the_seed_rows_that_a_writing_call_has_caused_are_durable() {
+    for kind in InstanceKind::SHARED {
+        let mut host = kind.start_host(
+            "constructor(ctx, env) {
+               super(ctx, env);
+               if (this.readLog().length === 0) this.append(crypto.randomUUID());
+               this.seeds = this.readLog();
+             }
+             getSeeds() { return this.seeds; }",
+        );
+        assert_eq!(call_read_only(&host, "a", "getSeeds").await.unwrap().as_array().unwrap().len(), 1);
+        assert_eq!(read_log(&host).await, json!([]), "{kind:?}");
+        call_read_only(&host, "a", "getSeeds").await.unwrap();
+        let expected = call_method(&host, "a", "getSeeds").await.unwrap();
+        assert_eq!(read_log(&host).await, expected, "{kind:?}");
         host.fail_over();
-        assert_eq!(call_read_only(&host, "a", "readLog").await.unwrap(), expected);
+        assert_eq!(call_read_only(&host, "a", "getSeeds").await.unwrap(), expected, "{kind:?}");
     }
 }
 
@@ -102,9 +125,13 @@ async fn a_call_keeps_its_own_permission_when_another_call_resumes_it() {
          async waitAndWrite() { this.isWaiting = true; await this.signal.promise; this.append(1); }
          async resume() { while (!this.isWaiting) await scheduler.wait(1); this.signal.resolve(); }",
     );
+    call_method(&host, "a", "readLog").await.unwrap();
     let (read, write) =
         tokio::join!(call_read_only(&host, "a", "waitAndWrite"), call_method(&host, "a", "resume"));
-    assert_eq!((read.unwrap_err().code, write), (ErrorCode::Forbidden, Ok(Value::Null)));
+    assert_eq!(
+        [read, write].map(|result| result.unwrap_err().code),
+        [ErrorCode::Forbidden, ErrorCode::Unavailable]
+    );
     assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
 
     tokio::try_join!(call_method(&host, "b", "waitAndWrite"), call_read_only(&host, "b", "resume")).unwrap();
@@ -174,17 +201,26 @@ async fn a_call_whose_job_is_refused_in_the_queue_of_a_read_only_call_can_be_ret
 #[tokio::test]
 async fn a_refused_change_of_the_alarm_throws() {
     for effect in ["setAlarm(Date.now())", "deleteAlarm()"] {
-        let host = start_class(&format!(
-            "alarm() {{}} caught = Promise.withResolvers();
-             async run() {{
-               try {{ await this.ctx.storage.{effect}; }} catch (error) {{ this.caught.resolve(error.message); }}
-               this.caught.resolve('no exception');
-             }}
-             getMessage() {{ return this.caught.promise; }}"
+        let host = InstanceKind::DeclaredPerCall.start_host(&format!(
+            "{TRANSFER_MEMBERS} alarm() {{}} getMessage() {{ return globalThis.message; }}
+             async run() {{ try {{ await this.ctx.storage.{effect}; }} catch (error) {{ globalThis.message = error.message; }} }}"
         ));
-        let (message, _) =
-            tokio::join!(biased; call_read_only(&host, "a", "getMessage"), call_read_only(&host, "a", "run"));
-        assert_contains(&message.unwrap().to_string(), "tried to change its alarm");
+        let (_, message) = run_beside_transfer(&host, async {
+            assert_eq!(call_read_only(&host, "a", "run").await.unwrap_err().code, ErrorCode::Forbidden);
+            call_read_only(&host, "a", "getMessage").await.unwrap()
+        })
+        .await;
+        assert_contains(&message.to_string(), "tried to change its alarm");
+    }
+}
+
+#[tokio::test]
+async fn a_refusal_in_the_first_turn_ends_the_waiting_calls_of_a_shared_entity_only() {
+    for kind in InstanceKind::ALL {
+        let host = kind.start_host(&format!("{TRANSFER_MEMBERS} run() {{ this.append(1); }}"));
+        let (transfer, result) = run_beside_transfer(&host, call_read_only(&host, "a", "run")).await;
+        assert_eq!(get_failure(&result), Some((ErrorCode::Forbidden, Outcome::NotApplied)), "{kind:?}");
+        assert_eq!(transfer.is_err(), kind == InstanceKind::Shared, "{kind:?}");
     }
 }
 
@@ -201,46 +237,54 @@ async fn write_after_refusal_under_lock(statement: &str) -> (TestHost, ErrorCode
          first() {{ return this.runLocked(async () => {{ await this.queued.promise; {statement} }}); }}
          second() {{ this.queued.resolve(); return this.runLocked(() => this.append(2)); }}"
     ));
-    let (read, write) =
-        tokio::join!(biased; call_read_only(&host, "a", "first"), call_method(&host, "a", "second"));
+    let (read, write) = tokio::join!(biased; call_read_only(&host, "a", "first"), host.execute_json(create_keyed_request("second")));
     (host, read.unwrap_err().code, write)
 }
 
 #[tokio::test]
-async fn a_refusal_under_a_lock_does_not_fail_the_next_holder() {
-    let (host, read_code, write) = write_after_refusal_under_lock("this.append(1);").await;
-    assert_eq!((read_code, write), (ErrorCode::Forbidden, Ok(Value::Null)));
-    assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([2]));
+async fn a_refusal_under_a_lock_ends_the_instance_and_admits_the_retry_of_the_next_holder() {
+    for statement in ["this.append(1);", "try { this.append(1); } catch {}"] {
+        let (host, read_code, write) = write_after_refusal_under_lock(statement).await;
+        let expected = (ErrorCode::Forbidden, Some((ErrorCode::Unavailable, Outcome::NotApplied)));
+        assert_eq!((read_code, get_failure(&write)), expected, "{statement}");
+        host.execute_json(create_keyed_request("second")).await.expect(statement);
+        assert_eq!(read_log(&host).await, json!([2]), "{statement}");
+    }
 }
 
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "resumed a writing call")]
-async fn a_caught_refusal_under_a_lock_does_not_fail_the_next_holder() {
-    write_after_refusal_under_lock("try { this.append(1); } catch {}").await.2.unwrap();
-}
-
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "the log is []")]
-async fn a_job_that_its_call_does_not_await_can_write_in_the_queue_of_a_read_only_call() {
-    let host = start_class(&format!(
-        "{QUEUE_MEMBERS} run() {{ this.write(async () => this.append(1)).catch(() => {{}}); }}"
+/// Queues a write behind another call's job. Returns the failure of the call that has queued it, and the log.
+async fn queue_write(kind: InstanceKind, is_read_only: bool, wait: &str) -> (Option<ErrorCode>, Value) {
+    let host = kind.start_host(&format!(
+        "{QUEUE_MEMBERS} {TRANSFER_MEMBERS} startLoop() {{ return this.enqueue(() => this.waitForRelease()); }}
+         async run() {{ {wait} this.enqueue(async () => this.append(1)); }}"
     ));
-    let (_, result) =
-        tokio::join!(biased; call_read_only(&host, "a", "wait"), call_method(&host, "a", "run"));
-    result.unwrap();
-    let log = call_method(&host, "a", "readLog").await.unwrap();
-    assert_eq!(log, json!([1]), "the log is {log}");
+    let call = async |method, is_read_only| match is_read_only {
+        true => call_read_only(&host, "a", method).await,
+        false => call_method(&host, "a", method).await,
+    };
+    let (_, result, _) = tokio::join!(biased; call("startLoop", !is_read_only), call("run", is_read_only), call("release", true));
+    (result.err().map(|error| error.code), read_log(&host).await)
 }
 
-/// A known issue.
 #[tokio::test]
-#[should_panic(expected = "the log is [1]")]
-async fn the_job_of_a_read_only_call_cannot_write_in_the_queue_of_a_writing_call() {
-    let host =
-        start_class(&format!("{QUEUE_MEMBERS} run() {{ return this.write(async () => this.append(1)); }}"));
-    _ = tokio::join!(biased; call_method(&host, "a", "wait"), call_read_only(&host, "a", "run"));
-    let log = call_method(&host, "a", "readLog").await.unwrap();
-    assert_eq!(log, json!([]), "the log is {log}");
+async fn a_queued_job_has_the_permission_of_its_call_with_an_instance_per_call() {
+    for wait in ["", "await"] {
+        assert_eq!(queue_write(InstanceKind::DeclaredPerCall, false, wait).await, (None, json!([1])));
+        let expected = (Some(ErrorCode::Forbidden), json!([]));
+        assert_eq!(queue_write(InstanceKind::DeclaredPerCall, true, wait).await, expected);
+    }
+}
+
+/// A function that a call hands to another call through memory runs as that other call's code.
+#[tokio::test]
+async fn a_queued_job_has_the_permission_of_the_loop_on_a_shared_instance() {
+    for kind in InstanceKind::SHARED {
+        assert_eq!(queue_write(kind, true, "await").await, (None, json!([1])), "{kind:?}");
+        assert_eq!(
+            queue_write(kind, false, "await").await,
+            (Some(ErrorCode::Unavailable), json!([])),
+            "{kind:?}"
+        );
+        assert_eq!(queue_write(kind, false, "").await, (None, json!([])), "{kind:?}");
+    }
 }

@@ -303,7 +303,7 @@ async fn async_transaction_rolls_back_only_its_own_writes() {
 
 #[tokio::test]
 async fn storage_in_a_module_variable_cannot_reach_the_next_entity() {
-    let source = format_main_module(
+    let source = InstanceKind::Shared.format_module(
         "let sql;",
         "run() { (sql ??= this.sql).exec('INSERT INTO log VALUES (1)'); throw 'failure'; }",
     );
@@ -315,25 +315,25 @@ async fn storage_in_a_module_variable_cannot_reach_the_next_entity() {
 }
 
 #[tokio::test]
-async fn transaction_can_await_a_later_transaction() {
-    for (ending, expected_log) in [("return 3", json!([1, 2])), ("throw new Error()", json!([]))] {
-        let members = format!(
-            "async run() {{
-               const first = this.ctx.storage.transaction(async () => {{ this.append(1); await second; {ending}; }});
+async fn transaction_that_awaits_a_later_transaction_fails_without_committing() {
+    for kind in InstanceKind::ALL {
+        let host = kind.start_host(
+            "async run() {
+               const first = this.ctx.storage.transaction(async () => { this.append(1); await second; });
                const second = this.ctx.storage.transaction(async () => this.append(2));
                await Promise.allSettled([first, second]);
-             }}"
+             }",
         );
-        for host in [start_class(&members), start_durable_object(&members)] {
-            // The rollback of the first undoes the second, so the call must not go on as if that had committed.
-            assert_eq!(call_method(&host, "a", "run").await.is_ok(), expected_log != json!([]));
-            assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), expected_log);
-        }
+        assert_contains(
+            &call_method(&host, "a", "run").await.unwrap_err().message,
+            "no transaction that began outside it",
+        );
+        assert_eq!(read_log(&host).await, json!([]), "{kind:?}");
     }
 }
 
 #[tokio::test]
-async fn a_transaction_whose_call_is_cancelled_reports_the_cancellation() {
+async fn transaction_that_is_rolled_back_after_resuming_its_own_call_fails_that_call() {
     let members = "async run() {
         const { storage } = this.ctx, { promise, resolve } = Promise.withResolvers();
         this.append(1);
@@ -344,7 +344,7 @@ async fn a_transaction_whose_call_is_cancelled_reports_the_cancellation() {
       }";
     for host in [start_class(members), start_durable_object(members)] {
         let error = call_method(&host, "a", "run").await.unwrap_err();
-        assert_contains(&error.message, "a transaction that was then rolled back had resumed it");
+        assert_contains(&error.message, "had resumed other code");
         assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
     }
 }

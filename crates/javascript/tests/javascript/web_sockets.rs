@@ -10,19 +10,17 @@ use serde_json::json;
 use crate::support::*;
 
 /// `fetch` returns after a call of `finishHandshake`. Each `…AndFail` method applies `change` without a commit.
-fn start_room(change: &str) -> TestHost {
-    start_class(&format!(
-        "accepted = Promise.withResolvers(); handshake = Promise.withResolvers();
-         async fetch() {{
+fn start_room(kind: InstanceKind, change: &str) -> TestHost {
+    kind.start_host(&format!(
+        "async fetch() {{
            const [client, server] = Object.values(new WebSocketPair());
            this.ctx.acceptWebSocket(server);
            server.serializeAttachment('committed');
-           this.accepted.resolve();
-           await this.handshake.promise;
+           while (!globalThis.isJoined) await scheduler.wait(1);
            return new Response(null, {{ status: 101, webSocket: client }});
          }}
-         waitForSocket() {{ return this.accepted.promise; }}
-         finishHandshake() {{ this.handshake.resolve(); }}
+         async waitForSocket() {{ while (this.ctx.getWebSockets().length === 0) await scheduler.wait(1); }}
+         finishHandshake() {{ globalThis.isJoined = true; }}
          startTimer() {{ setTimeout(() => {{}}, 1e6); }}
          change() {{ const [socket] = this.ctx.getWebSockets(); {change}; }}
          changeAndFail() {{ this.change(); throw new Error('failure'); }}
@@ -47,8 +45,16 @@ async fn attempt_changes(host: &TestHost) {
 #[tokio::test]
 async fn change_of_a_socket_that_does_not_commit_has_no_effect() {
     for change in ["socket.send('lost')", "socket.close()", "socket.serializeAttachment('lost')"] {
-        for state in ["joining", "busy", "idle"] {
-            let host = start_room(change);
+        // A rollback ends a shared instance, and with it an unfinished handshake.
+        let (shared, per_call) = (InstanceKind::Shared, InstanceKind::DeclaredPerCall);
+        for (kind, state) in [
+            (per_call, "joining"),
+            (per_call, "busy"),
+            (per_call, "idle"),
+            (shared, "busy"),
+            (shared, "idle"),
+        ] {
+            let host = start_room(kind, change);
             let ((input, mut output), ()) = tokio::join!(open_socket(&host), async {
                 call_method(&host, "a", "waitForSocket").await.unwrap();
                 if state == "joining" {
@@ -63,14 +69,14 @@ async fn change_of_a_socket_that_does_not_commit_has_no_effect() {
             input.deliver_message(WebSocketMessage::Text(String::new())).await.unwrap();
             output.close();
             let expected = WebSocketFrame::Message(WebSocketMessage::Text("committed".into()));
-            assert_eq!(output.receive_frame().await, expected, "{state}: {change}");
+            assert_eq!(output.receive_frame().await, expected, "{kind:?}, {state}: {change}");
         }
     }
 }
 
 #[tokio::test]
 async fn socket_that_breaks_during_its_handshake_gets_its_close_event() {
-    let host = start_room("");
+    let host = start_room(InstanceKind::Shared, "");
     tokio::select! {
         _ = open_socket(&host) => panic!("the handshake ended early"),
         result = call_method(&host, "a", "waitForSocket") => drop(result.unwrap()),
@@ -149,28 +155,28 @@ async fn deploy_does_not_wait_for_a_loop_that_the_constructor_starts() {
 }
 
 #[tokio::test]
-async fn socket_of_a_rolled_back_handshake_is_not_listed_during_another_handshake() {
-    let host = start_class(
-        "started = Promise.withResolvers(); handshake = Promise.withResolvers();
-         async fetch(request) {
-           const isRefused = request.url.endsWith('/refused');
-           if (!isRefused) { this.started.resolve(); await this.handshake.promise; }
-           const [client, server] = Object.values(new WebSocketPair());
-           this.ctx.acceptWebSocket(server);
-           server.serializeAttachment('member');
-           if (isRefused) throw new Error('refused');
-           return new Response(null, { status: 101, webSocket: client });
-         }
-         waitForHandshake() { return this.started.promise; }
-         finishHandshake() { this.handshake.resolve(); return this.ctx.getWebSockets().length; }",
-    );
-    let key = EntityKey::new("Test", "a").unwrap();
-    let (socket, ()) = tokio::join!(host.runtime.open_web_socket(&key, "/".into(), Vec::new()), async {
-        call_method(&host, "a", "waitForHandshake").await.unwrap();
-        assert!(host.runtime.open_web_socket(&key, "/refused".into(), Vec::new()).await.is_err());
-        assert_eq!(call_method(&host, "a", "finishHandshake").await.unwrap(), 0);
-    });
-    assert!(socket.is_ok());
+async fn rollback_of_a_handshake_lists_no_socket_and_ends_other_handshakes_on_a_shared_instance_only() {
+    for kind in InstanceKind::ENTITIES {
+        let host = kind.start_host(&format!(
+            "{TRANSFER_MEMBERS} async fetch(request) {{
+               const isRefused = request.url.endsWith('/refused');
+               if (!isRefused) {{ this.append('started'); await this.waitForRelease(); }}
+               const [client, server] = Object.values(new WebSocketPair());
+               this.ctx.acceptWebSocket(server);
+               server.serializeAttachment('member');
+               if (isRefused) throw new Error('refused');
+               return new Response(null, {{ status: 101, webSocket: client }});
+             }}
+             finishHandshake() {{ this.release(); return this.ctx.getWebSockets().length; }}"
+        ));
+        let key = EntityKey::new("Test", "a").unwrap();
+        let (socket, ()) = tokio::join!(host.runtime.open_web_socket(&key, "/".into(), Vec::new()), async {
+            wait_for_log(&host, 1).await;
+            assert!(host.runtime.open_web_socket(&key, "/refused".into(), Vec::new()).await.is_err());
+            assert_eq!(call_method(&host, "a", "finishHandshake").await.unwrap(), 0, "{kind:?}");
+        });
+        assert_eq!(socket.is_err(), kind.is_shared(), "{kind:?}");
+    }
 }
 
 #[tokio::test]
@@ -199,18 +205,20 @@ async fn socket_that_another_call_accepts_is_listed_until_its_handshake_ends() {
 }
 
 #[tokio::test]
-async fn socket_with_listeners_survives_a_restoration_and_closes_with_its_instance() {
-    for (statement, is_kept) in
-        [("this.count++", true), ("Object.freeze(this)", false), ("this.ctx.abort()", false)]
-    {
+async fn socket_with_listeners_closes_with_its_instance() {
+    for (statement, is_kept) in [
+        ("", true),
+        ("this.append(1)", false),
+        ("this.sql.exec('INSERT INTO')", false),
+        ("this.ctx.abort()", false),
+    ] {
         let host = start_class(&format!(
-            "count = 0;
-             fetch() {{
+            "fetch() {{
                const [client, server] = Object.values(new WebSocketPair());
                (this.socket = server).accept();
                return new Response(null, {{ status: 101, webSocket: client }});
              }}
-             fail() {{ {statement}; this.sql.exec('INSERT INTO'); }}
+             fail() {{ {statement}; throw new Error(); }}
              sendMessage() {{ this.socket?.send('text'); }}"
         ));
         let (_input, mut output) = open_socket(&host).await;

@@ -1,8 +1,8 @@
-//! A `blockConcurrencyWhile` callback, and the other calls that resume in its turn.
+//! The callbacks of `blockConcurrencyWhile` and `storage.transaction` share one queue. Each starts when no promise job is left.
 
 use futures::future::join_all;
+use pindb_runtime::CallError;
 use pindb_runtime::testing::TestHost;
-use pindb_runtime::{CallError, Outcome};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use serde_json::{Value, json};
@@ -74,43 +74,25 @@ async fn no_acknowledged_update_of_a_key_is_lost() {
     }));
     for start_host in START_FUNCTIONS {
         let host = start_host(&format!("{MEMBERS} {}", programs.concat()));
-        let mut conflict_count = 0;
         for (seed, program) in programs.iter().enumerate() {
             let name = seed.to_string();
             let methods: [_; CALL_COUNT] = std::array::from_fn(|index| format!("deposit{seed}_{index}"));
             let results = run_in_one_turn(&host, &name, &methods.each_ref().map(String::as_str)).await;
             let balance = call_method(&host, &name, "getBalance").await.unwrap().as_u64().unwrap();
-            for (index, result) in results.iter().enumerate() {
-                let is_stored = balance & (1 << index) != 0;
-                let is_correct = match result {
-                    Ok(_) => is_stored,
-                    Err(error) => error.outcome == Outcome::Unknown || !is_stored,
-                };
-                assert!(is_correct, "call {index} contradicts the balance {balance}:\n{program}{results:#?}");
-            }
-            let messages =
-                Vec::from_iter(results.into_iter().filter_map(|result| Some(result.err()?.message)));
-            if !messages.is_empty() {
-                assert_contains(&messages.concat(), "would lose an update");
-                conflict_count += 1;
-            }
+            assert!(results.iter().all(Result::is_ok), "a call has failed:\n{program}{results:#?}");
+            assert_eq!(balance, (1 << CALL_COUNT) - 1, "an update was lost:\n{program}");
         }
-        assert_eq!(conflict_count, 0, "a call has failed");
     }
 }
 
 #[tokio::test]
-async fn write_that_loses_no_update_is_not_refused() {
+async fn call_of_the_same_turn_runs_before_the_callback() {
     let read = "await this.storage.get('balance'); await scheduler.wait(1);";
     let deposit = "await this.add(this.storage, 10)";
     for (callback, second, expected) in [
         ("await this.storage.put('other', 1)", deposit, 10),
         ("await this.add(this.storage, 100)", deposit, 110),
-        (
-            "try { await this.storage.put('balance', 1); } catch { await this.add(this.storage, 100); }",
-            deposit,
-            110,
-        ),
+        ("await this.storage.put('balance', 1)", deposit, 1),
         ("await this.storage.put('balance', 100)", "await this.storage.get('balance')", 100),
         (
             "await this.storage.put('balance', ++this.count)",
@@ -131,7 +113,6 @@ async fn write_that_loses_no_update_is_not_refused() {
     }
 }
 
-/// This forbids delaying the callback until the other calls of its turn have run.
 #[tokio::test]
 async fn callback_loads_a_field_before_a_later_transaction_reads_it() {
     let bodies = [
@@ -143,7 +124,6 @@ async fn callback_loads_a_field_before_a_later_transaction_reads_it() {
     }
 }
 
-/// This forbids holding the other calls back until the callback has ended.
 #[tokio::test]
 async fn call_of_the_same_turn_reads_a_key_before_the_callback_deletes_it() {
     let bodies = [
@@ -158,23 +138,19 @@ async fn call_of_the_same_turn_reads_a_key_before_the_callback_deletes_it() {
     }
 }
 
-/// Returns the log of a callback that awaits `awaited`, and of another call's later transaction.
-async fn run_block_and_transaction(awaited: &str) -> Value {
-    let first = format!("await this.block(async () => {{ await {awaited}; this.append(1); }})");
-    let second = "await (this.transaction = this.storage.transaction(async () => this.append(2)))";
-    run_bodies(start_durable_object, [&first, second], "this.readLog()").await
-}
-
 #[tokio::test]
-async fn transaction_follows_an_earlier_callback_unless_that_awaits_it() {
-    assert_eq!(run_block_and_transaction("0").await, json!([1, 2]));
-    assert_eq!(run_block_and_transaction("this.transaction").await, json!([2, 1]));
-}
-
-#[tokio::test]
-async fn transaction_of_a_durable_object_follows_an_earlier_block() {
-    let log = run_block_and_transaction("scheduler.wait(1)").await;
-    assert_eq!(log, json!([1, 2]), "the log is {log}");
+async fn transaction_follows_an_earlier_block() {
+    for awaited in ["0", "scheduler.wait(1)"] {
+        let first = format!("await this.block(async () => {{ await {awaited}; this.append(1); }})");
+        let second = "await this.storage.transaction(async () => this.append(2))";
+        for start_host in START_FUNCTIONS {
+            assert_eq!(
+                run_bodies(start_host, [&first, second], "this.readLog()").await,
+                json!([1, 2]),
+                "{awaited}"
+            );
+        }
+    }
 }
 
 #[tokio::test]

@@ -1,0 +1,149 @@
+//! Module-level variables are outside every guarantee. A function in one runs as the code of the call that calls it.
+
+use pindb_runtime::Outcome::NotApplied;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{ErrorCode, HostConfig};
+use serde_json::json;
+
+use crate::support::*;
+
+const NEIGHBOR_MEMBERS: &str = "static isolateId = Math.random();
+    stayBusy() { setTimeout(() => {}, 1e6); return Test.isolateId; }";
+
+/// Returns the name of a busy entity in the isolate of `Test/a`, which must be busy too.
+async fn add_busy_neighbor(host: &TestHost) -> String {
+    let isolate_id = call_method(host, "a", "stayBusy").await.unwrap();
+    for name in (0..1000).map(|index| index.to_string()) {
+        if call_method(host, &name, "stayBusy").await.unwrap() == isolate_id {
+            return name;
+        }
+    }
+    panic!("no entity has joined the isolate {isolate_id}");
+}
+
+/// A keyed call caches `function`, a neighbor runs `usage`, and `end_call` then fails the waiting call.
+/// Returns the neighbor's log. The retry of the call must run.
+async fn use_cached_function(
+    kind: InstanceKind,
+    [function, usage]: [&str; 2],
+    end_call: impl AsyncFnOnce(&mut TestHost),
+) -> serde_json::Value {
+    let mut host = kind.start_host(&format!(
+        "{NEIGHBOR_MEMBERS} abort() {{ this.ctx.abort(); }}
+         async run() {{
+           globalThis.cached ??= {function};
+           if (this.readLog().length === 0) await scheduler.wait(1e6);
+           this.append('retried');
+         }}
+         useFunction() {{ try {{ {usage}; }} catch (error) {{ this.append(error.message); }} }}"
+    ));
+    let (neighbor, runtime) = (add_busy_neighbor(&host).await, host.runtime.clone());
+    let (result, ()) = tokio::join!(biased; runtime.execute(create_keyed_request("run")), async {
+        call_method(&host, "a", "readLog").await.unwrap();
+        call_method(&host, &neighbor, "useFunction").await.expect(usage);
+        end_call(&mut host).await;
+    });
+    result.unwrap_err();
+    host.run_sql("Test", "a", "INSERT INTO log VALUES ('go')").await.unwrap();
+    host.execute_json(create_keyed_request("run")).await.expect(function);
+    assert_eq!(read_log(&host).await, json!(["go", "retried"]), "{kind:?}: {function}");
+    call_method(&host, &neighbor, "readLog").await.unwrap()
+}
+
+#[tokio::test]
+async fn cached_function_that_another_entity_has_run_admits_the_retry_after_a_reset_or_a_failover() {
+    for code in [
+        ["(amount) => amount + 1", "this.append(globalThis.cached(0))"],
+        ["(callback) => callback()", "globalThis.cached(() => this.append(1))"],
+    ] {
+        for kind in InstanceKind::ALL {
+            let reset = async |host: &mut TestHost| _ = call_method(host, "a", "abort").await;
+            assert_eq!(use_cached_function(kind, code, reset).await, json!([1]));
+            assert_eq!(use_cached_function(kind, code, async |host| host.fail_over()).await, json!([1]));
+        }
+    }
+}
+
+#[tokio::test]
+async fn context_of_a_waiting_call_throws_in_the_turn_of_another_entity() {
+    for function in [
+        "() => this.append(1)",
+        "() => this.ctx.storage.kv.put('key', 1)",
+        "() => this.ctx.emit(1)",
+        "() => this.ctx.getCall()",
+    ] {
+        for kind in InstanceKind::ALL {
+            let code = [function, "globalThis.cached()"];
+            let log = use_cached_function(kind, code, async |host| host.fail_over()).await;
+            assert_contains(&log.to_string(), "belongs to another entity");
+        }
+    }
+}
+
+#[tokio::test]
+async fn function_of_a_rolled_back_call_stays_usable_for_other_entities() {
+    for kind in InstanceKind::ENTITIES {
+        let host = kind.start_host(&format!(
+            "{NEIGHBOR_MEMBERS} run() {{ globalThis.limit = (callback) => callback(); this.append(2); throw new Error(); }}
+             write() {{ globalThis.limit(() => this.append(1)); return this.readLog(); }}"
+        ));
+        let neighbor = add_busy_neighbor(&host).await;
+        assert_eq!(call_method(&host, "a", "run").await.unwrap_err().outcome, NotApplied);
+        assert_eq!(call_method(&host, &neighbor, "write").await, Ok(json!([1])), "{kind:?}");
+    }
+}
+
+/// The entry is an effect of the neighbor's call, which writes it.
+#[tokio::test]
+async fn outcome_does_not_cover_data_in_a_module_level_variable() {
+    let host = start_class(&format!(
+        "{NEIGHBOR_MEMBERS} run() {{ globalThis.entry = 1; this.ctx.abort(); }}
+         flush() {{ this.append(globalThis.entry); return this.readLog(); }}"
+    ));
+    let neighbor = add_busy_neighbor(&host).await;
+    assert_eq!(call_method(&host, "a", "run").await.unwrap_err().outcome, NotApplied);
+    assert_eq!(call_method(&host, &neighbor, "flush").await, Ok(json!([1])));
+    assert_eq!(read_log(&host).await, json!([]));
+}
+
+/// The neighbor takes the isolate whenever it is free.
+#[tokio::test]
+async fn call_that_a_full_cache_refuses_is_not_applied_in_a_contended_isolate() {
+    let members = format!(
+        "{NEIGHBOR_MEMBERS}
+        spin() {{ this.interval = setInterval(() => {{ for (let index = 0; index < 5e6; index++); }}); }}
+        stop() {{ clearInterval(this.interval); }}
+        run(rowCount) {{
+            const insert = (count) => count && (this.ctx.storage.sql.exec('INSERT INTO log VALUES (randomblob(1e5))'), insert(count - 1));
+            insert(rowCount);
+        }}"
+    );
+    // The smaller transaction stays in SQLite's own cache until its commit.
+    for row_count in [8, 40] {
+        let config = HostConfig { cache_mib: 8, spill_mib: 8, ..Default::default() };
+        let host = InstanceKind::Shared.start_host_with_config(&members, config);
+        let create_request = |index: usize| {
+            let mut request =
+                pindb_runtime::testing::create_call_request("Test", "a", "run", &json!([row_count]));
+            request.idempotency_key = Some(index.to_string());
+            request
+        };
+        call_method(&host, "other", "spin").await.unwrap();
+        call_method(&host, "other", "stop").await.unwrap();
+        let (mut index, mut refusal_count) = (0, 0);
+        while host.execute_json(create_request(index)).await.is_ok() {
+            index += 1;
+        }
+        while refusal_count < 3 {
+            let neighbor = add_busy_neighbor(&host).await;
+            call_method(&host, &neighbor, "spin").await.unwrap();
+            if let Err(error) = host.execute_json(create_request(index)).await {
+                assert_eq!((error.code, error.outcome), (ErrorCode::Unavailable, NotApplied));
+                refusal_count += 1;
+            } else {
+                index += 1;
+            }
+            call_method(&host, &neighbor, "stop").await.unwrap();
+        }
+    }
+}
