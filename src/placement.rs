@@ -76,11 +76,7 @@ async fn read_relayed_log_count(client: &Client, drain_path: &str) -> Result<usi
     struct DrainProgress {
         relayed_log_count: usize,
     }
-    match client.request_json::<DrainProgress>(Method::GET, drain_path, None).await {
-        // During a rolling upgrade, the answering node may not support this method.
-        Err(error) if error.code == "bad_request" => Ok(0),
-        result => Ok(result?.relayed_log_count),
-    }
+    Ok(client.request_json::<DrainProgress>(Method::GET, drain_path, None).await?.relayed_log_count)
 }
 
 async fn wait_until_drained(client: &Client, node_id: &str, timeout: Duration) -> anyhow::Result<()> {

@@ -26,15 +26,11 @@ pub struct Arguments {
 pub struct ClusterStatus {
     /// The responding node.
     node: NodeId,
-    /// A node of version 0.2.0 omits it.
-    #[serde(default)]
     is_isolated: bool,
     partition_count: usize,
     unowned_partition_count: usize,
     pub nodes: Vec<NodeStatus>,
     loads: BTreeMap<NodeId, HostLoad>,
-    /// A node of version 0.2.0 omits it.
-    #[serde(default)]
     standbys: BTreeMap<NodeId, StandbyStatus>,
     pins: Vec<Pin>,
     failovers: Vec<FailoverEvent>,

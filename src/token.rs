@@ -1,5 +1,6 @@
 //! `pindb token`.
 
+use anyhow::Context;
 use jiff::{Span, Timestamp, tz::TimeZone};
 use pindb_client::{Method, encode_path_segment};
 use serde_json::{Value, json};
@@ -52,10 +53,9 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             }
             if let Some(lifetime) = expires_in {
                 let description: Value = client.request_json(Method::GET, "/v1/token", None).await?;
-                // A node of version 0.3.0 reports no time.
-                let now = description["time_ms"]
-                    .as_i64()
-                    .map_or(Ok(Timestamp::now()), Timestamp::from_millisecond)?;
+                let time_ms =
+                    description["time_ms"].as_i64().context("GET /v1/token has returned no time_ms")?;
+                let now = Timestamp::from_millisecond(time_ms)?;
                 let expiry_time = now.to_zoned(TimeZone::UTC).checked_add(lifetime)?;
                 permissions["expiry_time_ms"] = expiry_time.timestamp().as_millisecond().into();
             }

@@ -2,7 +2,6 @@
 
 mod application_logs;
 mod archive_lag;
-mod bucket_challenge;
 mod call_router;
 mod config;
 mod cors;
@@ -27,7 +26,6 @@ mod web_socket_codec;
 
 pub use application_logs::create_application_log_layer;
 pub use archive_lag::{ArchiveLag, query_archive_lag};
-pub use bucket_challenge::is_bucket_shared;
 pub use call_router::refuse_forwarded_requests;
 pub use config::{HttpConfig, SecurityConfig};
 pub use deployments::Deployments;

@@ -11,7 +11,7 @@ use crate::deployments::{DeploymentManifest, get_bundle_path};
 use crate::secrets::Secret;
 use crate::shared_manifest::{SharedManifest, convert_read_error};
 
-pub const IDENTITY_PATH: &str = "identity";
+pub use pindb_cluster::IDENTITY_PATH;
 
 /// The cluster secret that every node has. During a rotation it can be this node's secondary one.
 pub(crate) async fn select_bucket_secret<'a>(

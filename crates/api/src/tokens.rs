@@ -6,7 +6,7 @@ use std::sync::Arc;
 use aws_lc_rs::digest::{SHA256, digest};
 use pindb_archive::Archive;
 use pindb_executor::Environment;
-use pindb_protocol::{EntityKey, ProtocolVersion};
+use pindb_protocol::EntityKey;
 use pindb_runtime::{CallError, ErrorCode};
 use serde::{Deserialize, Serialize};
 
@@ -37,7 +37,6 @@ pub enum Scope {
     Admin,
 }
 
-/// A node of protocol version 1 refuses a manifest with `methods` or `expiry_time_ms`, so they are omitted if unset.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Permissions {
@@ -83,15 +82,6 @@ impl Permissions {
 
     pub(crate) fn has_expired(&self, environment: &dyn Environment) -> bool {
         self.expiry_time_ms.is_some_and(|expiry_time_ms| environment.get_wall_time_ms() >= expiry_time_ms)
-    }
-
-    /// The version that every node needs before a token with these permissions is stored.
-    pub(crate) fn get_required_version(&self) -> ProtocolVersion {
-        if self.methods.is_some() || self.expiry_time_ms.is_some() {
-            ProtocolVersion::V2
-        } else {
-            ProtocolVersion::V1
-        }
     }
 
     /// Whether the token covers every name with `name_prefix` in `class`, or in all classes if that is `None`.
@@ -194,15 +184,6 @@ pub async fn create_token(
     Ok(token)
 }
 
-/// Changes no token, and returns the manifest's new version.
-pub(crate) async fn advance_token_version(archive: &Archive, increment: u64) -> Result<u64, CallError> {
-    let advance_version = |manifest: &mut TokenManifest| {
-        manifest.version += increment;
-        Ok(())
-    };
-    Ok(SharedManifest::Tokens.update_body(archive, advance_version).await?.version)
-}
-
 pub(crate) async fn revoke_token(archive: &Archive, name: &str) -> Result<(), CallError> {
     let remove_token = |manifest: &mut TokenManifest| {
         manifest.version += 1;
@@ -234,6 +215,5 @@ mod tests {
             format!(r#"{{"version":1,"tokens":{{"a":{{"hash":"{hash}","permissions":{permissions}}}}}}}"#);
         let manifest: TokenManifest = serde_json::from_str(&text).unwrap();
         assert_eq!(serde_json::to_string(&manifest).unwrap(), text);
-        assert_eq!(manifest.tokens["a"].permissions.get_required_version(), ProtocolVersion::V1);
     }
 }

@@ -104,7 +104,8 @@ pub(crate) enum Subscriber {
     Coordinator { site: SiteId, term: u64 },
 }
 
-/// Asks for the facts after `cursor`. The reply is held until there are some, or for a heartbeat interval.
+/// Asks for the facts after `cursor`. The reply is held until there are some, or for a heartbeat interval. Only a node of
+/// protocol version 3 sends this or `Synchronize` without a request for vouchers.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Poll {
     pub subscriber: Subscriber,
@@ -135,15 +136,15 @@ pub(crate) struct SynchronizeReply {
     pub facts: Vec<Fact>,
 }
 
-/// The reply vouches for the accepted nodes among its facts (C1). It needs protocol version 2.
+/// The reply vouches for the accepted nodes among its facts (C1).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PollWithVouchers(pub Poll);
 
-/// The reply vouches for all accepted nodes of the directory (C1). It needs protocol version 2.
+/// The reply vouches for all accepted nodes of the directory (C1).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SynchronizeWithVouchers(pub Synchronize);
 
-/// Asks which of the processes the recipient has accepted (C1). It needs protocol version 2.
+/// Asks which of the processes the recipient has accepted (C1).
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetVouchers {
     pub boot_ids: Vec<BootId>,
@@ -214,7 +215,7 @@ pub(crate) struct Release {
 }
 
 /// Asks whether the recipient's log is `log_id`, has a quorum, and has neither served nor handed over an epoch of
-/// `partition` after `released_epoch`. It needs protocol version 3.
+/// `partition` after `released_epoch`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmUnserved {
     pub log_id: LogId,
@@ -223,14 +224,14 @@ pub(crate) struct ConfirmUnserved {
 }
 
 /// Makes the host that split the parent of `child` stop answering its reads. The reply identifies the recipient's
-/// process. It needs protocol version 3.
+/// process.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EndSplitReads {
     pub child: PartitionId,
 }
 
 /// Gives a standby the owner's latest manifests. The reply has a report for each partition, and does not wait for the
-/// standby to catch up. It needs protocol version 2.
+/// standby to catch up.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct UpdateStandby {
     pub log: Arc<LogManifest>,
@@ -256,7 +257,7 @@ pub(crate) struct StandbyReport {
 }
 
 /// Makes the successor in a planned move a standby. The reply follows within seconds, and says whether it has caught
-/// up. It needs protocol version 2. Its lane opens the connection for the calls that will wait during the move.
+/// up. Its lane opens the connection for the calls that will wait during the move.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PrepareStandby {
     pub update: UpdateStandby,
@@ -264,7 +265,8 @@ pub(crate) struct PrepareStandby {
     pub is_urgent: bool,
 }
 
-/// Takes the place of `PrepareStandby` if either host has protocol version 1. The reply follows the warm-up.
+/// A host of protocol version 3 sends this instead of `PrepareStandby` while it does not know the successor's version.
+/// The reply follows the warm-up.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PrepareMove {
     pub partitions: Vec<PartitionId>,
@@ -287,7 +289,6 @@ pub(crate) struct SetDrained {
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct GetLoad;
 
-/// It needs protocol version 2.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct GetStandbyStatus;
 

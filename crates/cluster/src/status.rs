@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use pindb_protocol::{CommitLog, LogId, NodeId, ProtocolVersion, SiteId};
+use pindb_protocol::{CommitLog, LogId, NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::fact::FailoverEvent;
@@ -102,12 +102,12 @@ impl Cluster {
 
     /// Asks every running host for its load. Hosts that do not answer are left out.
     pub async fn collect_loads(&self) -> BTreeMap<NodeId, HostLoad> {
-        self.ask_hosts(GetLoad, ProtocolVersion::V1).await
+        self.ask_hosts(GetLoad).await
     }
 
     /// Asks every running host about the standbys of its partitions. Hosts that do not answer are left out.
     pub async fn collect_standby_statuses(&self) -> BTreeMap<NodeId, StandbyStatus> {
-        self.ask_hosts(GetStandbyStatus, ProtocolVersion::V2).await
+        self.ask_hosts(GetStandbyStatus).await
     }
 
     /// Whether the node answers within twice the time that a running node needs.
@@ -116,14 +116,9 @@ impl Cluster {
         send_request(&self.membership.context, node_id, Ping, timeout).await.is_ok()
     }
 
-    async fn ask_hosts<R: RequestBody + Copy>(
-        &self,
-        request: R,
-        min_version: ProtocolVersion,
-    ) -> BTreeMap<NodeId, R::Reply> {
+    async fn ask_hosts<R: RequestBody + Copy>(&self, request: R) -> BTreeMap<NodeId, R::Reply> {
         let membership = &self.membership;
-        let nodes =
-            self.list_nodes().into_iter().filter(|node| self.get_peer_version(&node.id) >= min_version);
+        let nodes = self.list_nodes().into_iter();
         let hosts: Vec<NodeStatus> =
             nodes.filter(|node| node.state.is_running() && node.partition_count > 0).collect();
         let requests = futures::stream::iter(hosts).map(|host| async move {

@@ -6,11 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pindb_api::is_bucket_shared;
 use pindb_archive::Archive;
 use pindb_cluster::{read_boot_version, read_coordinator_addresses};
 use pindb_executor::TaskScope;
-use pindb_protocol::{BootId, NodeId, NodeInstance, ProtocolVersion};
+use pindb_protocol::{BootId, NodeId, NodeInstance};
 use pindb_transport::{AcceptedPeers, Network, PeerAddress, Refusal, TcpNetwork, TcpNetworkOptions};
 
 use crate::SecurityConfig;
@@ -22,7 +21,8 @@ pub(crate) const PROBE_NODE_ID: &str = "(probe)";
 pub(crate) struct ProbedNode {
     pub node_id: NodeId,
     pub address: String,
-    pub uses_bucket: bool,
+    /// `None` if the node cannot tell.
+    pub uses_bucket: Option<bool>,
 }
 
 pub(crate) struct BucketProbe<'a> {
@@ -37,7 +37,7 @@ pub(crate) struct BucketProbe<'a> {
 }
 
 impl BucketProbe<'_> {
-    /// Returns the nodes that gave a definite answer in time.
+    /// Returns the nodes that answered in time.
     pub async fn ask_coordinators(&self) -> anyhow::Result<Vec<ProbedNode>> {
         let mut coordinators = read_coordinator_addresses(self.archive, self.max_node_count).await?;
         coordinators.retain(|(_, peer)| Some(peer.address.as_str()) != self.own_address);
@@ -45,24 +45,19 @@ impl BucketProbe<'_> {
         let network = start_probe_network(self.archive, self.security, self.boot_id, &tasks)?;
         let requests = coordinators.into_iter().map(async |(node_id, address)| {
             network.set_address(&node_id, address.clone());
-            let uses_bucket =
-                tokio::time::timeout(self.timeout, self.ask_node(&network, &node_id)).await.ok()??;
+            let uses_bucket = match tokio::time::timeout(self.timeout, network.request_acceptance(&node_id))
+                .await
+                .ok()??
+            {
+                Ok(()) => Some(true),
+                Err(Refusal::UnknownBootId) => Some(false),
+                Err(Refusal::LookupFailed | Refusal::OutdatedPeer) => None,
+            };
             Some(ProbedNode { node_id, address: address.address, uses_bucket })
         });
         let nodes = join_all(requests).await.into_iter().flatten().collect();
         tasks.cancel();
         Ok(nodes)
-    }
-
-    async fn ask_node(&self, network: &TcpNetwork, node_id: &NodeId) -> Option<bool> {
-        match network.request_acceptance(node_id).await? {
-            Err(Refusal::UnknownBootId) => Some(false),
-            Err(Refusal::LookupFailed) => None,
-            Ok(()) if network.accepted_peers().get_connected_version(node_id) > Some(ProtocolVersion::V1) => {
-                Some(true)
-            }
-            Ok(()) => is_bucket_shared(self.archive, network, node_id).await.ok(),
-        }
     }
 }
 

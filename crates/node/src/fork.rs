@@ -93,14 +93,14 @@ impl BucketFork<'_> {
             tokio::time::timeout(PROBE_TIMEOUT, read_boot_version(self.original, &instance));
         let (nodes, original_boot) = tokio::join!(probe.ask_coordinators(), read_from_original);
         let nodes = nodes?;
-        if let Some(node) = nodes.iter().find(|node| node.uses_bucket) {
+        if let Some(node) = nodes.iter().find(|node| node.uses_bucket == Some(true)) {
             bail!(
                 "node {} at {} is running on this bucket; only a copy can be forked",
                 node.node_id,
                 node.address
             );
         }
-        if !nodes.is_empty() {
+        if nodes.iter().any(|node| node.uses_bucket == Some(false)) {
             return Ok(());
         }
         let problem = match original_boot {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bucket_probe::BucketProbe;
 use crate::data_directory::{DiskIdentity, LastBoot, read_record, write_record};
+use crate::stopped_upgrade::raise_to_minimum_version;
 use crate::supersession::check_supersession;
 use crate::{NodeConfig, Secret, SecurityConfig};
 
@@ -165,7 +166,7 @@ pub(crate) async fn register_process(
 ) -> anyhow::Result<BucketIdentity> {
     let (directory, bucket_url) = (&config.node.data_directory, config.object_store.format_url());
     let disk: Option<DiskIdentity> = read_record(directory)?;
-    let bucket = verify_cluster(archive, config, disk.as_ref()).await?;
+    let mut bucket = verify_cluster(archive, config, disk.as_ref()).await?;
     let last_boot: Option<LastBoot> = read_record(directory)?;
     if let Some(last_boot) = &last_boot {
         ensure!(
@@ -180,8 +181,19 @@ pub(crate) async fn register_process(
     }
     check_supersession(archive, directory, &instance.node_id, peer_address).await?;
     record_boot(archive, instance).await?;
+    let probe = BucketProbe {
+        archive,
+        security: &config.security,
+        boot_id: instance.boot_id,
+        own_address: Some(peer_address),
+        max_node_count: PROBED_NODE_COUNT,
+        timeout: PROBE_TIMEOUT,
+    };
     if last_boot.is_none_or(|last_boot| last_boot.bucket_url != bucket_url) {
-        reject_copy_of_running_cluster(archive, config, instance, peer_address).await?;
+        reject_copy_of_running_cluster(&probe, config).await?;
+    }
+    if bucket.protocol_version < ProtocolVersion::MINIMUM {
+        bucket = raise_to_minimum_version(&probe).await?;
     }
     let location = Some(config.object_store.format_location());
     if bucket.location != location {
@@ -229,21 +241,8 @@ async fn verify_cluster(
 }
 
 /// A node on a copy would serve stale data and run the application's alarms a second time.
-async fn reject_copy_of_running_cluster(
-    archive: &Archive,
-    config: &NodeConfig,
-    instance: &NodeInstance,
-    peer_address: &str,
-) -> anyhow::Result<()> {
-    let probe = BucketProbe {
-        archive,
-        security: &config.security,
-        boot_id: instance.boot_id,
-        own_address: Some(peer_address),
-        max_node_count: PROBED_NODE_COUNT,
-        timeout: PROBE_TIMEOUT,
-    };
-    if let Some(node) = probe.ask_coordinators().await?.iter().find(|node| !node.uses_bucket) {
+async fn reject_copy_of_running_cluster(probe: &BucketProbe<'_>, config: &NodeConfig) -> anyhow::Result<()> {
+    if let Some(node) = probe.ask_coordinators().await?.iter().find(|node| node.uses_bucket == Some(false)) {
         bail!(
             "node {} is running at {} on another copy of the bucket {}; correct the object_store settings, or turn \
              this copy into a separate cluster with `pindb cluster fork`",

@@ -5,7 +5,6 @@ mod archive_runtime;
 mod archive_wait;
 mod backup;
 mod bucket_probe;
-mod cluster_version;
 mod config;
 mod config_loader;
 mod config_ranges;
@@ -22,7 +21,9 @@ mod predecessor;
 mod process;
 mod secret_rotation;
 mod startup;
+mod stopped_upgrade;
 mod supersession;
+mod version_records;
 
 pub use allocator::{Allocator, disable_huge_pages};
 pub use archive_wait::wait_until_archived;

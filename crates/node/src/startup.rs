@@ -23,11 +23,11 @@ use pindb_runtime::{Application, CallError, ErrorCode, HostConfig, Runtime};
 use pindb_transport::{NodeContext, PeerAddress, TcpNetwork, TcpNetworkOptions};
 use tokio::net::{TcpListener, TcpSocket};
 
-use crate::cluster_version::follow_cluster_version;
 use crate::crash_handler::CrashReporter;
 use crate::faults::FaultInjector;
 use crate::paced_uploads::PacedConnector;
 use crate::secret_rotation::{apply_recorded_rotation, complete_rotation, record_used_secret};
+use crate::version_records::raise_version_records;
 use crate::{NodeConfig, SecurityConfig, identity};
 
 pub(crate) const RELAY_DIRECTORY: &str = "relay";
@@ -122,9 +122,7 @@ pub(crate) async fn start_node(
     let authority = config.security.create_authority()?;
     let tls_acceptor = create_acceptor(&config.security)?;
     let owner_proxy = OwnerProxy::new(&config.security, &authority)?;
-    if bucket_identity.protocol_version >= ProtocolVersion::V3 {
-        archive.enable_version_records();
-    }
+    archive.enable_version_records();
     let accepted_peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());
     accepted_peers.raise_cluster_version(bucket_identity.protocol_version);
     let address =
@@ -133,7 +131,7 @@ pub(crate) async fn start_node(
         instance: instance.clone(),
         address: address.clone(),
         listener: Some(peer_listener),
-        accepted_peers: accepted_peers.clone(),
+        accepted_peers,
         authority: &authority,
         tls_mode: config.security.peer_tls,
         conditions: faults.as_ref().map(|faults| faults.network_conditions.clone()),
@@ -210,9 +208,12 @@ pub(crate) async fn start_node(
     });
     cluster.set_application_failed(deployments.has_failed());
     let node_id = context.instance.node_id.clone();
-    context.tasks.spawn(follow_cluster_version(cluster.clone(), archive.clone(), accepted_peers, node_id));
+    context.tasks.spawn(raise_version_records(cluster.clone(), archive.clone(), node_id));
     let versioned_cluster = cluster.clone();
-    context.tasks.spawn(async move { versioned_cluster.supersede_outdated_processes().await });
+    context.tasks.spawn(async move {
+        let follow_version = versioned_cluster.follow_cluster_version(ProtocolVersion::CURRENT);
+        tokio::join!(follow_version, versioned_cluster.supersede_outdated_processes())
+    });
     if config.security.get_secondary_secret().is_some() {
         context.tasks.spawn(complete_rotation(
             cluster.clone(),

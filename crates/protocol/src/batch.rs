@@ -169,8 +169,7 @@ impl BatchBuilder {
         Batch { index, payload }
     }
 
-    /// Like `finish_batch`, but compresses the entries if that makes them smaller. Only `ProtocolVersion::V2` and
-    /// later can decode the result.
+    /// Like `finish_batch`, but compresses the entries if that makes them smaller.
     pub fn finish_compressed_batch(&mut self, index: BatchIndex) -> Batch {
         let entries = &self.buffer[1..];
         if entries.len() <= MAX_CONTENT_BYTES

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! A commit without events has only its page deltas, which start with version 1. Merging deltas drops the events, so
-//! no layer holds any. Only `ProtocolVersion::V2` and later can read this format.
+//! no layer holds any.
 
 use bytes::Bytes;
 

@@ -87,8 +87,8 @@ pub enum RelayMessage {
     Closed { log_id: LogId },
     /// The writer has recorded an ensemble without the recipient.
     Dismissed { log_id: LogId, description: LogDescription },
-    /// Every past and future lease on the log is shorter than its failure timeout by at least `reduction`. The
-    /// process `recipient` needs protocol version 2.
+    /// Every past and future lease on the log is shorter than its failure timeout by at least `reduction`. Only a
+    /// writer of protocol version 3 reads `recipient`, which is the process of the relay.
     ShortLeases { log_id: LogId, recipient: BootId, reduction: Duration },
 }
 
@@ -135,7 +135,7 @@ pub enum RelayResponse {
     Capacity {
         capacity_bytes: u64,
     },
-    /// The idle share of the relay's CPU. It follows some leases, once the cluster has protocol version 2.
+    /// The idle share of the relay's CPU. It follows some leases.
     CpuLoad {
         idle_cpu_percent: u8,
     },
@@ -183,6 +183,6 @@ pub enum MemberStatus {
     Restarted,
     /// The disk does not record the boot id, or it is corrupt.
     Lost,
-    /// Like `Restarted`, but the files are known to be a copy, of unknown age. It needs protocol version 3.
+    /// Like `Restarted`, but the files are known to be a copy, of unknown age.
     Copied,
 }

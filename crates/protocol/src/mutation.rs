@@ -32,6 +32,7 @@ pub enum Mutation {
     X4ReportClaimedAsNotApplied,
     ForgetStartedKeys,
     LeakBacklogEntries,
+    RaiseVersionBeforeLastUpgrade,
 }
 
 #[cfg(feature = "mutations")]

@@ -4,7 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-/// Rises with each release that adds a message or a stored format. A process understands every earlier version.
+/// Rises with each release that adds a message or a stored format. A process reads the stored formats of every
+/// earlier version, and exchanges messages with those from [`Self::MINIMUM`] on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct ProtocolVersion(pub u32);
 
@@ -17,11 +18,13 @@ impl ProtocolVersion {
     pub const V3: Self = Self(3);
     /// pindb 0.5. Use a new message or stored format of this release only once the cluster's version has reached this.
     pub const V4: Self = Self(4);
+    /// The lowest version of a cluster in which this build serves: that of the previous release.
+    pub const MINIMUM: Self = Self::V3;
     /// The version of this build.
     pub const CURRENT: Self = Self::V4;
 }
 
-/// The version that every process understands.
+/// The version of a bucket or a process that has stored none.
 impl Default for ProtocolVersion {
     fn default() -> Self {
         Self::V1

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pindb_archive::ArchiveError;
-use pindb_protocol::{BatchIndex, ProtocolVersion, WriterStatus};
+use pindb_protocol::{BatchIndex, WriterStatus};
 
 use crate::HostLog;
 use crate::read_lease::measure_clock_offset_ms;
@@ -65,7 +65,6 @@ pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
         offsets_ms.truncate(sample_count - 1);
         offsets_ms.push_front(measure_clock_offset_ms(&*log.context.environment));
         log.lease.set_clock_offset_ms(offsets_ms.iter().copied().fold(i64::MAX, i64::min));
-        log.writer.lock().set_cluster_version(log.context.network.accepted_peers().get_cluster_version());
         let idle_cpu_percent = log.context.environment.get_idle_cpu_percent();
         log.writer.lock().set_idle_cpu_percent(idle_cpu_percent);
         let status = log.writer.lock().get_status();
@@ -126,15 +125,12 @@ async fn probe_object_store(log: &Arc<HostLog>) -> Infallible {
                 }
             }
             () = tokio::time::sleep(READ_INTERVAL) => {
-                // A relay of an earlier version would seal the log even if its own puts fail too.
-                if log.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V3 {
-                    time_without_put += 1;
-                    if time_without_put.is_multiple_of(READS_PER_PUT) {
-                        if puts.len() == MAX_PENDING_READS / READS_PER_PUT as usize {
-                            puts.clear();
-                        }
-                        puts.push(log.archive.probe_puts(&log.context.instance.node_id));
+                time_without_put += 1;
+                if time_without_put.is_multiple_of(READS_PER_PUT) {
+                    if puts.len() == MAX_PENDING_READS / READS_PER_PUT as usize {
+                        puts.clear();
                     }
+                    puts.push(log.archive.probe_puts(&log.context.instance.node_id));
                 }
                 time_until_read = time_until_read.saturating_sub(1);
                 if time_until_read == 0 {

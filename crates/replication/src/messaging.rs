@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pindb_protocol::{NodeId, NodeInstance, ProtocolVersion, RelayMessage, WireMessage, WriterMessage};
+use pindb_protocol::{NodeId, NodeInstance, RelayMessage, WireMessage, WriterMessage};
 use pindb_transport::{Lane, NodeContext, Responder, Service};
 
 /// Passes the decoded messages of `service` to `handle`, until `receiver` is dropped or the context's tasks
@@ -30,11 +30,6 @@ fn select_lane(is_control: bool) -> Lane {
 }
 
 pub(crate) fn send_to_relays(context: &NodeContext, recipients: &[NodeId], message: &RelayMessage) {
-    if let RelayMessage::ShortLeases { recipient, .. } = message
-        && context.network.accepted_peers().get_version(*recipient) < Some(ProtocolVersion::V2)
-    {
-        return;
-    }
     let (lane, payload) = (select_lane(message.is_control()), message.encode());
     for recipient in recipients {
         context.network.send(recipient, Service::Relay, lane, payload.clone());

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use pindb_archive::Archive;
 use pindb_executor::Timer;
 use pindb_protocol::{
-    Batch, BatchIndex, DiskContents, LogId, LogManifest, MemberStatus, NodeInstance, ProtocolVersion,
-    RecoveryReply, RecoveryRequest, RelayAction, RelayCore, RelayMessage, WireMessage,
+    Batch, BatchIndex, DiskContents, LogId, LogManifest, NodeInstance, RecoveryReply, RecoveryRequest,
+    RelayAction, RelayCore, RelayMessage, WireMessage,
 };
 use pindb_relay::{Disk, DiskLog, DiskLogListener, MAX_PAYLOAD_BYTES, StoredBatch};
 use pindb_transport::{NodeContext, Responder, Service};
@@ -320,10 +320,8 @@ impl Relay {
         loop {
             tokio::time::sleep(TICK_INTERVAL).await;
             self.disk_log.handle_tick();
-            if self.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V2 {
-                let idle_cpu_percent = self.context.environment.get_idle_cpu_percent();
-                self.core.lock().set_idle_cpu_percent(idle_cpu_percent);
-            }
+            let idle_cpu_percent = self.context.environment.get_idle_cpu_percent();
+            self.core.lock().set_idle_cpu_percent(idle_cpu_percent);
             let usage = self.disk_log.get_usage();
             metrics::gauge!("pindb_relay_allocated_bytes").set(usage.allocated_bytes as f64);
             metrics::gauge!("pindb_relay_used_bytes").set(usage.used_bytes as f64);
@@ -368,13 +366,7 @@ impl Relay {
         let Some(respond) = responder else { return };
         match request {
             RecoveryRequest::Seal { log_id, member } => {
-                if let Some(mut reply) = self.update_core(|core, now| core.seal(now, log_id, &member)) {
-                    // Earlier versions cannot decode `Copied`. Their recoveries treat `Lost` in the same way.
-                    if reply.status == MemberStatus::Copied
-                        && self.context.network.accepted_peers().get_cluster_version() < ProtocolVersion::V3
-                    {
-                        reply.status = MemberStatus::Lost;
-                    }
+                if let Some(reply) = self.update_core(|core, now| core.seal(now, log_id, &member)) {
                     respond(RecoveryReply::Sealed(reply).encode());
                 }
             }

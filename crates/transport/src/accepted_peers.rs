@@ -21,6 +21,9 @@ pub enum Refusal {
     UnknownBootId,
     #[error("the boot id cannot be read from the bucket")]
     LookupFailed,
+    /// Stands for the answer of a peer of protocol version 1, which sends none. It is never sent.
+    #[error("the peer has protocol version 1")]
+    OutdatedPeer,
 }
 
 /// The protocol version of an accepted process.
@@ -38,8 +41,6 @@ type BootLookup = Box<dyn Fn(NodeInstance) -> BoxFuture<'static, Acceptance> + S
 pub struct AcceptedPeers {
     /// No entry is ever removed, so acceptance outlasts an outage of the object store.
     versions: RwLock<HashMap<BootId, ProtocolVersion>>,
-    /// The version of the process that each node was last connected as.
-    connected_versions: RwLock<HashMap<NodeId, ProtocolVersion>>,
     /// The processes that the cluster has published for each node, the latest one last.
     published_boot_ids: RwLock<HashMap<NodeId, Vec<BootId>>>,
     cluster_version: AtomicU32,
@@ -60,7 +61,6 @@ impl AcceptedPeers {
     ) -> Arc<Self> {
         Arc::new(Self {
             versions: RwLock::new([(own_boot_id, ProtocolVersion::CURRENT)].into()),
-            connected_versions: RwLock::default(),
             published_boot_ids: RwLock::default(),
             cluster_version: AtomicU32::new(ProtocolVersion::default().0),
             look_up_boot: Box::new(move |instance| look_up_boot(instance).boxed()),
@@ -71,14 +71,14 @@ impl AcceptedPeers {
         })
     }
 
+    /// Replaces the version of this process, whose boot id is `own_boot_id`, to simulate another release.
+    pub fn set_own_version(&self, own_boot_id: BootId, version: ProtocolVersion) {
+        self.versions.write().insert(own_boot_id, version);
+    }
+
     /// The version of a process, or `None` if it is not accepted yet.
     pub fn get_version(&self, boot_id: BootId) -> Option<ProtocolVersion> {
         self.versions.read().get(&boot_id).copied()
-    }
-
-    /// The version of the node on its latest connection, or `None` before the first.
-    pub fn get_connected_version(&self, node_id: &NodeId) -> Option<ProtocolVersion> {
-        self.connected_versions.read().get(node_id).copied()
     }
 
     /// A version that every registered node understands, and below which no node can start. It never falls.
@@ -163,11 +163,5 @@ impl AcceptedPeers {
         let published = self.published_boot_ids.read();
         let boot_ids = published.get(&instance.node_id).and_then(|boot_ids| boot_ids.split_last());
         boot_ids.is_some_and(|(_, earlier_ids)| earlier_ids.contains(&instance.boot_id))
-    }
-
-    /// Called once both processes have accepted each other.
-    pub(crate) fn record_connection(&self, peer: &NodeInstance) {
-        let version = self.get_version(peer.boot_id).filter(|_| !self.is_superseded(peer));
-        self.connected_versions.write().extend(version.map(|version| (peer.node_id.clone(), version)));
     }
 }

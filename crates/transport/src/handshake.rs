@@ -36,8 +36,8 @@ use pindb_executor::{CLUSTER_RESOLVER, TaskScope};
 
 /// The version of `Hello` and of the frames that follow it.
 const TRANSPORT_VERSION: u8 = 1;
-/// The ALPN name with which both sides agree that the server sends its [`Acceptance`]. Protocol version 1 ignores
-/// the name, and a client of that version is refused by withholding the `Hello`.
+/// The ALPN name with which both sides agree that the server sends its [`Acceptance`]. Only a peer of protocol
+/// version 1 lacks it.
 const ACCEPTANCE_PROTOCOL: &[u8] = b"pindb-acceptance";
 const PEER_HOST_NAME: &str = "peer.pindb.internal";
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(4);
@@ -209,10 +209,20 @@ impl Handshaker {
         hello: &Hello,
         peer: &NodeInstance,
     ) -> io::Result<()> {
-        let refuse_peer = |refusal| io::Error::other(format!("refused node {}: {refusal}", peer.node_id));
-        let reports_acceptance = stream.get_ref().1.alpn_protocol().is_some();
-        let is_server = matches!(stream, TlsStream::Server(_));
-        if is_server && reports_acceptance {
+        if stream.get_ref().1.alpn_protocol().is_none() {
+            return Err(io::Error::other(RefusedByPeer(Refusal::OutdatedPeer)));
+        }
+        let refuse_peer = |refusal: Refusal| {
+            let cluster_version = self.accepted_peers.get_cluster_version();
+            let reason = match self.accepted_peers.get_version(peer.boot_id) {
+                Some(version) if version < cluster_version => {
+                    format!("it has protocol version {version}, and the cluster requires {cluster_version}")
+                }
+                _ => refusal.to_string(),
+            };
+            io::Error::other(format!("refused node {}: {reason}", peer.node_id))
+        };
+        if matches!(stream, TlsStream::Server(_)) {
             // The `Hello` goes first, so that both sides read their buckets at the same time.
             write_message(stream, hello).await?;
             let acceptance = self.accepted_peers.accept_peer(peer).await;
@@ -220,14 +230,9 @@ impl Handshaker {
             acceptance.map_err(refuse_peer)?;
         } else {
             self.accepted_peers.accept_peer(peer).await.map_err(refuse_peer)?;
-            if is_server {
-                write_message(stream, hello).await?;
-            } else if reports_acceptance {
-                let acceptance: Acceptance = read_message(stream).await?;
-                acceptance.map_err(|refusal| io::Error::other(RefusedByPeer(refusal)))?;
-            }
+            let acceptance: Acceptance = read_message(stream).await?;
+            acceptance.map_err(|refusal| io::Error::other(RefusedByPeer(refusal)))?;
         }
-        self.accepted_peers.record_connection(peer);
         Ok(())
     }
 }

@@ -54,12 +54,7 @@ impl Endpoint {
             self.accepted_peers.accept_peer(&client.instance),
             client.accepted_peers.accept_peer(&self.instance),
         );
-        let is_accepted = lookups.await.is_ok();
-        if is_accepted {
-            self.accepted_peers.record_connection(&client.instance);
-            client.accepted_peers.record_connection(&self.instance);
-        }
-        is_accepted
+        lookups.await.is_ok()
     }
 }
 

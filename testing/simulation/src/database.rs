@@ -3,7 +3,9 @@
 use bytes::Bytes;
 use fastrand::Rng;
 use pindb_protocol::page_delta::{DeltaBuilder, compute_image_checksum};
-use pindb_protocol::{EntityMetadata, PAGE_BYTES, RestoreError, RestoredEntity, RestoredPages};
+use pindb_protocol::{
+    CommitFlags, EntityMetadata, MetadataFormat, PAGE_BYTES, RestoreError, RestoredEntity, RestoredPages,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checkers::Version;
@@ -22,7 +24,10 @@ impl Database {
         let digest = if sequence == 0 && image.is_empty() {
             0
         } else {
-            xxh3_64_with_seed(&image, metadata.alarm_time_ms.unwrap_or(0))
+            xxh3_64_with_seed(
+                &image,
+                metadata.alarm_time_ms.unwrap_or(0) ^ u64::from(metadata.flags.bits()) << 52,
+            )
         };
         Self { metadata, version: Version { sequence, digest }, image }
     }
@@ -49,7 +54,13 @@ impl Database {
 
     /// Returns the next state and its deltas. The write overwrites `byte_count` bytes and may change the size. A
     /// `byte_count` of 0 deletes the database. A random alarm time makes every version unique.
-    pub fn prepare_write(&self, random: &mut Rng, byte_count: usize, time_ms: u64) -> (Self, Bytes) {
+    pub fn prepare_write(
+        &self,
+        random: &mut Rng,
+        byte_count: usize,
+        time_ms: u64,
+        format: MetadataFormat,
+    ) -> (Self, Bytes) {
         let old_pages = self.image.as_chunks::<PAGE_BYTES>().0;
         let page_count = match random.u8(0..16) {
             _ if byte_count == 0 => 0,
@@ -68,7 +79,7 @@ impl Database {
                 builder.add_page(index as u32, old_pages.get(index), page);
             }
         }
-        let metadata = EntityMetadata {
+        let mut metadata = EntityMetadata {
             sequence: self.metadata.sequence.next(),
             page_count: (image.len() / PAGE_BYTES) as u32,
             checksum: compute_image_checksum(&image),
@@ -76,6 +87,10 @@ impl Database {
             commit_time_ms: self.metadata.commit_time_ms.max(time_ms),
             ..EntityMetadata::default()
         };
+        metadata.flags.set(CommitFlags::HAS_DURABLE_CALLS, metadata.checksum.is_multiple_of(3));
+        if format == MetadataFormat::V1 {
+            metadata = metadata.convert_to_format_1();
+        }
         (Self::new(metadata, image), builder.finish())
     }
 }

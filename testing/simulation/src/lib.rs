@@ -25,6 +25,7 @@ mod settings;
 mod simulator;
 mod standby_faults;
 mod trace;
+mod upgrade;
 mod world;
 
 pub use bucket_copy::BucketCopy;

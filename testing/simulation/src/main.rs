@@ -35,9 +35,9 @@ struct Arguments {
     /// Also overwrites manifests, which the nodes must repair from their replicas.
     #[arg(long, conflicts_with = "runtime")]
     manifest_damage: bool,
-    /// Stores neither manifest replicas nor progress records, as during an upgrade.
+    /// Starts with the previous protocol version, and upgrades the nodes during the faults.
     #[arg(long, conflicts_with = "manifest_damage")]
-    no_replicas: bool,
+    upgrade: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_replay: bool,
@@ -51,8 +51,8 @@ fn run_seed_with_timeout(seed: u64, arguments: &Arguments) -> Report {
         _ => run_seed,
     };
     let (sender, receiver) = std::sync::mpsc::channel();
-    let has_manifest_replicas = !arguments.no_replicas;
-    std::thread::spawn(move || sender.send(run_simulation(seed, has_manifest_replicas)));
+    let is_upgrading = arguments.upgrade;
+    std::thread::spawn(move || sender.send(run_simulation(seed, is_upgrading)));
     let report_error = |error| Report { violation: Some(format!("to end: {error}")), ..Report::default() };
     receiver.recv_timeout(SEED_TIMEOUT).unwrap_or_else(report_error)
 }

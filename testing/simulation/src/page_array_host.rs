@@ -10,8 +10,8 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pindb_protocol::{
-    AppendRefusal, ConfirmCallback, EntityKey, Epoch, LogEnded, LogId, LogRecord, OwnedPartition,
-    PartitionHost, PartitionId, PartitionLoad, RestoreError, RestoredEntity, Sequence,
+    AppendRefusal, ConfirmCallback, EntityKey, Epoch, LogEnded, LogId, LogRecord, MetadataFormat,
+    OwnedPartition, PartitionHost, PartitionId, PartitionLoad, RestoreError, RestoredEntity, Sequence,
 };
 use pindb_transport::NodeContext;
 
@@ -154,7 +154,10 @@ impl PageArrayHost {
         byte_count: usize,
     ) -> Result<std::time::Duration, AppendRefusal> {
         let time_ms = self.context.environment.get_wall_time_ms();
-        let (database, deltas) = entity.database.prepare_write(&mut self.random.lock(), byte_count, time_ms);
+        let format =
+            MetadataFormat::select_for_cluster(self.context.network.accepted_peers().get_cluster_version());
+        let (database, deltas) =
+            entity.database.prepare_write(&mut self.random.lock(), byte_count, time_ms, format);
         let OwnedPartition { partition, epoch, .. } = *owned;
         // Two commits in eight linger, for 2 and 8 ms.
         let queue_time_ms = [16, 64].get(database.metadata.checksum as usize % 8).copied().unwrap_or(0);

@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use pindb_archive::Archive;
 use pindb_cluster::{
     Cluster, ClusterClock, ClusterConfig, ClusterOptions, NodeDescription, Role, create_accepted_peers,
-    record_boot,
+    record_boot_with_version,
 };
 use pindb_executor::{Environment, TaskGate, TaskScope};
 use pindb_protocol::{BootId, NodeId, NodeInstance, ProtocolVersion};
@@ -20,6 +20,7 @@ use crate::clock::SimulatedClock;
 use crate::host::SimulatedHost;
 use crate::page_array_host::PageArrayHost;
 use crate::runtime::RuntimeHost;
+use crate::upgrade::{PREVIOUS_VERSION, read_cluster_version};
 use crate::{Settings, World};
 
 pub(crate) fn format_node_id(node_index: usize) -> NodeId {
@@ -65,13 +66,14 @@ impl Process {
         let site = settings.get_site(node_index);
         let store = world.connect_object_store(node_index);
         let archive = Archive::new(store, settings.archive.clone(), cluster_clock.clone(), tasks.clone());
-        if settings.has_manifest_replicas {
-            archive.enable_version_records();
-        }
+        archive.enable_version_records();
         let cache_disk = world.cache_disks.lock()[node_index].clone();
         archive.attach_disk_cache(cache_disk).expect("a disk in memory can be listed");
         let peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());
-        peers.raise_cluster_version(ProtocolVersion::CURRENT);
+        let version =
+            world.simulator.node_versions.lock().get(node_index).copied().unwrap_or(ProtocolVersion::CURRENT);
+        peers.set_own_version(instance.boot_id, version);
+        peers.raise_cluster_version(if settings.is_upgrading { PREVIOUS_VERSION } else { version });
         let address = PeerAddress { site: site.clone(), address: instance.node_id.to_string() };
         let network = world.network.connect(instance.clone(), address, peers, &tasks);
         let context =
@@ -94,7 +96,7 @@ impl Process {
             paused_tasks,
         });
         world.simulator.processes.lock().push(Arc::downgrade(&process));
-        tasks.spawn(process.clone().run_services(settings.clone(), disk));
+        tasks.spawn(process.clone().run_services(settings.clone(), disk, version));
         process
     }
 
@@ -103,8 +105,19 @@ impl Process {
         self.clock.step_wall_clock(step_ms);
     }
 
-    async fn run_services(self: Arc<Self>, settings: Arc<Settings>, disk: Arc<MemoryDisk>) {
-        record_boot(&self.archive, &self.context.instance)
+    async fn run_services(
+        self: Arc<Self>,
+        settings: Arc<Settings>,
+        disk: Arc<MemoryDisk>,
+        version: ProtocolVersion,
+    ) {
+        if settings.is_upgrading {
+            let Some(cluster_version) = read_cluster_version(&self.archive, version).await else {
+                return self.kill();
+            };
+            self.context.network.accepted_peers().raise_cluster_version(cluster_version);
+        }
+        record_boot_with_version(&self.archive, &self.context.instance, version)
             .await
             .expect("the put is retried until it applies");
         match RelayService::start(self.context.clone(), self.archive.clone(), disk, settings.relay.clone())
@@ -130,6 +143,15 @@ impl Process {
                     },
                     log_config: settings.log.clone(),
                 });
+                if settings.is_upgrading {
+                    let cluster = cluster.clone();
+                    self.context.tasks.spawn(async move {
+                        tokio::join!(
+                            cluster.follow_cluster_version(version),
+                            cluster.supersede_outdated_processes()
+                        )
+                    });
+                }
                 self.services.get_or_init(|| (relay, cluster)).1.wait_until_superseded().await;
             }
             Err(error) => tracing::warn!(%error, "the relay did not start"),

@@ -13,6 +13,7 @@ use crate::faults::inject_random_faults;
 use crate::manifest_faults::inject_manifest_damage;
 use crate::metric_recorder::MetricRecorder;
 use crate::runtime::inject_runtime_faults;
+use crate::upgrade::upgrade_nodes;
 use crate::{Settings, Simulator, World};
 
 pub(crate) const MAX_VIRTUAL_TIME: Duration = Duration::from_secs(1200);
@@ -45,16 +46,16 @@ fn install_panic_hook() {
 }
 
 /// Runs a cluster with random settings through random faults.
-pub fn run_seed(seed: u64, has_manifest_replicas: bool) -> Report {
+pub fn run_seed(seed: u64, is_upgrading: bool) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
-    let settings = Settings { has_manifest_replicas, ..Settings::generate(&mut random) };
+    let settings = Settings { is_upgrading, ..Settings::generate(&mut random) };
     run_random_faults(seed, settings, random)
 }
 
 /// Like [`run_seed`], with the production entity runtime on every host.
-pub fn run_runtime_seed(seed: u64, has_manifest_replicas: bool) -> Report {
+pub fn run_runtime_seed(seed: u64, is_upgrading: bool) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
-    let settings = Settings { has_manifest_replicas, ..Settings::generate_with_runtime(&mut random) };
+    let settings = Settings { is_upgrading, ..Settings::generate_with_runtime(&mut random) };
     run_random_faults(seed, settings, random)
 }
 
@@ -78,8 +79,9 @@ fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -
             world.settings.runtime.is_some().then(|| tokio::spawn(inject_runtime_faults(world.clone())));
         let manifest_faults =
             world.settings.has_manifest_damage.then(|| tokio::spawn(inject_manifest_damage(world.clone())));
+        let upgrade = world.settings.is_upgrading.then(|| tokio::spawn(upgrade_nodes(world.clone())));
         inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
-        runtime_faults.iter().chain(&manifest_faults).for_each(|task| task.abort());
+        runtime_faults.iter().chain(&manifest_faults).chain(&upgrade).for_each(|task| task.abort());
         *world.traffic.lock() = sustainable_traffic;
         if sustainable_traffic != Some(world.settings.traffic) {
             world.heal_until(world.wait_until_queues_drain()).await;

@@ -27,8 +27,8 @@ pub struct Settings {
     pub max_wall_clock_offset_ms: i64,
     /// The fraction of calls before which a host drops the entity's cached state, if that is archived.
     pub eviction_fraction: f64,
-    /// Whether the nodes store replicas and progress records, as they do except during an upgrade.
-    pub has_manifest_replicas: bool,
+    /// Whether the nodes start with the previous protocol version. A run with random faults then upgrades them.
+    pub is_upgrading: bool,
     /// Whether the random faults include damage to manifests.
     pub has_manifest_damage: bool,
     pub traffic: Traffic,
@@ -55,7 +55,7 @@ impl Default for Settings {
             max_clock_drift: 0.0,
             max_wall_clock_offset_ms: 0,
             eviction_fraction: 0.05,
-            has_manifest_replicas: true,
+            is_upgrading: false,
             has_manifest_damage: false,
             traffic: Traffic::default(),
             log: LogConfig::default(),
@@ -88,7 +88,7 @@ impl Settings {
             max_clock_drift: choose(random, &[0.0, 0.04]),
             max_wall_clock_offset_ms: choose(random, &[0, 200, 3_600_000]),
             eviction_fraction: choose(random, &[0.0, 0.1, 1.0]),
-            has_manifest_replicas: true,
+            is_upgrading: false,
             has_manifest_damage: false,
             traffic: Traffic {
                 mean_interval_ms: choose(random, &[8, 20, 20, 100]),

@@ -8,7 +8,7 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use pindb_protocol::partition_manifest::LogRange;
-use pindb_protocol::{EntityKey, LogId, RelayMessage, WireMessage, WriterMessage};
+use pindb_protocol::{EntityKey, LogId, ProtocolVersion, RelayMessage, WireMessage, WriterMessage};
 use pindb_transport::{Service, Transmission};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -51,6 +51,8 @@ pub struct Simulator {
     pub(crate) trace_digest: Mutex<u64>,
     /// Every process that was started, oldest first.
     pub(crate) processes: Mutex<Vec<Weak<Process>>>,
+    /// The protocol version of the binary on each node.
+    pub(crate) node_versions: Mutex<Vec<ProtocolVersion>>,
     pub(crate) breakpoints: Mutex<Vec<(StepPredicate, oneshot::Sender<Arc<Process>>)>>,
     poll_count: Mutex<(Duration, u64)>,
 }
@@ -67,6 +69,7 @@ impl Simulator {
             replication: Mutex::default(),
             violation: watch::Sender::new(None),
             counters: Mutex::default(),
+            node_versions: Mutex::default(),
             nodes_with_large_reads: Mutex::default(),
             trace_digest: Mutex::default(),
             processes: Mutex::default(),
@@ -176,6 +179,16 @@ impl Simulator {
                 &self.objects.lock(),
                 max_unarchived_bytes,
             ));
+            if replication.has_format_2 {
+                self.counters.lock().insert("format_2_commits", 1);
+                if let Some(index) =
+                    self.node_versions.lock().iter().position(|&version| version < ProtocolVersion::V4)
+                {
+                    self.report_violation(format!(
+                        "upgrade: a log has metadata that node-{index} cannot decode"
+                    ));
+                }
+            }
         } else if message.service == Service::LogWriter {
             let decoded = WriterMessage::decode(message.payload).expect("a writer can decode its messages");
             replication.record_writer_message(message.sender, &decoded);

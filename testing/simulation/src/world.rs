@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
-use pindb_protocol::{EntityKey, LogId, RecoveryBlocked};
+use pindb_protocol::{EntityKey, LogId, ProtocolVersion, RecoveryBlocked};
 use pindb_relay::MemoryDisk;
 use pindb_replication::{RecoveryError, accept_loss, list_blocked_recoveries, recover_log_if_silent};
 use pindb_transport::MemoryNetwork;
@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use crate::network::create_network;
 use crate::object_store::StoreConnection;
 use crate::process::{format_node_id, parse_node_index};
+use crate::upgrade::PREVIOUS_VERSION;
 use crate::{MemoryCacheDisk, NetworkFaults, Operation, Process, Settings, Simulator, StoreFaults, Traffic};
 
 const CONFIRMATION_INTERVAL: Duration = Duration::from_secs(10);
@@ -49,6 +50,8 @@ pub struct World {
 
 impl World {
     pub(crate) fn start(simulator: Arc<Simulator>, settings: Settings) -> Arc<Self> {
+        let version = if settings.is_upgrading { PREVIOUS_VERSION } else { ProtocolVersion::CURRENT };
+        *simulator.node_versions.lock() = vec![version; settings.node_count];
         let network_faults = Arc::<Mutex<NetworkFaults>>::default();
         let world = Arc::new(Self {
             network: create_network(simulator.clone(), network_faults.clone(), &settings),

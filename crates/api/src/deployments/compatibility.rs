@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
-use pindb_protocol::ProtocolVersion;
 use pindb_runtime::{Application, CallError, ErrorCode, hash_migrations};
 use tokio::time::Instant;
 
@@ -19,7 +18,7 @@ use crate::shared_manifest::convert_read_error;
 const LISTING_TIMEOUT: Duration = Duration::from_secs(20);
 const LISTING_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_BUNDLE_LOADS: usize = 4;
-/// An empty object marks each deployment that is forced while a node of version 0.2.0 can still drop the history.
+/// An empty object marks each deployment that version 0.4.0 forced while a node of 0.2.0 could still drop the history.
 const MARKER_DIRECTORY: &str = "application/forced";
 
 fn format_marker_path(deployment_id: u64) -> String {
@@ -102,10 +101,6 @@ impl Deployments {
         };
         if is_forced {
             history.accept_edits();
-            if self.context.network.accepted_peers().get_cluster_version() == ProtocolVersion::V1 {
-                let marker_path = format_marker_path(manifest.get_next_id());
-                self.archive.put_object(&marker_path, Vec::new()).await.map_err(convert_read_error)?;
-            }
         } else if let Some(current) = manifest.deployments.last() {
             let conflicts = history.list_conflicts(&current.classes, classes);
             if !conflicts.is_empty() {

@@ -112,7 +112,7 @@ async fn execute_query(
 }
 
 /// A cancellable query gets its own connection to the owner, which closes when the client disconnects or this node
-/// ends. Before protocol version 3, nothing else withdraws a forwarded request.
+/// ends.
 async fn forward_cancellable_query(
     node: State<Arc<Node>>,
     mut request: Request,

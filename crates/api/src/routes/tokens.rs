@@ -5,11 +5,10 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use pindb_runtime::ErrorCode;
 use serde_json::{Value, json};
 
 use super::apply_shared_change;
-use super::error::{ApiError, ApiResult};
+use super::error::ApiResult;
 use super::extractors::{Administrator, Caller, PathParameters};
 use super::request_body::JsonBody;
 use crate::node::Node;
@@ -38,11 +37,6 @@ async fn create_token(
     PathParameters(name): PathParameters<String>,
     JsonBody(permissions): JsonBody<Permissions>,
 ) -> ApiResult<Json<Value>> {
-    if node.context.network.accepted_peers().get_cluster_version() < permissions.get_required_version() {
-        let message =
-            "a token cannot have methods or expiry_time_ms until every node is upgraded to version 0.3.0";
-        return Err(ApiError::new(ErrorCode::BadRequest, message));
-    }
     apply_shared_change(node.clone(), Tokens, async move {
         Ok(json!({ "token": tokens::create_token(&node.archive, &name, &permissions).await? }))
     })

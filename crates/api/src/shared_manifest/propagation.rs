@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use pindb_archive::Archive;
-use pindb_protocol::{NodeId, ProtocolVersion};
+use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode, Runtime};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
@@ -190,9 +190,7 @@ impl SharedManifest {
     async fn load_from_peer(self, node: &Node, min_version: u64, source: Option<NodeId>) -> Option<u64> {
         let statuses = node.cluster.list_nodes().into_iter().filter(|status| status.state.is_running());
         let mut peer_ids: Vec<_> = statuses.map(|status| status.id).collect();
-        peer_ids.retain(|id| {
-            *id != node.context.instance.node_id && node.cluster.get_peer_version(id) >= ProtocolVersion::V3
-        });
+        peer_ids.retain(|id| *id != node.context.instance.node_id);
         peer_ids.shuffle(&mut rand::rng());
         for peer_id in source.into_iter().chain(peer_ids).take(MAX_ASKED_PEERS) {
             let query = GetManifest { manifest: self, min_version };
@@ -240,9 +238,8 @@ impl SharedManifest {
     pub(crate) async fn propagate_change(self, node: &Arc<Node>) -> Result<QueryReplies<u64>, CallError> {
         let own_load = tokio::time::timeout(Self::TIMEOUT, self.load_from_store(node));
         let (unknown_ids, own_result) = tokio::join!(node.cluster.wait_for_registered_nodes(), own_load);
-        let is_upgraded = node.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V3;
         let mut replies = match own_result {
-            Ok(Ok(min_version)) if is_upgraded => {
+            Ok(Ok(min_version)) => {
                 let source = node.context.instance.node_id.clone();
                 node.query_responsive_nodes(&LoadVersion { manifest: self, min_version, source }).await
             }

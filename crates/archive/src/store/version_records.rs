@@ -38,8 +38,8 @@ fn format_record_path(path: &str) -> String {
 }
 
 impl Archive {
-    /// Makes later changes raise their records and store replicas. The cluster must have protocol version 3, because an
-    /// earlier build leaves records and replicas that do not match their manifests.
+    /// Makes later changes raise their records and store replicas. A node calls this, but no command, which may
+    /// run beside a build below protocol version 3 that leaves them behind their manifests.
     pub fn enable_version_records(&self) {
         if !self.shared.version_bounds.writes_records.swap(true, Ordering::Relaxed) {
             self.raise_local_progress_records();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use pindb_protocol::{NodeId, ProtocolVersion};
+use pindb_protocol::NodeId;
 
 use super::offset_bounds::{OffsetBounds, TOLERANCE_US};
 use super::{ClusterClock, measure_local_offset_us};
@@ -34,13 +34,9 @@ const STARTUP_INTERVAL: Duration = Duration::from_millis(50);
 fn select_peers(membership: &Membership, max_count: usize) -> Vec<NodeId> {
     let (directory, own_id) = (membership.read_directory(), membership.node_id());
     let hasher = foldhash::quality::FixedState::default();
-    let accepted_peers = membership.context.network.accepted_peers();
     let mut candidates = Vec::new();
     for site in directory.iter_sites() {
-        let running =
-            directory.iter_site_nodes(site).filter(|entry| entry.get_state().is_running()).filter(|entry| {
-                accepted_peers.get_version(entry.record.instance.boot_id) != Some(ProtocolVersion::V1)
-            });
+        let running = directory.iter_site_nodes(site).filter(|entry| entry.get_state().is_running());
         let mut node_ids =
             Vec::from_iter(running.map(|entry| entry.record.node_id()).filter(|&node_id| node_id != own_id));
         node_ids.sort_by_cached_key(|node_id| hasher.hash_one((own_id, node_id)));

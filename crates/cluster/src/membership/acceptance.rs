@@ -38,7 +38,16 @@ fn format_boot_path(boot_id: BootId) -> String {
 
 /// Records this process's boot id. Peers refuse the process until this has returned.
 pub async fn record_boot(archive: &Archive, instance: &NodeInstance) -> Result<(), ArchiveError> {
-    let record = BootRecord { node_id: instance.node_id.clone(), protocol_version: ProtocolVersion::CURRENT };
+    record_boot_with_version(archive, instance, ProtocolVersion::CURRENT).await
+}
+
+/// Like [`record_boot`], for a simulated process of another release.
+pub async fn record_boot_with_version(
+    archive: &Archive,
+    instance: &NodeInstance,
+    protocol_version: ProtocolVersion,
+) -> Result<(), ArchiveError> {
+    let record = BootRecord { node_id: instance.node_id.clone(), protocol_version };
     archive.create_manifest(&format_boot_path(instance.boot_id), record).await.map(drop)
 }
 
@@ -100,7 +109,7 @@ pub(crate) fn vouch_for_directory(membership: &Membership) -> Vec<Voucher> {
     membership.context.network.accepted_peers().create_vouchers(boot_ids)
 }
 
-/// Accepts, ahead of any need, the nodes whose records came without a voucher, as from a coordinator of version 1.
+/// Accepts, ahead of any need, the nodes whose records came without a voucher.
 pub(crate) async fn accept_remaining_nodes(membership: Arc<Membership>) {
     let peers = membership.context.network.accepted_peers();
     loop {
@@ -156,7 +165,7 @@ fn select_voucher_source(membership: &Membership, node_id: &NodeId) -> Option<No
         .filter(|record| {
             record.state.is_running() && ![node_id, membership.node_id()].contains(&record.node_id())
         })
-        .filter(|record| peers.get_version(record.instance.boot_id) >= Some(ProtocolVersion::V2))
+        .filter(|record| peers.get_version(record.instance.boot_id) >= Some(ProtocolVersion::MINIMUM))
         .max_by_key(|record| (Some(&record.site) == site, membership.context.environment.generate_random()))
         .map(|record| record.node_id().clone())
 }

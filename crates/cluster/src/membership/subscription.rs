@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use pindb_protocol::{NodeId, ProtocolVersion};
+use pindb_protocol::NodeId;
 use pindb_transport::{RequestError, Voucher};
 use rustc_hash::FxHashSet;
 
@@ -60,25 +60,15 @@ impl<'a> Subscription<'a> {
         }
     }
 
-    /// Sends `request`, through `add_vouchers` if the source understands that, and accepts the reply's vouchers.
-    async fn request_facts<T, R, V>(
+    /// Sends `request`, and accepts the reply's vouchers.
+    async fn request_facts<T>(
         &self,
-        request: R,
-        add_vouchers: fn(R) -> V,
+        request: impl RequestBody<Reply = Result<(T, Vec<Voucher>), NotCoordinator>>,
         timeout: Duration,
-    ) -> Result<T, SubscriptionError>
-    where
-        R: RequestBody<Reply = Result<T, NotCoordinator>>,
-        V: RequestBody<Reply = Result<(T, Vec<Voucher>), NotCoordinator>>,
-    {
+    ) -> Result<T, SubscriptionError> {
         let context = &self.membership.context;
-        let peers = context.network.accepted_peers();
-        // The version is unknown only for the first poll, whose reply has no facts.
-        if peers.get_connected_version(self.source) < Some(ProtocolVersion::V2) {
-            return Ok(send_request(context, self.source, request, timeout).await??);
-        }
-        let (reply, vouchers) = send_request(context, self.source, add_vouchers(request), timeout).await??;
-        peers.accept_vouchers(&vouchers);
+        let (reply, vouchers) = send_request(context, self.source, request, timeout).await??;
+        context.network.accepted_peers().accept_vouchers(&vouchers);
         Ok(reply)
     }
 
@@ -89,7 +79,7 @@ impl<'a> Subscription<'a> {
         let poll = Poll { subscriber: self.subscriber.clone(), cursor: self.cursor, site_view_hash };
         let start_time = membership.get_time();
         let timeout = membership.config.get_node_timeout();
-        let reply = self.request_facts(poll, PollWithVouchers, timeout).await?;
+        let reply = self.request_facts(PollWithVouchers(poll), timeout).await?;
         let round_trip = membership.get_time().saturating_sub(start_time).saturating_sub(reply.held_for);
         *membership.contact_time.lock() = membership.get_time();
         {
@@ -112,7 +102,7 @@ impl<'a> Subscription<'a> {
     pub async fn synchronize(&mut self) -> Result<(), SubscriptionError> {
         let membership = self.membership;
         let request = Synchronize { digests: membership.read_directory().compute_digests() };
-        let mut reply = self.request_facts(request, SynchronizeWithVouchers, SYNCHRONIZE_TIMEOUT).await?;
+        let mut reply = self.request_facts(SynchronizeWithVouchers(request), SYNCHRONIZE_TIMEOUT).await?;
         reply.is_bucket_different.resize(BUCKET_COUNT, true);
         let received: FxHashSet<u64> = reply.facts.iter().map(Fact::compute_digest).collect();
         self.apply_facts(reply.facts);

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use pindb_protocol::{NodeId, PartitionId, ProtocolVersion};
+use pindb_protocol::{NodeId, PartitionId};
 use tokio::time::Instant;
 
 use super::owned_log::OwnedLog;
 use crate::Cluster;
-use crate::messages::{PrepareMove, PrepareStandby, send_request};
+use crate::messages::{PrepareStandby, send_request};
 use crate::placement::successors::Assignment;
 use crate::standby::feed::build_update;
 
@@ -73,14 +73,6 @@ impl MovePreparation<'_> {
         is_urgent: bool,
     ) -> Option<bool> {
         let context = &self.cluster.membership.context;
-        if self.cluster.get_peer_version(successor) < ProtocolVersion::V2 {
-            let request = PrepareMove { partitions: partitions.into() };
-            return send_request(context, successor, request, REQUEST_TIMEOUT)
-                .await
-                .ok()?
-                .ok()
-                .map(|()| true);
-        }
         let request =
             PrepareStandby { update: build_update(self.cluster, self.owned, partitions)?, is_urgent };
         send_request(context, successor, request, REQUEST_TIMEOUT).await.ok()?.ok()

@@ -8,7 +8,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use pindb_archive::{PartitionArchive, UpdateError};
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
-use pindb_protocol::{NodeId, PartitionId, ProtocolVersion};
+use pindb_protocol::{NodeId, PartitionId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::claim::{build_route_fact, claim_children, start_claims};
@@ -211,9 +211,7 @@ pub(crate) async fn split_partition(
             close_partition(cluster.clone(), owned.clone(), partition).await?;
         let split =
             PartitionChange::Split { epoch, last_batch: owned.log.archive_all().await.ok()?, split_hashes };
-        // A host of an earlier version would claim a child without ending the reads.
-        let cluster_version = cluster.membership.context.network.accepted_peers().get_cluster_version();
-        if let Some(fallback) = fallback.filter(|_| cluster_version >= ProtocolVersion::V3) {
+        if let Some(fallback) = fallback {
             cluster.split_fallbacks.insert_fallback(partition, fallback);
         }
         if let Ownership::Split { children } =

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{BootId, Epoch, NodeId, PartitionId, ProtocolVersion};
+use pindb_protocol::{BootId, Epoch, NodeId, PartitionId};
 
 use super::StandbyStatus;
 use super::selection::StandbySelection;
@@ -56,10 +56,8 @@ pub(crate) async fn feed_standbys(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
         if has_new_objects {
             tokio::time::sleep(BATCH_INTERVAL).await;
         }
-        if cluster.membership.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V2 {
-            feed.update_assignment();
-            feed.send_updates(has_new_objects);
-        }
+        feed.update_assignment();
+        feed.send_updates(has_new_objects);
     }
 }
 

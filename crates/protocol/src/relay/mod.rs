@@ -177,7 +177,7 @@ impl RelayCore {
         self.capacity_bytes = Some(capacity_bytes);
     }
 
-    /// Sets the idle share of the CPU, which is then reported to writers. They all need protocol version 2.
+    /// Sets the idle share of the CPU, which is then reported to writers.
     pub fn set_idle_cpu_percent(&mut self, idle_cpu_percent: u8) {
         self.idle_cpu_percent = Some(idle_cpu_percent);
     }

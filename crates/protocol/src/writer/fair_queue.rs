@@ -60,7 +60,6 @@ pub(super) struct FairQueue<T> {
     started_bulk_count: usize,
     /// The next batch, with the records that were certain to be in it when they arrived.
     builder: BatchBuilder,
-    pub is_compression_enabled: bool,
     encoded_bytes: u64,
     /// Includes `encoded_bytes`.
     queued_bytes: u64,
@@ -85,7 +84,6 @@ impl<T> FairQueue<T> {
             waiting_bulk_accounts: VecDeque::new(),
             started_bulk_count: 0,
             builder: BatchBuilder::default(),
-            is_compression_enabled: false,
             encoded_bytes: 0,
             queued_bytes: 0,
             unconfirmed_charges: VecDeque::new(),
@@ -264,7 +262,7 @@ impl<T> FairQueue<T> {
         added.total += added.fragments;
         self.queued_bytes -= added.total;
         // Fragments arrive at hundreds of megabytes a second, so compressing them would occupy the event loop.
-        if self.is_compression_enabled && added.fragments == 0 {
+        if added.fragments == 0 {
             return (self.builder.finish_compressed_batch(batch_index), added);
         }
         (self.builder.finish_batch(batch_index), added)

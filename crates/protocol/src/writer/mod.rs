@@ -24,7 +24,7 @@ use self::pacing::Pacer;
 use self::tail::Tail;
 use crate::{
     Batch, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId, LogManifest,
-    Mutation, NodeId, NodeInstance, ProtocolVersion, RelayMessage, RelayResponse, WriterMessage,
+    Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
 };
 
 /// What a [`LogWriter`] asks its caller to do.
@@ -257,11 +257,6 @@ impl<T> LogWriter<T> {
     fn dismiss_relays(&mut self, recipients: Vec<NodeId>) {
         let description = self.describe_log(&self.membership.recorded);
         self.send(recipients, RelayMessage::Dismissed { log_id: self.log_id, description });
-    }
-
-    /// Sets the version that every node understands, since any node may have to decode the log in a recovery.
-    pub fn set_cluster_version(&mut self, version: ProtocolVersion) {
-        self.queue.is_compression_enabled = version >= ProtocolVersion::V2;
     }
 
     /// Reports the idle share of the host's CPU. Until the next call, batches are paced by that share or, if it is

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{CommitLog, LogManifest, ProtocolVersion, RecoveryBlocked};
+use pindb_protocol::{CommitLog, LogManifest, RecoveryBlocked};
 use pindb_relay::Disk;
 use pindb_replication::{
     HostLog, LogConfig, RecoveryError, RelayConfig, RelayEvent, RelayService, accept_loss,
@@ -161,28 +161,23 @@ async fn a_blocked_recovery_waits_for_the_operator() {
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_that_precedes_the_published_progress_counts_as_the_third_loss() {
     for restores_snapshot in [false, true] {
-        check_third_relay(restores_snapshot, ProtocolVersion::V3, None).await;
+        check_third_relay(restores_snapshot, None).await;
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_snapshot_counts_as_the_third_loss_during_an_upgrade() {
-    check_third_relay(true, ProtocolVersion::V2, None).await;
-}
-
-#[tokio::test(start_paused = true)]
 async fn a_snapshot_counts_as_the_third_loss_if_its_published_progress_is_damaged() {
-    check_third_relay(true, ProtocolVersion::V3, Some(ProgressFault::Damage)).await;
+    check_third_relay(true, Some(ProgressFault::Damage)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_counts_as_the_third_loss_if_its_published_progress_is_deleted() {
-    check_third_relay(true, ProtocolVersion::V3, Some(ProgressFault::Deletion)).await;
+    check_third_relay(true, Some(ProgressFault::Deletion)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_snapshot_counts_as_the_third_loss_if_an_empty_disk_has_recreated_its_progress() {
-    check_third_relay(true, ProtocolVersion::V3, Some(ProgressFault::Recreation)).await;
+    check_third_relay(true, Some(ProgressFault::Recreation)).await;
 }
 
 enum ProgressFault {
@@ -193,11 +188,7 @@ enum ProgressFault {
 }
 
 /// Crashes the writer and three relays, of which two return with empty disks, and checks the recovery's result.
-async fn check_third_relay(
-    restores_snapshot: bool,
-    cluster_version: ProtocolVersion,
-    progress_fault: Option<ProgressFault>,
-) {
+async fn check_third_relay(restores_snapshot: bool, progress_fault: Option<ProgressFault>) {
     let (cluster, log, entity) = start_writing().await;
     let snapshot = cluster.get_node(3).disk.copy_disk();
     sleep(60 * SECOND).await;
@@ -222,7 +213,6 @@ async fn check_third_relay(
     for (index, disk) in (1..).zip([create_disk(), create_disk(), third_disk]) {
         cluster.restart_node(index, disk).await.unwrap();
     }
-    cluster.get_node(3).context.network.accepted_peers().raise_cluster_version(cluster_version);
     let TestNode { context, archive, .. } = cluster.get_observer();
     let result = recover_log(&context, &archive, log.log_id()).await;
     if restores_snapshot {
@@ -309,12 +299,6 @@ async fn relays_recover_the_log_of_an_owner_that_cannot_reach_the_object_store()
 #[tokio::test(start_paused = true)]
 async fn relays_recover_the_log_of_an_owner_whose_puts_fail_only_if_their_own_succeed() {
     let (cluster, log, entity) = start_writing().await;
-    cluster
-        .get_node(0)
-        .context
-        .network
-        .accepted_peers()
-        .raise_cluster_version(pindb_protocol::ProtocolVersion::V3);
     cluster.get_nodes().iter().for_each(|node| node.set_put_latency(ONE_DAY));
     sleep(90 * SECOND).await;
     assert!(log.has_recent_quorum());

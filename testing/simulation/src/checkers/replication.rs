@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use pindb_protocol::partition_manifest::LogRange;
 use pindb_protocol::{
-    Batch, BatchIndex, EntityKey, Epoch, LogId, LogManifest, NodeId, PartitionId, RelayMessage,
-    RelayResponse, WRITE_QUORUM, WriterMessage,
+    Batch, BatchIndex, EntityKey, Epoch, LogId, LogManifest, MetadataFormat, NodeId, PartitionId,
+    RelayMessage, RelayResponse, WRITE_QUORUM, WriterMessage,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -17,6 +17,7 @@ use super::{ObjectChecker, Violation, ensure};
 
 #[derive(Debug, Default)]
 struct ObservedLog {
+    has_format_2: bool,
     /// For each batch, its digest and the size of the log up to its end.
     batches: BTreeMap<BatchIndex, (u64, u64)>,
     /// The batch with the last fragment of each entity's sequence.
@@ -46,6 +47,8 @@ impl RequiredBatches {
 #[derive(Debug, Default)]
 pub struct ReplicationChecker {
     logs: BTreeMap<LogId, ObservedLog>,
+    /// Whether any log has had metadata of format 2.
+    pub has_format_2: bool,
 }
 
 impl ReplicationChecker {
@@ -76,6 +79,7 @@ impl ReplicationChecker {
         let log = self.logs.entry(log_id).or_default();
         for batch in batches {
             log.check_batch(batch).map_err(|violation| format!("{violation} in log {log_id}"))?;
+            self.has_format_2 |= log.has_format_2;
             let unarchived_bytes =
                 log.get_end_offset(batch.index).saturating_sub(log.get_end_offset(recorded_index));
             ensure(unarchived_bytes <= max_unarchived_bytes, || {
@@ -178,6 +182,7 @@ impl ObservedLog {
         );
         for entry in batch.decode_entries() {
             let entry = entry.map_err(|error| error.to_string())?;
+            self.has_format_2 |= entry.metadata.format == MetadataFormat::V2;
             self.epoch_end_indexes.insert((entry.partition, entry.epoch), batch.index);
             self.record_indexes
                 .extend(entry.is_last.then_some(((entry.key, entry.metadata.sequence.0), batch.index)));

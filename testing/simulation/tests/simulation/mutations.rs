@@ -93,6 +93,15 @@ fn each_broken_rule_of_the_runtime_is_caught_by_a_random_seed() {
 }
 
 #[test]
+fn a_version_that_rises_before_the_last_upgrade_is_caught_by_a_random_seed() {
+    Mutation::set_active(Some(Mutation::RaiseVersionBeforeLastUpgrade));
+    for run in [run_seed, run_runtime_seed] {
+        let mut violations = (0..20).filter_map(|seed| run(seed, true).violation);
+        assert!(violations.any(|violation| violation.contains("upgrade: ")));
+    }
+}
+
+#[test]
 #[ignore = "takes several minutes"]
 fn each_rule_has_a_mutation_that_random_seeds_catch() {
     const SEED_COUNT: u64 = 1000;

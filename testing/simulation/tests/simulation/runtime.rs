@@ -22,30 +22,33 @@ pub fn superseded_runtime_answers_no_read() {
 
 #[test]
 fn random_calls_and_faults_break_no_promise_and_reach_every_outcome() {
-    check_random_calls_and_faults(true);
+    check_random_calls_and_faults(false);
 }
 
 #[test]
-fn random_calls_and_faults_break_no_promise_without_manifest_replicas() {
-    check_random_calls_and_faults(false);
+fn random_calls_and_faults_break_no_promise_during_an_upgrade() {
+    check_random_calls_and_faults(true);
 }
 
 /// A superseded process finds its unconfirmed commit in the archive, and releases that commit's entity call.
 #[test]
 fn an_output_may_follow_a_commit_that_a_recovery_has_archived() {
-    assert_eq!(run_runtime_seed(400_968, true).violation, None);
+    assert_eq!(run_runtime_seed(400_968, false).violation, None);
 }
 
-fn check_random_calls_and_faults(has_manifest_replicas: bool) {
-    let option = if has_manifest_replicas { "" } else { " --no-replicas" };
+fn check_random_calls_and_faults(is_upgrading: bool) {
+    let option = if is_upgrading { " --upgrade" } else { "" };
     let mut counter_names = BTreeSet::new();
     for seed in 0..40 {
-        let report = run_runtime_seed(seed, has_manifest_replicas);
+        let report = run_runtime_seed(seed, is_upgrading);
         assert_eq!(
             report.violation, None,
             "replay with `pindb-simulation --runtime --seed {seed}{option} --trace info`"
         );
         counter_names.extend(report.counters.into_keys());
+    }
+    for name in ["upgrades", "rollbacks", "format_2_commits"].into_iter().filter(|_| is_upgrading) {
+        assert!(counter_names.contains(name), "no seed has {name}");
     }
     let mechanisms = [
         "entity_calls",
@@ -73,7 +76,7 @@ fn check_random_calls_and_faults(has_manifest_replicas: bool) {
 
 #[test]
 fn seed_replays_exactly() {
-    let reports: Vec<_> = (100..106).map(|seed| run_runtime_seed(seed, true)).collect();
-    assert_eq!(reports, (100..106).map(|seed| run_runtime_seed(seed, true)).collect::<Vec<_>>());
+    let reports: Vec<_> = (100..106).map(|seed| run_runtime_seed(seed, false)).collect();
+    assert_eq!(reports, (100..106).map(|seed| run_runtime_seed(seed, false)).collect::<Vec<_>>());
     assert_ne!(reports[0].trace_digest, reports[1].trace_digest);
 }

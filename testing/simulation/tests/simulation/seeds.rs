@@ -4,24 +4,27 @@ use pindb_simulation::{run_manifest_damage_seed, run_seed};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_mechanism() {
-    check_random_faults(true);
-}
-
-#[test]
-fn random_faults_break_no_promise_without_manifest_replicas() {
     check_random_faults(false);
 }
 
-fn check_random_faults(has_manifest_replicas: bool) {
-    let option = if has_manifest_replicas { "" } else { " --no-replicas" };
+#[test]
+fn random_faults_break_no_promise_during_an_upgrade() {
+    check_random_faults(true);
+}
+
+fn check_random_faults(is_upgrading: bool) {
+    let option = if is_upgrading { " --upgrade" } else { "" };
     let mut counter_names = BTreeSet::new();
     for seed in 0..100 {
-        let report = run_seed(seed, has_manifest_replicas);
+        let report = run_seed(seed, is_upgrading);
         assert_eq!(
             report.violation, None,
             "replay with `pindb-simulation --seed {seed}{option} --trace info`"
         );
         counter_names.extend(report.counters.into_keys());
+    }
+    for name in ["upgrades", "rollbacks", "format_2_commits"].into_iter().filter(|_| is_upgrading) {
+        assert!(counter_names.contains(name), "no seed has {name}");
     }
     let mechanisms =
         ["ensemble_changes", "closed_logs", "releases", "splits", "compactions", "deleted_objects"];
@@ -44,7 +47,7 @@ fn a_damaged_manifest_is_never_repaired_to_an_earlier_version() {
 
 #[test]
 fn seed_replays_exactly() {
-    let reports: Vec<_> = (100..115).map(|seed| run_seed(seed, true)).collect();
-    assert_eq!(reports, (100..115).map(|seed| run_seed(seed, true)).collect::<Vec<_>>());
+    let reports: Vec<_> = (100..115).map(|seed| run_seed(seed, false)).collect();
+    assert_eq!(reports, (100..115).map(|seed| run_seed(seed, false)).collect::<Vec<_>>());
     assert_ne!(reports[0].trace_digest, reports[1].trace_digest);
 }

@@ -24,21 +24,17 @@ pub fn check_scenario(settings: Settings, scenario: impl AsyncFn(&World, &Target
     }
 }
 
-/// Runs `scenario` with `seed` as during an upgrade, without manifest replicas, and then with them.
 pub fn check_scenario_once(seed: u64, settings: Settings, mut scenario: impl AsyncFnMut(&World, &Target)) {
     if let Ok(filter) = std::env::var("RUST_LOG") {
         pindb_simulation::enable_tracing(&filter);
     }
-    for has_manifest_replicas in [false, true] {
-        let report =
-            run_scenario(seed, Settings { has_manifest_replicas, ..settings.clone() }, async |world| {
-                world.wait_until_ready().await;
-                world.wait_until_available().await;
-                scenario(world, &Target::find(world)).await;
-            });
-        if let Some(violation) = report.violation {
-            panic!("seed {seed} with has_manifest_replicas = {has_manifest_replicas} failed {violation}");
-        }
+    let report = run_scenario(seed, settings, async |world| {
+        world.wait_until_ready().await;
+        world.wait_until_available().await;
+        scenario(world, &Target::find(world)).await;
+    });
+    if let Some(violation) = report.violation {
+        panic!("seed {seed} failed {violation}");
     }
 }
 
