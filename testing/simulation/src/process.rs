@@ -21,7 +21,7 @@ use crate::host::SimulatedHost;
 use crate::page_array_host::PageArrayHost;
 use crate::runtime::RuntimeHost;
 use crate::upgrade::{PREVIOUS_VERSION, read_cluster_version};
-use crate::{Settings, World};
+use crate::{Settings, Simulator, World};
 
 pub(crate) fn format_node_id(node_index: usize) -> NodeId {
     format!("node-{node_index}").as_str().into()
@@ -96,7 +96,7 @@ impl Process {
             paused_tasks,
         });
         world.simulator.processes.lock().push(Arc::downgrade(&process));
-        tasks.spawn(process.clone().run_services(settings.clone(), disk, version));
+        tasks.spawn(process.clone().run_services(world.simulator.clone(), settings.clone(), disk, version));
         process
     }
 
@@ -107,12 +107,15 @@ impl Process {
 
     async fn run_services(
         self: Arc<Self>,
+        simulator: Arc<Simulator>,
         settings: Arc<Settings>,
         disk: Arc<MemoryDisk>,
         version: ProtocolVersion,
     ) {
         if settings.is_upgrading {
             let Some(cluster_version) = read_cluster_version(&self.archive, version).await else {
+                // A rollback has come too late, so the operator installs the current binary.
+                simulator.node_versions.lock()[self.node_index] = ProtocolVersion::CURRENT;
                 return self.kill();
             };
             self.context.network.accepted_peers().raise_cluster_version(cluster_version);

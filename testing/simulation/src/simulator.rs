@@ -53,6 +53,8 @@ pub struct Simulator {
     pub(crate) processes: Mutex<Vec<Weak<Process>>>,
     /// The protocol version of the binary on each node.
     pub(crate) node_versions: Mutex<Vec<ProtocolVersion>>,
+    /// The existing nodes whose registered processes have the previous protocol version.
+    pub(crate) outdated_nodes: Mutex<BTreeSet<usize>>,
     pub(crate) breakpoints: Mutex<Vec<(StepPredicate, oneshot::Sender<Arc<Process>>)>>,
     poll_count: Mutex<(Duration, u64)>,
 }
@@ -70,6 +72,7 @@ impl Simulator {
             violation: watch::Sender::new(None),
             counters: Mutex::default(),
             node_versions: Mutex::default(),
+            outdated_nodes: Mutex::default(),
             nodes_with_large_reads: Mutex::default(),
             trace_digest: Mutex::default(),
             processes: Mutex::default(),
@@ -181,9 +184,7 @@ impl Simulator {
             ));
             if replication.has_format_2 {
                 self.counters.lock().insert("format_2_commits", 1);
-                if let Some(index) =
-                    self.node_versions.lock().iter().position(|&version| version < ProtocolVersion::V4)
-                {
+                if let Some(index) = self.outdated_nodes.lock().first() {
                     self.report_violation(format!(
                         "upgrade: a log has metadata that node-{index} cannot decode"
                     ));

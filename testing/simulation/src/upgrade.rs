@@ -46,6 +46,7 @@ pub(crate) async fn upgrade_nodes(world: Arc<World>) {
         let node_index = candidates[random.usize(..candidates.len())];
         world.simulator.increment_counter(if version == PREVIOUS_VERSION { "rollbacks" } else { "upgrades" });
         world.simulator.node_versions.lock()[node_index] = version;
+        world.simulator.outdated_nodes.lock().remove(&node_index);
         let processes = world.simulator.list_processes();
         processes
             .iter()
@@ -56,11 +57,17 @@ pub(crate) async fn upgrade_nodes(world: Arc<World>) {
     }
 }
 
-/// Never returns if the node is destroyed first.
+/// Also returns if the node is destroyed.
 async fn wait_until_registered(world: &World, node_index: usize) {
-    loop {
+    let is_destroyed = || !world.list_nodes_except(&[]).contains(&node_index);
+    while !is_destroyed() {
         match world.get_process(node_index).get_cluster() {
-            Some(cluster) if timeout(POLL_INTERVAL, cluster.wait_until_registered()).await.is_ok() => return,
+            Some(cluster) if timeout(POLL_INTERVAL, cluster.wait_until_registered()).await.is_ok() => {
+                if !is_destroyed() && world.simulator.node_versions.lock()[node_index] == PREVIOUS_VERSION {
+                    world.simulator.outdated_nodes.lock().insert(node_index);
+                }
+                return;
+            }
             _ => sleep(POLL_INTERVAL).await,
         }
     }

@@ -167,6 +167,7 @@ impl World {
     /// Kills every process of the node, which never runs again.
     pub fn destroy_node(&self, node_index: usize) {
         self.machines.lock()[node_index].is_destroyed = true;
+        self.simulator.outdated_nodes.lock().remove(&node_index);
         let processes = self.simulator.list_processes();
         processes
             .iter()

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use axum::routing::get;
 use axum::{Json, Router};
-use pindb_protocol::{EntityKey, EntityMetadata, NodeId, PartitionId, PlacementGroup};
+use pindb_protocol::{EntityKey, NodeId, PartitionId, PlacementGroup};
 use pindb_runtime::{CallError, EntityListing, ErrorCode, ListQuery};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -91,16 +91,7 @@ async fn list_entities(
     }
     let next_cursor =
         entities.keys().nth(limit - 1).filter(|_| entities.len() > limit).map(opaque_token::encode_token);
-    let describe_entity = |(key, metadata): (EntityKey, EntityMetadata)| {
-        json!({
-            "class": key.class(),
-            "name": key.name(),
-            "sequence": metadata.sequence,
-            "commit_time_ms": metadata.commit_time_ms,
-            "alarm_time_ms": metadata.get_due_time_ms(),
-        })
-    };
-    let entities: Vec<_> = entities.into_iter().take(limit).map(describe_entity).collect();
+    let entities = Vec::from_iter(entities.into_values().take(limit));
     Ok(Json(json!({ "entities": entities, "next_cursor": next_cursor })))
 }
 
@@ -116,7 +107,7 @@ async fn collect_round(
     node: &Node,
     query: &ListQuery,
     groups: &[PlacementGroup],
-    entities: &mut BTreeMap<EntityKey, EntityMetadata>,
+    entities: &mut BTreeMap<EntityKey, Value>,
 ) -> ApiResult<Option<EntityKey>> {
     let is_complete = |listings: &BTreeMap<NodeId, EntityListing>| {
         let partitions = listings.values().flat_map(|listing| listing.partitions.iter().copied()).collect();
@@ -141,7 +132,16 @@ async fn collect_round(
     let end_key =
         listings.values().filter_map(|listing| Some(listing.entities.get(query.limit - 1)?.0.clone())).min();
     let found = listings.into_values().flat_map(|listing| listing.entities);
-    entities.extend(found.filter(|(key, _)| end_key.as_ref().is_none_or(|end_key| key <= end_key)));
+    for (key, commit) in found.filter(|(key, _)| end_key.as_ref().is_none_or(|end_key| key <= end_key)) {
+        let description = json!({
+            "class": key.class(),
+            "name": key.name(),
+            "sequence": commit.sequence,
+            "commit_time_ms": commit.commit_time_ms,
+            "alarm_time_ms": commit.alarm_time_ms,
+        });
+        entities.insert(key, description);
+    }
     Ok(end_key)
 }
 

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::join_all;
-use pindb_protocol::{CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId};
+use pindb_protocol::{CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId, Sequence};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
 use crate::Runtime;
+use crate::durable::RESUME_MARKER;
 use crate::partition::Partition;
 
 /// A host whose relays do not answer within this time lists none of its partitions.
@@ -32,19 +33,13 @@ async fn read_alarm_time_ms(partitions: &[Arc<Partition>], key: &EntityKey) -> O
     serde_json::from_slice(&response.await.ok()?.body).ok()
 }
 
-/// Makes each entity's due time that of its own alarm, even if it has durable calls.
+/// Reads the alarms that only the databases know.
 async fn resolve_alarm_times(partitions: &[Arc<Partition>], listing: &mut EntityListing) {
-    let mut reads = Vec::new();
-    for (key, metadata) in &mut listing.entities {
-        match metadata.get_known_alarm() {
-            Some(alarm_time_ms) => metadata.set_due_time(alarm_time_ms, None),
-            None => reads.push(async {
-                if let Some(alarm_time_ms) = read_alarm_time_ms(partitions, key).await {
-                    metadata.set_due_time(alarm_time_ms, None);
-                }
-            }),
-        }
-    }
+    let marked =
+        listing.entities.iter_mut().filter(|(_, commit)| commit.alarm_time_ms == Some(RESUME_MARKER));
+    let reads = Vec::from_iter(marked.map(async |(key, commit)| {
+        commit.alarm_time_ms = read_alarm_time_ms(partitions, key).await.unwrap_or(commit.alarm_time_ms);
+    }));
     let reads = futures::stream::iter(reads).buffer_unordered(MAX_CONCURRENT_ALARM_READS).count();
     _ = tokio::time::timeout(ALARM_READ_TIMEOUT, reads).await;
 }
@@ -80,10 +75,29 @@ impl ListQuery {
     }
 }
 
+/// Nodes exchange this as JSON, and one of protocol version 3 requires every field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ListedCommit {
+    pub sequence: Sequence,
+    pub page_count: u32,
+    pub checksum: u64,
+    /// The entity's own alarm, or 0 if only its database knows that and could not be read.
+    pub alarm_time_ms: Option<u64>,
+    pub commit_time_ms: u64,
+}
+
+impl From<EntityMetadata> for ListedCommit {
+    fn from(metadata: EntityMetadata) -> Self {
+        let EntityMetadata { sequence, page_count, checksum, commit_time_ms, .. } = metadata;
+        let alarm_time_ms = metadata.get_known_alarm().unwrap_or(Some(RESUME_MARKER));
+        Self { sequence, page_count, checksum, alarm_time_ms, commit_time_ms }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct EntityListing {
     /// In key order, each with its latest confirmed commit.
-    pub entities: Vec<(EntityKey, EntityMetadata)>,
+    pub entities: Vec<(EntityKey, ListedCommit)>,
     /// The partitions that were searched. A cluster's listing is complete if its hosts' partitions cover all keys.
     pub partitions: Vec<PartitionId>,
 }
@@ -101,7 +115,7 @@ fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> En
     // Returns whether a later key can still be in the result.
     let mut add_entity = |key: &EntityKey, metadata: EntityMetadata| {
         if query.matches(key) && metadata.exists() && !key.is_key_store() {
-            entities.insert(key.clone(), metadata);
+            entities.insert(key.clone(), metadata.into());
             if entities.len() > query.limit {
                 return entities.pop_last().is_some_and(|(last_key, _)| last_key != *key);
             }
@@ -162,5 +176,17 @@ impl Runtime {
             self.get_partition_loads().into_iter().flat_map(|load| load.hot_entities).collect();
         crate::maintenance::keep_highest_rates(&mut entities, limit);
         entities
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_listed_commit_has_the_json_of_protocol_version_3() {
+        let json = r#"{"sequence":1,"page_count":2,"checksum":3,"alarm_time_ms":4,"commit_time_ms":5}"#;
+        let commit: ListedCommit = serde_json::from_str(json).unwrap();
+        assert_eq!(serde_json::to_string(&commit).unwrap(), json);
     }
 }
