@@ -1,14 +1,30 @@
 use pindb_protocol::*;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::harness::*;
+
+/// Such a record takes its full size on the relays.
+fn append_incompressible_record(
+    harness: &mut Harness,
+    name: &str,
+    byte_count: usize,
+) -> Result<(), AppendRefusal> {
+    let index = harness.appends.len();
+    let words = (0_u64..).map(|offset| xxh3_64_with_seed(&offset.to_le_bytes(), index as u64));
+    let deltas = words.flat_map(u64::to_le_bytes).take(byte_count).collect();
+    let record = LogRecord { deltas, ..create_record(name, index as u64 + 1, 0) };
+    harness.writer.try_append(harness.now, record.clone(), ms(0), Token::Append(index))?;
+    harness.appends.push(Append { record, start_time: harness.now, outcome: None });
+    Ok(())
+}
 
 /// Runs three heavy writers beside light ones, none of which may be refused. Returns the number of refusals.
 fn run_mixed_load(harness: &mut Harness, round_count: usize) -> usize {
     let mut refusal_count = 0;
     for round in 0..round_count {
         for name in ["heavy-1", "heavy-2", "heavy-3"] {
-            match harness.try_append(name, 20_000) {
-                Ok(_) => {}
+            match append_incompressible_record(harness, name, 20_000) {
+                Ok(()) => {}
                 Err(AppendRefusal::Backlog { .. }) => refusal_count += 1,
                 Err(refusal) => panic!("unexpected refusal: {refusal}"),
             }
