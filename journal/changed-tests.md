@@ -239,3 +239,11 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | `archive_commands`: four tests with crashed or paused nodes | They expected a warning, or the search for running nodes. They expect a failure, and success with `--archived-only`. | Unchecked |
 | The tests of sampled lags in archive_wait.rs and archive_lag.rs | Deleted with that code, which served mixed clusters with 0.3.0. | Unchecked |
 | `a_database_without_hashes_needs_the_schema_of_an_unconfirmed_edit` | A repaired schema no longer admits the entity; only the confirmation does. It also covers an edit of rows. | Unchecked |
+| crates/javascript: stale_fields.rs, background_fields.rs, stale_callbacks.rs, and the object graphs of random_fields.rs | Old: a rollback restores fields, or keeps a stale instance for its calls. New: it ends the instance. instance_lifetime.rs asserts, for each kind of instance, which waiting calls end, and that no later call, timer or callback reads a changed field. | Unchecked |
+| reset_keys.rs, and three tests of module-level functions in outcomes.rs; the case `cached_function_interrupts_moved_calls` | Old: a function that outlives its call makes the outcome `unknown`, or is revoked. New: it is the code of the call that runs it. module_variables.rs asserts that retries run, that `ctx` throws in another entity's turn, and that neighbors keep working. The new rule promises less. | Unchecked |
+| concurrent_calls.rs and refused_commits.rs | Old: only calls that ran in a rolled-back turn fail, and promises are guarded. New: all calls of a shared instance end, and none with another instance. Codes, outcomes and rows are exact for each kind. An oversized result is an exception. A permanent refusal in a first turn is `not_applied`, and its retry runs. | Unchecked |
+| block_conflicts.rs, now block_order.rs; event_blocks.rs; `transaction_can_await_a_later_transaction` | Old: conflicts throw, a timer can race a block, and a callback can await outside work. New: one queue of callbacks. All 300 generated programs must now succeed with every update, and the three others assert the error or workerd's order. | Unchecked |
+| read_only.rs | Old: a constructor's writes commit, and a refusal spares other calls. New: nothing commits, and a refusal ends a shared `Entity`. The two expected failures of queues assert the right value with an instance per call, and the loop's permission on a shared one. | Unchecked |
+| queued_steps.rs, now steps.rs; durable_methods.rs | Steps come from `getCall()`, and outlive a later exception. Of the two tests of calls that cancel each other, one remains, with a delay that grows beyond a run; that scheduling is deleted. The alarm's backoff test starts its call with a step, since the refusal now resets it. | Unchecked |
+| web_sockets.rs, three tests; `instance_with_stale_fields_accepts_a_callback_from_another_node` | A rollback ends an unfinished handshake and a socket with listeners on a shared instance. The former assertions hold with an instance per call. | Unchecked |
+| `random_programs` | Its programs changed: they also have read-only and durable calls, refused commits, backpressure and cached values, on four kinds of instance. Every former check remains. | Unchecked |

@@ -24,7 +24,7 @@ nothing to do.
 
 - A call is stored by its first transaction, so the output gate keeps its first request back until the row is durable. That lets the row id be
   random, and step keys derive from it. A key derived from the sequence would be reused after a restore.
-- A step's result joins the open transaction and has no commit of its own. The gate already orders it before the next request.
+- A step [ends its turn](#when-a-step-commits).
 - An attempt is counted in its own commit. In the method's first turn, the count would be rolled back by the very failures that it must bound.
 - A step's exception is stored. Otherwise a resumed run could take the success branch after the first run had begun to compensate.
 - A call that a rollback cancels (X3) is resumed. Failing it would let an unrelated call's exception end a paid booking.
@@ -32,6 +32,25 @@ nothing to do.
   each other back on purpose, one call took 127 s, which equals seven doubled delays. A rollback that the call itself or the constructor
   causes still counts, because it can recur in every run.
 - The tables are created on first use, so other entities do not grow.
+
+## When a step commits
+
+At first a step's result only joined the open transaction, since the gate orders it before the next request. That was wrong: a method
+that threw right after its payment step rolled back the payment's row, and the call was final. Only the chosen option was built.
+
+| Option | Verdict |
+|---|---|
+| Commit in the middle of the turn | It would also commit half of the writes of other handlers in that turn. |
+| Await `storage.sync()` | Each step would wait for the relays, although the output gate already holds back whatever follows. |
+| Block other events until the commit | Consecutive steps would stay atomic only until the next failover, and each would stop the whole entity. |
+| **End the turn with a timer of 0 ms** | One commit per step, at most one timer tick, and no round trip: three steps and the result make four commits while the log confirms nothing. |
+
+Other calls can now run between two steps whose callbacks do not wait. A callback that throws keeps its writes: it may have sent a request, and
+a rollback would end a shared instance at every declined payment. A handle's step runs as its call's code. Merely storing it under that call left it
+with the permission and the failure of the call that ran the queue.
+
+Two durable calls that roll back each other's turns used to be run one at a time. That mechanism is gone, so they finish only once the
+delay between runs exceeds a run's length, and are otherwise abandoned.
 
 ## Results
 
