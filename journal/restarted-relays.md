@@ -20,5 +20,5 @@ if the operator knows that no volume was rolled back. Each attempt seals the mem
 ## The model
 
 Its damaged disks were all undetected, at most two. It now also has detected losses, and an operator who confirms only while no disk is rolled back.
-One undetected rollback beside any number of detected losses has no counterexample. The former rule, as the flaw `CloseWithTwoLostMembers`, has one.
+One undetected rollback beside any number of detected losses has no counterexample in five ensemble changes with four restarts, of 6 to 45 million states each. The former rule, as the flaw `CloseWithTwoLostMembers`, has one.
 Two undetected rollbacks beside a third loss still lose a write, outside P1.

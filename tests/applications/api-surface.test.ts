@@ -12,7 +12,10 @@ type Observations = Record<string, string>;
 
 const PROGRAM_DIRECTORY = join(import.meta.dirname, "programs/compatibility");
 
-const LOCALES = readFileSync(join(import.meta.dirname, "../../crates/javascript/locale-data.tsv"), "utf8")
+const LOCALES = readFileSync(
+  join(import.meta.dirname, "../../crates/javascript/intl-data/locales.tsv"),
+  "utf8",
+)
   .trimEnd()
   .split("\n")
   .map((line) => line.split(/\s/)[0]);

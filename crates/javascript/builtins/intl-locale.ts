@@ -3,7 +3,7 @@
 import { host } from "./host.ts";
 import type { LocaleData } from "./intl-data.ts";
 
-/** The functions of `src/host/locale.rs`. */
+/** The functions of `src/host/locale/`. */
 export interface LocaleHost {
   canonicalizeLocale(tag: string): string;
   changeCase(tag: string, text: string, isUpper: boolean): string;
@@ -15,7 +15,17 @@ export interface LocaleHost {
   roundDecimal(text: string, scale: number, digitCount: number, isSignificant: boolean, mode: string): string;
   formatDecimal(tag: string, text: string, grouping: string): string;
   findLocaleData(tag: string): string | undefined;
-  getTimeZoneName(name: string): string;
+  findRelativeTimeData(tag: string): string | undefined;
+  selectPluralCategory(tag: string, decimalText: string): string;
+  /** Returns the first day of the week, followed by the days of the weekend. Monday is 1. */
+  getWeekDays(tag: string): number[];
+  /** Returns the language, the script and the region, each of which can be empty. */
+  listSubtags(tag: string): string[];
+  findKeyword(tag: string, key: string): string | undefined;
+  /** Both dates are a year, a month from 0 and a day. */
+  convertToIndianDate(year: number, month: number, day: number): number[];
+  canonicalizeTimeZone(name: string): string;
+  listTimeZones(): string[];
   getOffsetSeconds(timeZone: string, timeMs: number): number;
   formatTimeZone(tag: string, field: string, timeZone: string, timeMs: number): string;
 }
@@ -40,9 +50,64 @@ export function rejectOption(description: string): never {
   throw new RangeError(`${description} is not supported`);
 }
 
+/** Removes the extensions, such as `-u-hc-h23`. */
+export function getBaseName(tag: string): string {
+  return tag.replace(/-\w-.*/, "");
+}
+
+export class Locale {
+  readonly #tag: string;
+
+  constructor(tag: unknown, options?: unknown) {
+    if (typeof tag !== "string" && Object(tag) !== tag) throw new TypeError("a locale must be a string");
+    if (options !== undefined) rejectOption("the parameter options of Intl.Locale");
+    this.#tag = localeHost.canonicalizeLocale(`${tag}`.toWellFormed());
+  }
+
+  get baseName(): string {
+    return getBaseName(this.#tag);
+  }
+
+  get language(): string {
+    return localeHost.listSubtags(this.#tag)[0];
+  }
+
+  get script(): string | undefined {
+    return localeHost.listSubtags(this.#tag)[1] || undefined;
+  }
+
+  get region(): string | undefined {
+    return localeHost.listSubtags(this.#tag)[2] || undefined;
+  }
+
+  get calendar(): string | undefined {
+    return localeHost.findKeyword(this.#tag, "ca");
+  }
+
+  get hourCycle(): string | undefined {
+    return localeHost.findKeyword(this.#tag, "hc");
+  }
+
+  get numberingSystem(): string | undefined {
+    return localeHost.findKeyword(this.#tag, "nu");
+  }
+
+  getWeekInfo(): { firstDay: number; weekend: number[] } {
+    const [firstDay, ...weekend] = localeHost.getWeekDays(this.#tag);
+    const hasIsoWeeks = this.calendar === "iso8601" && localeHost.findKeyword(this.#tag, "fw") === undefined;
+    return { firstDay: hasIsoWeeks ? 1 : firstDay, weekend };
+  }
+
+  toString(): string {
+    return this.#tag;
+  }
+}
+
 export function getCanonicalLocales(locales: unknown = []): string[] {
   const tags = (
-    typeof locales === "string" ? [locales] : Array.prototype.filter.call(locales, () => true)
+    typeof locales === "string" || locales instanceof Locale
+      ? [locales]
+      : Array.prototype.filter.call(locales, () => true)
   ).map((tag: unknown) => {
     if (typeof tag !== "string" && Object(tag) !== tag) throw new TypeError("a locale must be a string");
     return localeHost.canonicalizeLocale(`${tag}`.toWellFormed());
@@ -52,16 +117,33 @@ export function getCanonicalLocales(locales: unknown = []): string[] {
 
 export function listSupportedLocales(locales: unknown): string[] {
   const tags = getCanonicalLocales(locales);
-  tags.forEach(selectLocale);
+  for (const tag of tags) getLocaleData(getBaseName(tag));
   return tags;
 }
 
-export function selectLocale(locales: unknown): string {
+/** Returns the requested tag, with its extensions. */
+export function selectTag(locales: unknown): string {
   if (locales === undefined) return DEFAULT_LOCALE;
   // "default" is a well-formed tag that no locale has, and a common way to request the default.
-  const [locale = DEFAULT_LOCALE] = locales === "default" ? [] : getCanonicalLocales(locales);
-  getLocaleData(locale);
-  return locale;
+  const [tag = DEFAULT_LOCALE] = locales === "default" ? [] : getCanonicalLocales(locales);
+  getLocaleData(getBaseName(tag));
+  return tag;
+}
+
+/** Returns a tag without extensions, and refuses one that has any of `unsupportedKeys`. */
+export function selectLocale(locales: unknown, unsupportedKeys: string[]): string {
+  const tag = selectTag(locales);
+  const baseName = getBaseName(tag);
+  if (tag !== baseName && unsupportedKeys.some((key) => localeHost.findKeyword(tag, key) !== undefined))
+    rejectOption(`the locale ${tag}`);
+  return baseName;
+}
+
+/** Like `selectLocale`, for numbers. The result keeps `-u-nu-latn`. */
+export function selectNumberLocale(locales: unknown): string {
+  const tag = selectTag(locales);
+  const isLatin = tag.includes("-u-") && localeHost.findKeyword(tag, "nu") === "latn";
+  return isLatin ? `${getBaseName(tag)}-u-nu-latn` : selectLocale(tag, ["nu"]);
 }
 
 /** Converts `options`, and refuses each of `fixedValues` that has another value. */

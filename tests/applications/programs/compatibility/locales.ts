@@ -2,6 +2,9 @@ import type { Expression } from "./expressions.ts";
 
 const TIMES = ["2027-03-05T03:04:05.678Z", "2027-07-11T17:30:00Z", "1999-12-31T00:00:00Z"];
 const NUMBERS = [0, -0, 1.005, -1234.5, 2.5, 12345678.9, 0.000125, 1e21, -Infinity, NaN, 2n ** 70n];
+const RELATIVE_TIMES = [
+  0, -0, 1, -1, 2, -2, 3, 5, -11, 21, 22, 1.5, -0.999, 1.006, 0.0625, 1234, -12345, 2_000_000,
+];
 const WORDS = "a10 a2 A a ä Z z å ö o ñ n ch c-h é e E aa ı i I ß ss _ 1 я Я あ ア 中 文 한 ł".split(" ");
 const TIME_ZONES =
   "UTC America/New_York europe/berlin America/Los_Angeles America/Sao_Paulo Asia/Tokyo Asia/Kolkata Asia/Calcutta Australia/Sydney Etc/GMT+5 GMT EST +05:30 Mars/Olympus".split(
@@ -34,7 +37,11 @@ const DATE_OPTIONS = [
     second: [undefined, ...NUMERIC],
     hour12: [undefined, true, false],
   },
-  { hour: NUMERIC, minute: [undefined, ...NUMERIC], timeZoneName: ["short", "long"] },
+  {
+    hour: NUMERIC,
+    minute: [undefined, ...NUMERIC],
+    timeZoneName: ["short", "long", "shortOffset", "longOffset"],
+  },
   {
     weekday: [undefined, "short", "long"],
     year: [undefined, "numeric"],
@@ -49,6 +56,15 @@ const DATE_OPTIONS = [
   { hour: ["numeric"], minute: ["numeric"], second: ["numeric"], fractionalSecondDigits: [1, 3] },
   { hourCycle: ["h11", "h12", "h23", "h24"], hour: [undefined, ...NUMERIC], minute: [undefined, "2-digit"] },
   { hourCycle: ["h12", "h23"], timeStyle: STYLES },
+  { hourCycle: ["h11", "h24"], timeStyle: ["short", "medium"] },
+  {
+    era: ["short", "long", "narrow"],
+    weekday: [undefined, "long"],
+    year: [undefined, "numeric"],
+    month: [undefined, ...NUMERIC, "long"],
+    day: [undefined, "numeric"],
+    hour: [undefined, "numeric"],
+  },
   // The locale data has no entry for these combinations.
   {
     weekday: [undefined, "narrow"],
@@ -126,6 +142,27 @@ export function* listLocaleExpressions(locale: string): Generator<Expression> {
       `months ${JSON.stringify(options)}`,
       () => Array.from({ length: 12 }, (_, month) => new Date(2027, month).toLocaleString(locale, options)),
     ];
+  for (const options of combineOptions({ style: ["long", "short", "narrow"], numeric: ["always", "auto"] }))
+    for (const unit of ["second", "minutes", "hour", "days", "week", "month", "quarter", "year"] as const)
+      yield [
+        `relative ${unit} ${JSON.stringify(options)}`,
+        () => RELATIVE_TIMES.map((value) => new Intl.RelativeTimeFormat(locale, options).format(value, unit)),
+      ];
+  yield ["week", () => (new Intl.Locale(locale) as unknown as { getWeekInfo(): object }).getWeekInfo()];
+  for (const extension of ["hc-h23", "hc-h11-nu-latn", "ca-gregory-co-phonebk", "nu-arab", "ca-hebrew"])
+    for (const options of [{}, { hour12: true }, { hourCycle: "h23" as const }]) {
+      const tag = `${locale.split("-u-")[0]}-u-${extension}`;
+      const createFormat = (): Intl.DateTimeFormat =>
+        Intl.DateTimeFormat(tag, { hour: "numeric", ...options });
+      yield [
+        `${extension} ${JSON.stringify(options)}`,
+        () => [createFormat().format(0), createFormat().resolvedOptions()],
+      ];
+      yield [
+        `${extension} number`,
+        () => [Intl.NumberFormat(tag).format(1234.5), Intl.NumberFormat(tag).resolvedOptions().locale],
+      ];
+    }
   for (const options of NUMBER_OPTIONS.flatMap(combineOptions))
     for (const numbers of [NUMBERS.filter((number) => !Number.isNaN(number)), [NaN]])
       yield [

@@ -1,23 +1,28 @@
-//! Locale data from ICU4X and time zones from `jiff`, for `builtins/intl-*.ts`.
+//! Locale data from ICU4X, for `builtins/intl-*.ts`.
 
 use std::fmt::Debug;
 
 use fixed_decimal::{Decimal, SignedRoundingMode, UnsignedRoundingMode};
-use icu_calendar::Gregorian;
+use icu_calendar::Date;
+use icu_calendar::cal::Indian;
+use icu_calendar::week::WeekInformation;
 use icu_casemap::CaseMapper;
 use icu_collator::Collator;
 use icu_collator::options::{AlternateHandling, CaseLevel, CollatorOptions, Strength};
-use icu_datetime::fieldsets::enums::ZoneFieldSet;
-use icu_datetime::pattern::{DateTimePattern, FixedCalendarDateTimeNames};
 use icu_decimal::DecimalFormatter;
 use icu_decimal::options::GroupingStrategy;
 use icu_locale::{Locale, LocaleCanonicalizer};
-use icu_time::TimeZone;
-use icu_time::zone::{UtcOffset, ZoneNameTimestamp};
+use icu_plurals::{PluralCategory, PluralRules};
 use rquickjs::{Ctx, Exception, Function, Object, Result};
-use writeable::TryWriteable;
 
 use super::HostObject;
+
+mod time_zones;
+
+// Each line has language tags, a tab and their JSON, as `builtins/intl-data.ts` describes it.
+// `tests/applications/generate-locale-data.ts` writes these files.
+const LOCALES: &str = include_str!("../../../intl-data/locales.tsv");
+const RELATIVE_TIMES: &str = include_str!("../../../intl-data/relative-times.tsv");
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     // Most isolates never format for a locale, and need not allocate these functions.
@@ -28,19 +33,20 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         host.define("createCollator", create_collator)?;
         host.define("roundDecimal", round_decimal)?;
         host.define("formatDecimal", format_decimal)?;
-        host.define("getTimeZoneName", get_time_zone_name)?;
-        host.define("getOffsetSeconds", get_offset_seconds)?;
-        host.define("formatTimeZone", format_time_zone)?;
-        host.define("findLocaleData", find_locale_data)?;
+        host.define("findLocaleData", |tag: String| find_line(LOCALES, &tag))?;
+        host.define("findRelativeTimeData", |tag: String| find_line(RELATIVE_TIMES, &tag))?;
+        host.define("selectPluralCategory", select_plural_category)?;
+        host.define("getWeekDays", get_week_days)?;
+        host.define("convertToIndianDate", convert_to_indian_date)?;
+        host.define("listSubtags", list_subtags)?;
+        host.define("findKeyword", find_keyword)?;
+        time_zones::install_functions(&host)?;
         Ok(host.0)
     })
 }
 
-/// Returns the JSON of `LocaleData` in `builtins/intl-locale.ts`.
-fn find_locale_data(tag: String) -> Option<&'static str> {
-    // Each line has language tags, a tab and their data. `tests/applications/generate-locale-data.ts` writes it.
-    let lines = include_str!("../../locale-data.tsv").lines();
-    lines
+fn find_line(file: &'static str, tag: &str) -> Option<&'static str> {
+    file.lines()
         .filter_map(|line| line.split_once('\t'))
         .find_map(|(tags, json)| tags.split(' ').any(|other| other == tag).then_some(json))
 }
@@ -57,6 +63,44 @@ fn canonicalize_locale(ctx: Ctx<'_>, tag: String) -> Result<String> {
     let mut locale = parse_locale(&ctx, &tag)?;
     LocaleCanonicalizer::new_common().canonicalize(&mut locale);
     Ok(locale.to_string())
+}
+
+fn list_subtags(ctx: Ctx<'_>, tag: String) -> Result<Vec<String>> {
+    let id = parse_locale(&ctx, &tag)?.id;
+    let script = id.script.map(|script| script.to_string()).unwrap_or_default();
+    let region = id.region.map(|region| region.to_string()).unwrap_or_default();
+    Ok(vec![id.language.to_string(), script, region])
+}
+
+/// Returns the value of `key` in the `-u-` extension.
+fn find_keyword(ctx: Ctx<'_>, tag: String, key: String) -> Result<Option<String>> {
+    let keywords = parse_locale(&ctx, &tag)?.extensions.unicode.keywords;
+    Ok(keywords.get(&check(&ctx, key.parse())?).map(ToString::to_string))
+}
+
+fn get_week_days(ctx: Ctx<'_>, tag: String) -> Result<Vec<u8>> {
+    let week = check(&ctx, WeekInformation::try_new(parse_locale(&ctx, &tag)?.into()))?;
+    let mut weekend = Vec::from_iter(week.weekend().map(|day| day as u8));
+    weekend.sort_unstable();
+    Ok([vec![week.first_weekday as u8], weekend].concat())
+}
+
+/// Months count from 0. @js-temporal/polyfill formats a date in this calendar while it loads.
+fn convert_to_indian_date(ctx: Ctx<'_>, year: i32, month: u8, day: u8) -> Result<Vec<i32>> {
+    let date = check(&ctx, Date::try_new_iso(year, month + 1, day))?.to_calendar(Indian);
+    Ok(vec![date.era_year().year, i32::from(date.month().ordinal) - 1, date.day_of_month().0.into()])
+}
+
+fn select_plural_category(ctx: Ctx<'_>, tag: String, decimal_text: String) -> Result<&'static str> {
+    let rules = check(&ctx, PluralRules::try_new_cardinal(parse_locale(&ctx, &tag)?.into()))?;
+    Ok(match rules.category_for(&check(&ctx, decimal_text.parse::<Decimal>())?) {
+        PluralCategory::Zero => "zero",
+        PluralCategory::One => "one",
+        PluralCategory::Two => "two",
+        PluralCategory::Few => "few",
+        PluralCategory::Many => "many",
+        PluralCategory::Other => "other",
+    })
 }
 
 fn change_case(ctx: Ctx<'_>, tag: String, text: String, is_upper: bool) -> Result<String> {
@@ -126,73 +170,4 @@ fn format_decimal(ctx: Ctx<'_>, tag: String, text: String, grouping: String) -> 
     };
     let formatter = DecimalFormatter::try_new(parse_locale(&ctx, &tag)?.into(), grouping.into());
     Ok(check(&ctx, formatter)?.format(&check(&ctx, text.parse())?).to_string())
-}
-
-/// Uses the database in the binary, so that all hosts agree.
-fn find_time_zone(ctx: &Ctx<'_>, name: &str) -> Result<jiff::tz::TimeZone> {
-    (jiff::tz::TimeZoneDatabase::bundled().get(name).ok())
-        .filter(|zone| !zone.is_unknown())
-        .ok_or_else(|| Exception::throw_range(ctx, &format!("{name:?} is not an IANA time zone")))
-}
-
-fn get_time_zone_name(ctx: Ctx<'_>, name: String) -> Result<Option<String>> {
-    Ok(find_time_zone(&ctx, &name)?.iana_name().map(str::to_owned))
-}
-
-/// The English zone names that differ between ICU4X's data (CLDR 49) and V8's (CLDR 48).
-const RENAMED_ZONES: [(&str, &str); 5] = [
-    ("American Samoa Time", "American Samoa Standard Time"),
-    ("French Southern Territories Time", "French Southern & Antarctic Time"),
-    ("Hawaii Time", "Hawaii-Aleutian Standard Time"),
-    ("West Samoa Daylight Time", "Samoa Daylight Time"),
-    ("West Samoa Standard Time", "Samoa Standard Time"),
-];
-
-/// Whether V8's data has only an offset for `zone`, at a time for which ICU4X's has a name.
-fn is_unnamed_in_v8(zone: TimeZone, time_ms: i64, offset_seconds: i32) -> bool {
-    let is_zone = |iana_id| zone == TimeZone::from_iana_id(iana_id);
-    is_zone("Asia/Urumqi")
-        // These left Chile's time on 2016-12-03 and 2025-03-20.
-        || (is_zone("America/Punta_Arenas") && time_ms >= 1_480_806_000_000)
-        || (is_zone("America/Coyhaique") && time_ms >= 1_742_439_600_000)
-        || (offset_seconds != 0 && ["Europe/Guernsey", "Europe/Isle_of_Man", "Europe/Jersey"].into_iter().any(is_zone))
-}
-
-/// Formats a UTS 35 time zone field, such as `z`.
-fn format_time_zone(
-    ctx: Ctx<'_>,
-    tag: String,
-    field: String,
-    time_zone: String,
-    time_ms: i64,
-) -> Result<String> {
-    let offset_seconds = get_offset_seconds(ctx.clone(), time_zone.clone(), time_ms)?;
-    let zone = TimeZone::from_iana_id(&time_zone)
-        .with_offset(Some(check(&ctx, UtcOffset::try_from_seconds(offset_seconds))?))
-        .with_zone_name_timestamp(ZoneNameTimestamp::from_epoch_seconds(time_ms / 1000));
-    let preferences = parse_locale(&ctx, &tag)?.into();
-    let mut names = check(&ctx, FixedCalendarDateTimeNames::<Gregorian, ZoneFieldSet>::try_new(preferences))?;
-    let mut format_field = |field: &str| -> Result<String> {
-        let pattern: DateTimePattern = check(&ctx, field.parse())?;
-        let formatted = check(&ctx, names.include_for_pattern(&pattern))?.format(&zone);
-        Ok(check(&ctx, formatted.try_write_to_string())?.into_owned())
-    };
-    if is_unnamed_in_v8(zone.id(), time_ms, offset_seconds) {
-        return format_field(if field == "z" { "O" } else { "OOOO" });
-    }
-    let name = format_field(&field)?;
-    // ICU4X finds no abbreviation for the zones of the British Isles, which have their own summer names.
-    if name == "GMT+0" && format_field("zzzz")? == "Greenwich Mean Time" {
-        return Ok("GMT".to_owned());
-    }
-    let renamed_zone = RENAMED_ZONES.iter().find(|(icu_name, _)| *icu_name == name);
-    Ok(renamed_zone.map_or(name, |(_, v8_name)| (*v8_name).to_owned()))
-}
-
-fn get_offset_seconds(ctx: Ctx<'_>, time_zone: String, time_ms: i64) -> Result<i32> {
-    // jiff ends in the year 9999. The calendar, and so each zone's last rule, repeats every 400 years.
-    const CALENDAR_CYCLE_MS: i64 = 146_097 * 86_400_000;
-    let time_ms = time_ms.min(CALENDAR_CYCLE_MS + time_ms % CALENDAR_CYCLE_MS);
-    let timestamp = check(&ctx, jiff::Timestamp::from_millisecond(time_ms))?;
-    Ok(find_time_zone(&ctx, &time_zone)?.to_offset(timestamp).seconds())
 }
