@@ -9,10 +9,12 @@ use pindb_storage::split_first_statement;
 
 use crate::connection::{ConnectionOptions, EntityOptions};
 use output::{OutputFormat, has_printed_result, print_response};
-use script::{check_line_endings, split_statements};
+use reader::read_script;
+use script::split_statements;
 
 pub mod dump;
 mod output;
+mod reader;
 mod script;
 mod shell;
 mod stream;
@@ -46,8 +48,7 @@ fn parse_parameter(text: &str) -> anyhow::Result<SqlValue> {
 }
 
 fn parse_script(script: &str, parameters: &[String]) -> anyhow::Result<Vec<Statement>> {
-    check_line_endings(script)?;
-    let (complete, remainder) = split_statements(script.trim_start_matches('\u{feff}'));
+    let (complete, remainder) = split_statements(script);
     let texts = complete.into_iter().chain(remainder.filter(|sql| split_first_statement(sql).is_some()));
     let mut statements: Vec<Statement> = texts.map(Statement::new).collect();
     anyhow::ensure!(!statements.is_empty(), "the input contains no SQL statement");
@@ -71,7 +72,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let client = arguments.connection.connect()?;
     let options = arguments.entity.build_request_options();
     let script = match arguments.sql {
-        Some(sql) => sql,
+        Some(sql) => read_script(sql.as_bytes())?,
         None if std::io::stdin().is_terminal() => {
             anyhow::ensure!(
                 idempotency_key.is_none(),
@@ -81,7 +82,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             return shell::run_shell(stream, arguments.format, &format!("{class}/{}", name.escape_debug()))
                 .await;
         }
-        None => std::io::read_to_string(std::io::stdin()).context("cannot read SQL from standard input")?,
+        None => read_script(std::io::stdin()).context("cannot read SQL from standard input")?,
     };
     let statements = parse_script(&script, &arguments.parameters)?;
     let result = client.get_entity(class, name)?.execute_sql_with_options(&statements, &options).await;
@@ -106,15 +107,5 @@ mod tests {
         assert_eq!(parse("-9223372036854775808").unwrap(), SqlValue::Integer(i64::MIN));
         assert_eq!(parse("1e20").unwrap(), SqlValue::Real(1e20));
         assert_eq!(parse("true").unwrap(), SqlValue::Integer(1));
-    }
-
-    #[test]
-    fn comment_in_a_script_with_cr_line_endings_is_rejected() {
-        let lines = ["DELETE FROM holds -- expired", "WHERE seat = 1;", "SELECT 1;"];
-        let error = parse_script(&lines.join("\r"), &[]).unwrap_err();
-        assert!(error.to_string().contains("lines end with CR"), "{error}");
-        for script in [&lines.join("\n"), &lines.join("\r\n"), "SELECT 1;\rSELECT 2; -- end\r"] {
-            assert_eq!(parse_script(script, &[]).unwrap().len(), 2, "{script:?}");
-        }
     }
 }

@@ -4,11 +4,10 @@
 //! write to `sqlite_schema` and to shadow tables, as the dump of a virtual table does. The owner validates the file.
 
 use std::collections::HashSet;
-use std::io::{BufRead, BufReader, Read, Seek};
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 
 use anyhow::{Context, anyhow, ensure};
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use pindb_storage::{
     install_math_functions, quote_identifier, split_first_statement, tokenize_sql, unquote_name,
 };
@@ -16,7 +15,7 @@ use rusqlite::Connection;
 use rusqlite::limits::Limit;
 use tempfile::NamedTempFile;
 
-use super::script::check_line_endings;
+use super::reader::ScriptReader;
 
 const SQLITE_MAGIC: &[u8] = b"SQLite format 3\0";
 const MIN_BUFFER_BYTES: usize = 1 << 20;
@@ -33,45 +32,16 @@ pub fn convert_dump(path: &Path) -> anyhow::Result<Option<NamedTempFile>> {
     Ok(Some(database_file))
 }
 
-fn has_bare_line_feed(input: &mut impl BufRead) -> std::io::Result<bool> {
-    let mut line = Vec::new();
-    while input.read_until(b'\n', &mut line)? > 0 {
-        if line.ends_with(b"\n") && !line.ends_with(b"\r\n") {
-            return Ok(true);
-        }
-        line.clear();
-    }
-    Ok(false)
-}
-
 fn load_dump(input: impl Read, connection: &Connection) -> anyhow::Result<()> {
     // `ATTACH` and `VACUUM INTO` would let the dump write other files.
     connection.set_limit(Limit::SQLITE_LIMIT_ATTACHED, 0)?;
     install_math_functions(connection)?;
     connection
         .execute_batch("PRAGMA foreign_keys = OFF; PRAGMA synchronous = OFF; PRAGMA cache_size = -65536")?;
-    let mut decoder = DecodeReaderBytesBuilder::new().utf8_passthru(true).strip_bom(true).build(input);
-    // The text is read twice, and `input` can be a pipe.
-    let mut text_file = tempfile::tempfile()?;
-    std::io::copy(&mut decoder, &mut text_file)?;
-    let mut input = BufReader::with_capacity(MIN_BUFFER_BYTES, text_file);
-    input.rewind()?;
-    let has_crlf = !has_bare_line_feed(&mut input)?;
-    input.rewind()?;
+    let mut reader = ScriptReader::new(input)?;
     let mut loader = DumpLoader::default();
     let (mut buffer, mut flush_bytes) = (String::new(), MIN_BUFFER_BYTES);
-    for line_number in 1_u64.. {
-        let byte_count = input.read_line(&mut buffer).with_context(|| format!("line {line_number}"))?;
-        if line_number == 1 {
-            check_line_endings(&buffer)?;
-        }
-        // A program that writes CRLF line endings also converts the line breaks inside string literals.
-        if byte_count > 1 && has_crlf && buffer.ends_with("\r\n") {
-            buffer.remove(buffer.len() - 2);
-        }
-        if byte_count == 0 {
-            break;
-        }
+    while reader.append_line(&mut buffer)? {
         if buffer.len() >= flush_bytes {
             buffer.drain(..loader.load_statements(connection, &buffer, false)?);
             // Doubling keeps the time linear in the length of a statement that spans many lines.

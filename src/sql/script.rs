@@ -2,16 +2,6 @@
 
 use pindb_storage::split_first_statement;
 
-/// SQLite ends a line comment only at LF, so with CR line endings it would silently include the rest of the script.
-pub fn check_line_endings(script: &str) -> anyhow::Result<()> {
-    anyhow::ensure!(
-        script.contains('\n')
-            || script.trim_end().split_once("--").is_none_or(|(_, tail)| !tail.contains('\r')),
-        "the script's lines end with CR, which does not end a -- comment; save it with LF or CRLF line endings"
-    );
-    Ok(())
-}
-
 /// Returns the statements that end with a semicolon, and the unterminated one after them, if any.
 pub fn split_statements(text: &str) -> (Vec<&str>, Option<&str>) {
     // The added token becomes a statement of its own unless a statement or a block comment is still open.

@@ -1,7 +1,7 @@
 //! SQL scripts and dumps through `pindb sql` and `pindb entity import`.
 
 use std::fs::File;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::os::fd::FromRawFd;
 use std::ptr::{null, null_mut};
 
@@ -98,5 +98,81 @@ async fn the_shell_commits_no_part_of_a_failed_transaction() {
             format!("count\n{expected_count}\n"),
             "{name}"
         );
+    }
+}
+
+/// Types `input` into the shell of the entity `name`, once the line editor has configured a terminal of `terminal_type`.
+async fn run_shell(cluster: &TestCluster, name: &str, terminal_type: &str, input: &str) {
+    let (mut terminal, device) = open_terminal();
+    let mut command = cluster.create_command(&["sql", "Store", name]);
+    let mut shell =
+        command.env("TERM", terminal_type).stdout(device.try_clone().unwrap()).stdin(device).spawn().unwrap();
+    let input = input.to_owned();
+    let type_input = move || {
+        let mut output = BufReader::new(terminal.try_clone().unwrap());
+        // The line editor discards the input that follows a line, so each later prompt gets `.quit`.
+        for text in std::iter::once(input.as_str()).chain(std::iter::repeat(".quit\r")) {
+            if !matches!(output.read_until(b'>', &mut Vec::new()), Ok(1..)) {
+                break;
+            }
+            _ = terminal.write_all(text.as_bytes());
+        }
+    };
+    std::thread::spawn(type_input);
+    let status = tokio::time::timeout(std::time::Duration::from_secs(30), shell.wait()).await;
+    assert!(status.expect("the shell has not exited").unwrap().success());
+}
+
+#[tokio::test]
+async fn a_script_stores_the_same_text_through_every_path() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "4", "--sites", "4"]).await;
+    let file = tempfile::NamedTempFile::new().unwrap();
+    let check_text = async |name: &str, expected: &str| {
+        let query = ["sql", "Store", name, "SELECT hex(text) AS text FROM notes", "--format=csv"];
+        assert_eq!(
+            cluster.run_command(&query).await.expect_success(),
+            format!("text\n{expected}\n"),
+            "{name}"
+        );
+    };
+    for (value, expected) in [("é\nb", "C3A90A62"), ("é\r\nb", "C3A90D0A62")] {
+        let script = format!("CREATE TABLE notes (text);\nINSERT INTO notes VALUES ('{value}');\n");
+        let windows_script = format!("\u{feff}{}", script.replace('\n', "\r\n"));
+        let utf16_script: Vec<u8> = windows_script.encode_utf16().flat_map(u16::to_le_bytes).collect();
+        for (index, bytes) in
+            [script.as_bytes(), windows_script.as_bytes(), &utf16_script].into_iter().enumerate()
+        {
+            std::fs::write(&file, bytes).unwrap();
+            let [import, input, argument] =
+                ["import", "input", "argument"].map(|path| format!("{path}-{expected}-{index}"));
+            let import_arguments = ["entity", "import", "Store", &import, file.path().to_str().unwrap()];
+            cluster.run_command(&import_arguments).await.expect_success();
+            check_text(&import, expected).await;
+            let mut command = cluster.create_command(&["sql", "Store", &input]);
+            assert!(command.stdin(File::open(&file).unwrap()).output().await.unwrap().status.success());
+            check_text(&input, expected).await;
+            if let Ok(text) = str::from_utf8(bytes) {
+                cluster.run_command(&["sql", "Store", &argument, text]).await.expect_success();
+                check_text(&argument, expected).await;
+            }
+        }
+    }
+    let pasted_text = "\u{feff}CREATE TABLE notes (text);\r\nINSERT INTO notes VALUES ('é\r\nb');\r\n";
+    run_shell(&cluster, "shell", "xterm", &format!("\x1b[200~{pasted_text}\x1b[201~\r")).await;
+    check_text("shell", "C3A90A62").await;
+}
+
+#[tokio::test]
+async fn the_shell_starts_with_foreign_keys_on_and_keeps_its_pragma() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "4", "--sites", "4"]).await;
+    let tables = "CREATE TABLE parents (id PRIMARY KEY); INSERT INTO parents VALUES (1);
+        CREATE TABLE children (id REFERENCES parents ON DELETE CASCADE); INSERT INTO children VALUES (1)";
+    for (first_line, expected_count) in [("SELECT 1;", 0), ("PRAGMA foreign_keys = OFF;", 1)] {
+        cluster.run_command(&["sql", "Store", first_line, tables]).await.expect_success();
+        let input = format!("{first_line}\nINSERT INTO parents VALUES (2);\nDROP TABLE parents;\n");
+        run_shell(&cluster, first_line, "dumb", &input).await;
+        let sql = "SELECT count(*) AS children, (SELECT count(*) FROM sqlite_schema WHERE name = 'parents') AS parents FROM children";
+        let output = cluster.run_command(&["sql", "Store", first_line, sql, "--format=csv"]).await;
+        assert_eq!(output.expect_success(), format!("children,parents\n{expected_count},0\n"));
     }
 }
