@@ -63,6 +63,17 @@ impl StreamError {
     }
 }
 
+#[derive(Debug)]
+struct StreamExpired;
+
+impl std::fmt::Display for StreamExpired {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str("the stream has expired (code: stream_expired, outcome: not_applied)")
+    }
+}
+
+impl std::error::Error for StreamExpired {}
+
 fn convert_value(tagged: TaggedValue) -> anyhow::Result<SqlValue> {
     let json = tagged.value.as_deref().map_or("", RawValue::get);
     Ok(match tagged.r#type.as_str() {
@@ -109,13 +120,12 @@ impl Stream {
 
     /// Runs `statements` until one fails, and rolls back a transaction that is then still open.
     pub async fn execute_statements(&mut self, statements: &[String]) -> anyhow::Result<SqlResponse> {
-        let is_expired = |error: &pindb_client::Error| error.code.eq_ignore_ascii_case("stream_expired");
         match self.send_statements(statements).await {
             Err(error) if self.baton.is_none() && std::mem::take(&mut self.has_changed_rows) => Err(error.context(
                 "the stream has ended, and last_insert_rowid(), changes() and total_changes() are 0 again",
             )),
             // No statement has run, and the next request opens a new stream.
-            Err(error) if error.downcast_ref().is_some_and(is_expired) => {
+            Err(error) if error.is::<StreamExpired>() => {
                 self.send_statements(statements).await
             }
             result => result,
@@ -137,6 +147,9 @@ impl Stream {
         let (response, sequence) = self.send_pipeline(&body).await?;
         self.baton = response.baton;
         let BatchResult { step_results, step_errors } = response.results.0.response.result;
+        if step_errors.iter().flatten().any(|error| error.code == "STREAM_EXPIRED") {
+            return Err(StreamExpired.into());
+        }
         let results: Vec<_> = step_results.into_iter().skip(pragmas.len()).flatten().collect();
         // A statement that fails may have inserted rows first.
         self.has_changed_rows |= results.iter().any(|result| result.affected_row_count > 0)
@@ -190,8 +203,9 @@ mod tests {
     /// Expires every baton. Each statement returns the request's SQL as its column names.
     async fn answer_pipeline(Json(body): Json<Value>) -> (StatusCode, Json<Value>) {
         if !body["baton"].is_null() {
-            let error = json!({ "code": "stream_expired", "message": "expired", "outcome": "not_applied" });
-            return (StatusCode::BAD_REQUEST, Json(json!({ "error": error })));
+            let error = json!({ "code": "STREAM_EXPIRED", "message": "expired", "outcome": "not_applied" });
+            let result = json!({ "step_results": [null], "step_errors": [error] });
+            return (StatusCode::OK, Json(json!({ "results": [{ "response": { "result": result } }] })));
         }
         let steps = body["requests"][0]["batch"]["steps"].as_array().unwrap();
         let columns: Vec<_> = steps.iter().map(|step| json!({ "name": step["stmt"]["sql"] })).collect();

@@ -213,3 +213,31 @@ test("a failover keeps committed data and ends an open transaction", async () =>
   await assert.rejects(transaction.commit());
   assert.deepEqual(await readItems(client), [1n]);
 });
+
+test("a connection gets one STREAM_EXPIRED after a failover, and never leaves a transaction unasked", async () => {
+  const entity = "Account/expired";
+  const { owner } = await cluster.locateEntity(entity);
+  const [node] = cluster.listLiveNodes().filter((candidate) => candidate !== owner);
+  const options = { authToken: cluster.getToken() } as Database.Options;
+  const [reader, writer, idle] = [0, 1, 2].map(
+    () => new Database(`${node.url}/v1/entities/${entity}`, options),
+  );
+  const insertItem = (database: Database.Database, value: number): unknown =>
+    database.exec(`INSERT INTO items VALUES (${value})`);
+  const select = reader.prepare("SELECT value FROM items");
+  select.all();
+  idle.prepare("SELECT value FROM items").all();
+  writer.exec("BEGIN");
+  insertItem(writer, 1);
+  await cluster.failOver(entity);
+  await cluster.selectRows(entity, "INSERT INTO items VALUES (2)");
+
+  assert.throws(() => select.all(), /expired/);
+  assert.deepEqual(select.all(), [{ value: 2 }]);
+  assert.throws(() => insertItem(idle, 3), /expired/);
+  insertItem(idle, 4);
+  for (const sql of ["INSERT INTO items VALUES (5)", "COMMIT", "INSERT INTO items VALUES (6)", "ROLLBACK"])
+    assert.throws(() => writer.exec(sql), /expired/, sql);
+  insertItem(writer, 7);
+  assert.deepEqual(await cluster.selectRows(entity, "SELECT value FROM items"), [[2], [4], [7]]);
+});

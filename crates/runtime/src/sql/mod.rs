@@ -20,5 +20,6 @@ pub use foreign_key_pragma::check_foreign_keys_restored;
 pub(crate) use migration_script::run_migration_script;
 pub use statement::{SqlStatement, SqlValue};
 pub(crate) use stream::OpenTransaction;
+pub use stream::starts_with_rollback;
 pub use stream_types::*;
 pub use transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};

@@ -41,7 +41,7 @@ pub(crate) struct OpenTransaction {
 }
 
 /// Whether the first of `steps` that runs SQL ends the transaction without a commit.
-fn starts_with_rollback(steps: &[SqlStep]) -> bool {
+pub fn starts_with_rollback(steps: &[SqlStep]) -> bool {
     let check_command = |step: &SqlStep| match &step.command {
         SqlCommand::Execute { statement: SqlStatement { sql, .. }, .. } | SqlCommand::ExecuteScript(sql) => {
             Some(parse_transaction_control(sql) == Some(TransactionControl::RollBack))

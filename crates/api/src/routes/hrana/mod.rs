@@ -17,7 +17,8 @@ use axum::{Json, Router, middleware};
 use pindb_flow_control::MemoryCharge;
 use pindb_protocol::Sequence;
 use pindb_runtime::{
-    CallError, Operation, SqlStep, SqlStreamRequest, SqlStreamResponse, check_foreign_keys_restored,
+    CallError, ErrorCode, Operation, SqlStep, SqlStreamRequest, SqlStreamResponse,
+    check_foreign_keys_restored, starts_with_rollback,
 };
 use serde::de::DeserializeOwned;
 use serde_json::json;
@@ -26,7 +27,7 @@ use self::pipeline::Pipeline;
 use self::requests::{CursorBody, PipelineBody, StreamRequest};
 use self::responses::StepResult;
 use super::entities::execute_operation;
-use super::error::ApiResult;
+use super::error::{ApiError, ApiResult};
 use super::extractors::EntityTarget;
 use super::request_body::{JsonBody, RequestBody};
 use crate::Scope;
@@ -106,6 +107,11 @@ async fn execute_cursor<const HAS_FOREIGN_KEYS: bool>(
     Ok((headers, responses::create_response(version, encode, memory).await).into_response())
 }
 
+/// Whether the client expects no open transaction after `request`. Otherwise its next statements would each commit.
+fn can_leave_stream(request: &SqlStreamRequest) -> bool {
+    !request.is_in_transaction || starts_with_rollback(&request.steps)
+}
+
 /// Also returns the charge for the results' memory.
 async fn run_steps(
     node: &Node,
@@ -116,13 +122,25 @@ async fn run_steps(
     if pipeline.has_foreign_keys {
         check_foreign_keys_restored(&pipeline.steps)?;
     }
-    let request = SqlStreamRequest {
+    let request = Arc::new(SqlStreamRequest {
         stream_id: pipeline.stream.id,
         is_in_transaction: pipeline.stream.is_in_transaction,
         read_only: !target.permissions.has_scope(Scope::Sql),
         steps: std::mem::take(&mut pipeline.steps),
+    });
+    let response = match execute_operation(node, target, Operation::SqlStream(request.clone())).await.0 {
+        // After an HTTP error, libSQL's Rust client sends the same baton forever.
+        Err(ApiError { error, .. })
+            if error.code == ErrorCode::StreamExpired && can_leave_stream(&request) =>
+        {
+            let results = pipeline.close_with_error(&request.steps, &error);
+            let memory =
+                node.memory.charge_bytes(size_of_val(&*results) + results.len() * error.message.len());
+            return Ok((results, Sequence::default(), memory));
+        }
+        result => result?,
     };
-    let response = execute_operation(node, target, Operation::SqlStream(request.into())).await.0?;
+    drop(request);
     let results = pipeline.apply_response(SqlStreamResponse::decode_with_row_type(&response)?);
     let memory = node.memory.charge_bytes(response.body.len() + responses::count_overhead_bytes(&results));
     Ok((results, response.sequence, memory))
@@ -132,7 +150,6 @@ async fn run_steps(
 mod tests {
 
     use super::*;
-    use crate::routes::error::ApiError;
 
     #[tokio::test]
     async fn a_converted_error_keeps_its_status_and_headers() {

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use pindb_runtime::{
-    EncodedRows, ErrorCode, SqlCommand, SqlStatement, SqlStep, SqlStreamResponse, StepCondition,
+    CallError, EncodedRows, ErrorCode, SqlCommand, SqlStatement, SqlStep, SqlStreamResponse, StepCondition,
+    StepOutput,
 };
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +79,18 @@ impl Pipeline {
             .extend(response.take_checkpoint().map(|checkpoint| (CHECKPOINT_ID, checkpoint)));
         self.stream.is_in_transaction = response.is_in_transaction;
         response.results
+    }
+
+    /// Closes the stream, and returns results in which each statement of `steps` fails with `error`.
+    pub fn close_with_error(&mut self, steps: &[SqlStep], error: &CallError) -> Vec<StepResult> {
+        self.is_closed = true;
+        let create_result = |step: &SqlStep| match step.command {
+            SqlCommand::GetAutocommit | SqlCommand::Close => {
+                Ok(StepOutput { is_autocommit: true, ..Default::default() })
+            }
+            _ => Err(error.clone().into()),
+        };
+        steps[1..].iter().map(create_result).map(Some).collect()
     }
 
     pub fn encode_baton(&self) -> Option<String> {
