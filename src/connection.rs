@@ -12,6 +12,9 @@ pub struct ConnectionOptions {
     /// The URL of a host; repeat it or separate with commas for several [default: the local cluster]
     #[arg(long, global = true, env = "PINDB_URL", value_delimiter = ',')]
     url: Vec<String>,
+    /// No proxy behind --url repeats a request, so an error from it can have the outcome not_applied
+    #[arg(long, global = true, env = "PINDB_URLS_NEVER_REPEAT")]
+    urls_never_repeat: bool,
     /// The bearer token. Prefer the variable or --token-file: other users can read process arguments
     #[arg(long, global = true, env = "PINDB_TOKEN", hide_env_values = true)]
     token: Option<String>,
@@ -44,6 +47,7 @@ impl ConnectionOptions {
         if let Some(path) = &self.ca_certificate {
             config.ca_certificate_pem = Some(read_text_file(path)?.into());
         }
+        config.urls_never_repeat |= self.urls_never_repeat;
         config.waits_for_connection = false;
         Ok(config)
     }

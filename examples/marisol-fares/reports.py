@@ -52,8 +52,6 @@ STATE_QUERIES = {
     "Flight": "SELECT hold_id, seat, passenger, iif(expires_at IS NULL, 'sold', 'held') FROM holds",
     "FareBucket": "SELECT ifnull(sum(price_cents), 0) FROM reservations",
 }
-# Another entity can create these names, but the clients refuse them.
-IGNORED_NAMES = {".", ".."}
 PAGE_TIMEOUT_SECONDS = 120
 ATTEMPT_TIMEOUT_SECONDS = 20
 RETRY_DELAY_SECONDS = 0.2
@@ -116,7 +114,7 @@ def load_entity(client: Client, database: sqlite3.Connection, class_name: str, n
 
 
 def apply_change(client: Client, database: sqlite3.Connection, change: Change) -> None:
-    if change.class_name not in STATE_QUERIES or change.name in IGNORED_NAMES:
+    if change.class_name not in STATE_QUERIES:
         return
     key = (change.class_name, change.name)
     database.execute("INSERT OR IGNORE INTO sequences (class, name) VALUES (?, ?)", key)
@@ -154,7 +152,7 @@ def load_all_entities(client: Client, database: sqlite3.Connection, urls: deque[
     for class_name in STATE_QUERIES:
         known_rows = database.execute("SELECT name FROM sequences WHERE class = ?", (class_name,)).fetchall()
         names = {*list_entity_names(urls, token, class_name), *(name for [name] in known_rows)}
-        for name in names - IGNORED_NAMES:
+        for name in names:
             load_entity(client, database, class_name, name)
 
 

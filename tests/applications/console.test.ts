@@ -226,8 +226,11 @@ test("SQL is read-only, keeps 64-bit integers exact and shows data as text", asy
   await page.keyboard.press("Control+Enter");
   assert.match(await page.locator("td", { hasText: prefix }).innerText(), /a … truncated \(2.*B\)$/);
 
+  await cluster.callMethod("Flight~base64url/Lg", "addSeats", 137);
   await openView(page, { view: "entity", class: "Flight", name: "." });
-  await page.getByText('cannot send the name "."').waitFor();
+  await page.getByLabel("Statement").fill("SELECT 'seats: ' || count(*) FROM seats");
+  await page.keyboard.press("Control+Enter");
+  await page.getByText("seats: 137").waitFor();
 });
 
 test("a mocked cluster of 600 nodes shows its down node first", async (context) => {

@@ -173,11 +173,11 @@ def test_the_examples_reports_start_while_the_first_node_is_down(cluster: Cluste
     assert rows == [("Alan",)]
 
 
-def test_the_examples_reports_skip_a_name_that_the_client_refuses(cluster: Cluster, tmp_path: Path) -> None:
+def test_the_examples_reports_read_a_name_that_is_a_dot_segment(cluster: Cluster, tmp_path: Path) -> None:
     cluster_path, database_path = tmp_path / "cluster.json", tmp_path / "reports.sqlite"
     cluster_path.write_text(json.dumps({"token": cluster.token, "nodes": [{"url": cluster.urls[0]}]}))
     with Client(cluster.urls, cluster.token) as client:
-        client.get_entity("Flight~base64url", "Lg").call("revokeHold", "a")
+        client.get_entity("Flight", ".").call("revokeHold", "a")
         pages = client.follow_changes(ChangeQuery(prefix="."))
         assert next(change.name for page in pages for change in page.changes) == "."
     subprocess.run(

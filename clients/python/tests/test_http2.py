@@ -324,20 +324,27 @@ def test_addresses_that_refuse_or_ignore_a_connection_are_skipped(
         run_coroutine(send_call([refusing_socket.getsockname()[1], full_listener.getsockname()[1]]))
 
 
+@pytest.mark.parametrize(
+    ("is_advertised", "urls_never_repeat", "expected"),
+    [(False, False, "unknown"), (True, False, "not_applied"), (False, True, "not_applied")],
+)
 @run_in_event_loop
-async def test_only_a_generated_key_for_an_advertised_url_asks_for_the_outcome_of_one_request() -> None:
-    async with start_node(echo_arguments) as node:
-        for route_table in [None, {"urls": [node.url], "partitions": [["0" * 16, 0, None]]}]:
-            node.route_table = route_table
-            async with node.create_client() as client:
-                entity = client.get_entity("Flight", "a")
-                await entity.call_with_options("hold", [], RequestOptions(idempotency_key="a"))
-                await entity.call("hold")
-    assert [call.headers.get("pindb-outcome") for call in node.calls] == [None, None, None, "request"]
+async def test_a_refusal_is_not_applied_only_if_no_proxy_can_have_repeated_the_request(
+    is_advertised: bool, urls_never_repeat: bool, expected: str
+) -> None:
+    async with start_node(refuse_with(401)) as node:
+        if is_advertised:
+            node.route_table = {"urls": [node.url], "partitions": [["0" * 16, 0, None]]}
+        async with node.create_client(urls_never_repeat=urls_never_repeat) as client:
+            entity = client.get_entity("Flight", "a")
+            for send_call, expected_outcome in [(entity.call, expected), (entity.read, "not_applied")]:
+                with pytest.raises(PindbError) as raised:
+                    await send_call("hold")
+                assert raised.value.outcome == expected_outcome
 
 
 @run_in_event_loop
-async def test_the_blocking_client_sends_pindb_outcome_only_with_a_generated_key_and_a_route() -> None:
+async def test_the_blocking_client_sends_pindb_outcome_only_with_a_generated_key() -> None:
     def send_calls(url: str) -> None:
         with Client(url, "token", attempt_timeout_seconds=60) as client:
             entity = client.get_entity("Flight", "a")
@@ -345,14 +352,10 @@ async def test_the_blocking_client_sends_pindb_outcome_only_with_a_generated_key
             entity.call("hold")
 
     async with start_node(echo_arguments) as node:
-        routes = {"urls": [node.url], "partitions": [["0" * 16, 0, None]]}
-        for route_table, expected_header in [(None, None), (routes, "request")]:
-            node.route_table, node.calls = route_table, []
-            await asyncio.to_thread(send_calls, node.url)
-            assert {
-                (call.headers["idempotency-key"] == "a", call.headers.get("pindb-outcome"))
-                for call in node.calls
-            } == {(True, None), (False, expected_header)}
+        await asyncio.to_thread(send_calls, node.url)
+    assert {
+        (call.headers["idempotency-key"] == "a", call.headers.get("pindb-outcome")) for call in node.calls
+    } == {(True, None), (False, "request")}
 
 
 @run_in_event_loop

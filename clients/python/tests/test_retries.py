@@ -80,7 +80,7 @@ def start_node(*replies: Reply, owner_url: str | None = None) -> Iterator[Script
     with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         threading.Thread(target=server.serve_forever, args=[0.01], daemon=True).start()
         url = f"http://127.0.0.1:{server.server_port}"
-        with Client(url, "token") as client:
+        with Client(url, "token", urls_never_repeat=True) as client:
             yield ScriptedNode(url, client.get_entity("Flight", "a/b ü?"), requests, get_paths)
         server.shutdown()
 
@@ -93,7 +93,7 @@ def test_every_attempt_of_a_call_has_the_same_key() -> None:
     keys = [request.headers.get("idempotency-key") for request in node.requests]
     assert [keys.index(key) for key in keys] == [0, 0, 0, 0, 4, 5]
     assert keys[5] is None
-    assert node.requests[0].path == "/v1/entities/Flight/a%2Fb%20%C3%BC%3F/call/hold"
+    assert node.requests[0].path == "/v1/entities/Flight~base64url/YS9iIMO8Pw/call/hold"
 
 
 @pytest.mark.parametrize(
@@ -242,10 +242,28 @@ def test_a_call_fails_if_the_event_loop_cannot_run(monkeypatch: pytest.MonkeyPat
         node.entity.call("hold")
 
 
-def test_a_path_with_an_encoded_slash_is_announced() -> None:
+@pytest.mark.parametrize(
+    ("name", "expected_segments"),
+    [
+        (".", "Flight~base64url/Lg"),
+        ("..", "Flight~base64url/Li4"),
+        ("x/../y", "Flight~base64url/eC8uLi95"),
+        ("\\", "Flight~base64url/XA"),
+        ("%2F", "Flight~base64url/JTJG"),
+        ("/??>", "Flight~base64url/Lz8_Pg"),
+        ("... ü?", "Flight/...%20%C3%BC%3F"),
+    ],
+)
+def test_a_name_that_a_proxy_could_change_is_in_base64url(name: str, expected_segments: str) -> None:
     with start_node(Reply()) as node, Client(node.url, "token") as client:
-        node.entity.call("hold")
-        client.get_entity("Flight", "a%2Fb").call("hold")
+        client.get_entity("Flight", name).call("hold")
+    assert node.requests[0].path == f"/v1/entities/{expected_segments}/call/hold"
+
+
+def test_a_path_with_an_encoded_slash_is_announced() -> None:
+    with start_node(Reply()) as node:
+        node.entity.call("a/b")
+        node.entity.call("a%2Fb")
     assert [request.headers.get("pindb-encoded-slash") for request in node.requests] == ["true", None]
 
 

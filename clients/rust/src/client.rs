@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use crate::network::Network;
 use crate::node::{format_url, parse_url, uses_tls};
 use crate::request::Request;
+use crate::reserved_keys::Checked;
 use crate::retries::{Retries, RetryBudget};
 use crate::routes::Routes;
 use crate::{Entity, Error, Outcome};
@@ -29,6 +30,8 @@ pub struct ClientConfig {
     pub ca_certificate_pem: Option<Vec<u8>>,
     /// Whether to connect to the owners that nodes name. Turn it off if only `urls` are reachable.
     pub use_direct_routing: bool,
+    /// Declares that no proxy behind `urls` repeats a request, so that an error from them can be `not_applied`.
+    pub urls_never_repeat: bool,
     /// Whether to use HTTP/2 with servers that support it. Over HTTP/1.1, each waiting request takes a connection.
     pub use_http2: bool,
     /// Whether a request goes on until its deadline when none of `urls` accepts a connection.
@@ -44,6 +47,7 @@ impl ClientConfig {
             attempt_timeout: Duration::from_secs(3),
             ca_certificate_pem: None,
             use_direct_routing: true,
+            urls_never_repeat: false,
             use_http2: true,
             waits_for_connection: true,
         }
@@ -126,7 +130,7 @@ impl Client {
         let idempotency = if is_read_only { Idempotency::ReadOnly } else { Idempotency::None };
         let mut request = Request::new(method, path.to_owned(), &idempotency)?;
         request.body = body.map(|body| body.to_string().into()).unwrap_or_default();
-        self.send_with_retries(&request, None, self.shared.config.timeout).await
+        self.send_with_retries(&request, None, self.shared.config.timeout).await.map(|Checked(value)| value)
     }
 
     /// Starts an authenticated request for [`Client::send_request`], for bodies that are streamed.
@@ -140,7 +144,17 @@ impl Client {
 
     /// Sends `request` once, without a deadline, and converts an error status into an [`Error`].
     pub async fn send_request(&self, request: RequestBuilder) -> Result<Response, Error> {
-        let (request, network) = (request.build()?, &self.shared.network);
+        let request = request.build()?;
+        let may_have_proxy_copy = !request.method().is_safe() && !self.get_config().urls_never_repeat;
+        self.send_once(request).await?.map_err(|error| match may_have_proxy_copy {
+            true => Error { outcome: Outcome::Unknown, ..error },
+            false => error,
+        })
+    }
+
+    /// The inner error is a response's, and the outer one means that there was no response.
+    async fn send_once(&self, request: reqwest::Request) -> Result<Result<Response, Error>, Error> {
+        let network = &self.shared.network;
         // A name's first lookup has no earlier addresses as a fallback, so it precedes the connect timeout.
         if let Some(host) = request.url().domain()
             && network.resolver.get_last_addresses(host).is_none()
@@ -152,10 +166,10 @@ impl Client {
         let mut response = network.http.execute(request).await?;
         let status = response.status();
         if status.is_success() {
-            return Ok(response);
+            return Ok(Ok(response));
         }
         let headers = std::mem::take(response.headers_mut());
-        Err(Error::from_http_response(status, &headers, &response.bytes().await?))
+        Ok(Err(Error::from_http_response(status, &headers, &response.bytes().await?)))
     }
 
     /// Like [`Client::send_request`], but builds and sends the request again after a transient failure that had
@@ -167,18 +181,22 @@ impl Client {
     ) -> Result<Response, E> {
         let config = self.get_config();
         let mut retries = Retries::new(config, Instant::now(), config.timeout, false);
+        let mut may_have_proxy_copy = false;
         loop {
             self.probe_configured_nodes().await;
-            let (http, request) = build_request()?.build_split();
-            let request = request.map_err(Error::from)?;
+            let request = build_request()?.build().map_err(Error::from)?;
             let (url, is_read_only) = (request.url().to_string(), request.method().is_safe());
-            let response = self.send_request(RequestBuilder::from_parts(http, request));
-            let error = match self.monitor_transfer(&url, response).await? {
+            let result = self.monitor_transfer(&url, self.send_once(request)).await?;
+            may_have_proxy_copy |= result.is_ok() && !is_read_only && !config.urls_never_repeat;
+            let error = match result.flatten() {
                 Ok(response) => return Ok(response),
                 Err(error) if is_read_only => Error { outcome: Outcome::NotApplied, ..error },
                 Err(error) => error,
             };
-            let retry_time = retries.schedule_retry(&error, true).ok_or(error)?;
+            let Some(retry_time) = retries.schedule_retry(&error, true) else {
+                let outcome = if may_have_proxy_copy { Outcome::Unknown } else { error.outcome };
+                return Err(Error { outcome, ..error }.into());
+            };
             tokio::time::sleep_until(retry_time).await;
         }
     }

@@ -79,6 +79,7 @@ impl ClusterFile {
     pub fn create_client_config(&self) -> ClientConfig {
         let mut config = ClientConfig::new(self.list_host_urls(), &self.token);
         config.ca_certificate_pem = self.ca_certificate_pem.clone().map(Into::into);
+        config.urls_never_repeat = true;
         config
     }
 

@@ -16,7 +16,6 @@ use tokio::time::Instant;
 
 use crate::changes::CHANGES_PATH;
 use crate::client::Shared;
-use crate::literal_values::decode_json;
 use crate::node::{AttemptTimes, MAX_SMALL_TRANSFER_BYTES, Node};
 use crate::request::{NO_ENTITY_HASH, Request};
 use crate::retries::Retries;
@@ -95,6 +94,8 @@ struct Delivery<'a> {
     /// The wait for the backoff and the retry budget. No attempt starts during it.
     retry_wait: Option<BoxFuture<'a, ()>>,
     has_taken_token: bool,
+    /// Whether a response may describe only one of a proxy's copies of an attempt.
+    may_have_proxy_copy: bool,
     last_failure: Option<(Arc<Node>, Error)>,
     attempt_timeout: Duration,
     /// When `attempt_timeout` passes for the latest attempt, if that was sent at once.
@@ -128,18 +129,20 @@ impl Client {
             attempts: Vec::new(),
             retry_wait: None,
             has_taken_token: false,
+            may_have_proxy_copy: false,
             last_failure: None,
             attempt_timeout: shared.config.attempt_timeout.max(Duration::from_millis(1)),
             copy_time: start_time,
             lookup_time: start_time + FIRST_LOOKUP_AGE,
         };
         let result = delivery.run().await.and_then(|body| {
-            decode_json(if body.is_empty() { b"null" } else { &body }).map_err(Error::invalid_response)
+            serde_json::from_slice(if body.is_empty() { b"null" } else { &body })
+                .map_err(Error::invalid_response)
         });
         result.map_err(|error| {
             delivery.cancel_attempts(0, |_| true);
             // An earlier request with the caller's key may still be in transit, whatever this one has found.
-            let outcome = if request.has_caller_key {
+            let outcome = if request.has_caller_key || delivery.may_have_proxy_copy {
                 Outcome::Unknown
             } else {
                 error.outcome.max(delivery.retries.outcome)
@@ -260,9 +263,7 @@ impl<'a> Delivery<'a> {
         let response = Box::pin({
             let (node, times) = (node.clone(), times.clone());
             async move {
-                let build_request = |now| {
-                    request.build_attempt(&shared.network, deadline - now, node.is_advertised.load(Relaxed))
-                };
+                let build_request = |now| request.build_attempt(&shared.network, deadline - now);
                 let (lifetime, body_bytes) = (start_time..deadline, request.body.len());
                 node.send_request(entity_hash, lifetime, body_bytes, build_request, &times).await
             }
@@ -299,6 +300,9 @@ impl<'a> Delivery<'a> {
             match response.status().is_success() {
                 true => Ok(response.into_body()),
                 false => {
+                    self.may_have_proxy_copy |= self.request.can_have_effect
+                        && !self.shared.config.urls_never_repeat
+                        && !attempt.node.is_advertised.load(Relaxed);
                     Err(Error::from_http_response(response.status(), response.headers(), response.body()))
                 }
             }

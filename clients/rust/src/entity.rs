@@ -3,6 +3,7 @@
 use std::borrow::Cow;
 use std::time::Duration;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
@@ -10,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::non_finite_floats::encode_json;
 use crate::request::Request;
+use crate::reserved_keys::Checked;
 use crate::routes::RouteKey;
 use crate::{Client, Error, Idempotency, RequestOptions, SqlResponse, Statement, StatementResult};
 
@@ -31,12 +33,12 @@ pub fn encode_path_segment(text: &str) -> Result<String, Error> {
     encode_name(text).map(Cow::into_owned)
 }
 
-/// Returns `/v1/entities/{class}/{name}`. The names `.` and `..` are in base64url, since URL parsers remove them.
+/// Returns `/v1/entities/{class}/{name}`. The name is in base64url if a URL parser or a proxy that decodes the path
+/// could turn it into another name.
 pub fn format_entity_path(class: &str, name: &str) -> Result<String, Error> {
-    let (separator, encoded_name) = match name {
-        "." => ("~base64url/", "Lg".into()),
-        ".." => ("~base64url/", "Li4".into()),
-        _ => ("/", encode_name(name)?),
+    let (separator, encoded_name) = match matches!(name, "." | "..") || name.contains(['/', '\\', '%']) {
+        true => ("~base64url/", BASE64_URL_SAFE_NO_PAD.encode(name).into()),
+        false => ("/", encode_name(name)?),
     };
     Ok(["/v1/entities/", &encode_name(class)?, separator, &encoded_name].concat())
 }
@@ -112,7 +114,10 @@ impl Entity {
     ) -> Result<CallResponse<T>, Error> {
         let body = encode_json(&arguments).map_err(Error::invalid_request)?;
         let body = if body == b"null" { b"[]".to_vec() } else { body };
-        self.send(Method::POST, &["call/", &encode_name(method)?].concat(), Some(body), options).await
+        let suffix = ["call/", &encode_name(method)?].concat();
+        let CallResponse { result: Checked(result), sequence } =
+            self.send(Method::POST, &suffix, Some(body), options).await?;
+        Ok(CallResponse { result, sequence })
     }
 
     /// Runs `statements` as one transaction, at most once.

@@ -11,7 +11,7 @@ use serde::ser::SerializeStruct;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::{Map, Value};
 
-use crate::literal_values::decode_json;
+use crate::reserved_keys::has_reserved_key;
 
 /// The struct name and field name by which serde_json's serializer and deserializer pass JSON text through.
 pub(crate) const RESERVED_KEY: &str = "$serde_json::private::RawValue";
@@ -35,7 +35,11 @@ impl RawJson {
 
     /// Keeps every key as data. Fails on what `Value` cannot hold, such as nesting beyond 127 levels.
     pub fn to_value(&self) -> serde_json::Result<Value> {
-        decode_json(self.0.as_bytes())
+        // If a dependent enables serde_json's `arbitrary_precision`, only `Value` itself can read its numbers.
+        if !has_reserved_key(&self.0) {
+            return serde_json::from_str(&self.0);
+        }
+        serde_json::from_str(&self.0).map(|LiteralValue(value)| value)
     }
 }
 
@@ -76,7 +80,7 @@ impl<'de, Text: Deserialize<'de>> Visitor<'de> for RawJsonVisitor<Text> {
     }
 }
 
-pub(crate) struct LiteralValue(pub Value);
+struct LiteralValue(Value);
 
 impl<'de> Deserialize<'de> for LiteralValue {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {

@@ -81,7 +81,7 @@ impl Client {
     /// Returns `node` and whether it is ready, if it answers.
     async fn probe_node(self, node: Arc<Node>) -> Option<(Arc<Node>, bool)> {
         let request = Request::new(Method::GET, "/readyz".into(), &Idempotency::ReadOnly).ok()?;
-        let build_request = |_| request.build_attempt(&self.shared.network, PROBE_TIMEOUT, false);
+        let build_request = |_| request.build_attempt(&self.shared.network, PROBE_TIMEOUT);
         let (lifetime, times) = (Instant::now()..Instant::now() + PROBE_TIMEOUT, Default::default());
         let response = node.send_request(NO_ENTITY_HASH, lifetime, 0, build_request, &times).await.ok()?;
         Some((node, response.status().is_success()))

@@ -31,6 +31,7 @@ pub(crate) struct Request {
     pub has_caller_key: bool,
     /// Whether the request may be sent again after an unknown outcome.
     pub is_repeatable: bool,
+    pub can_have_effect: bool,
     /// JSON, or empty.
     pub body: Bytes,
     /// Whether the server is told to refuse any effect.
@@ -76,6 +77,7 @@ impl Request {
             idempotency_key: key.map(encode_idempotency_key).transpose()?,
             has_caller_key: matches!(idempotency, Idempotency::Key(_)),
             is_repeatable: *idempotency != Idempotency::None,
+            can_have_effect: *idempotency != Idempotency::ReadOnly,
             body: Bytes::new(),
             is_read_only: false,
             is_quorum_read: false,
@@ -86,18 +88,13 @@ impl Request {
         Some(String::from_utf8_lossy(self.idempotency_key.as_ref()?.as_bytes()).into_owned())
     }
 
-    pub fn build_attempt(
-        &self,
-        network: &Network,
-        remaining_time: Duration,
-        is_advertised_url: bool,
-    ) -> http::Request<Bytes> {
+    pub fn build_attempt(&self, network: &Network, remaining_time: Duration) -> http::Request<Bytes> {
         let mut headers = HeaderMap::with_capacity(6);
         headers.insert(AUTHORIZATION, network.authorization.clone());
         headers.insert(TIMEOUT_HEADER, compute_timeout_ms(remaining_time).into());
         if let Some(key) = &self.idempotency_key {
             headers.insert(IDEMPOTENCY_KEY_HEADER, key.clone());
-            if !self.has_caller_key && is_advertised_url {
+            if !self.has_caller_key {
                 headers.insert(OUTCOME_HEADER, const { HeaderValue::from_static("request") });
             }
         }

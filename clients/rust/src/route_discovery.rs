@@ -135,7 +135,7 @@ impl Entity {
     async fn fetch_location(&self, node: &Arc<Node>, deadline: Instant) -> Option<Location> {
         let request =
             Request::new(Method::GET, format!("{}/location", self.path), &Idempotency::ReadOnly).ok()?;
-        let build_request = |now| request.build_attempt(&self.client.shared.network, deadline - now, false);
+        let build_request = |now| request.build_attempt(&self.client.shared.network, deadline - now);
         let times = Default::default();
         let lifetime = Instant::now()..Instant::now() + LOOKUP_TIMEOUT;
         let response = node.send_request(NO_ENTITY_HASH, lifetime, 0, build_request, &times);

@@ -50,6 +50,13 @@ function encodePathSegment(text: string): string {
   return encodeURIComponent(text);
 }
 
+/** Uses base64url if a URL parser or a proxy that decodes the path could turn `name` into another name. */
+function encodeNameSegment(name: string): string {
+  if (!/^\.\.?$|[/\\%]/.test(name) || /\p{Surrogate}/u.test(name)) return `/${encodePathSegment(name)}`;
+  const bytes = Array.from(new TextEncoder().encode(name), (byte) => String.fromCharCode(byte));
+  return `~base64url/${btoa(bytes.join("")).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}`;
+}
+
 function encodeStatement(statement: Statement): object {
   const { sql, params = [] } = typeof statement === "string" ? { sql: statement } : statement;
   if (Object.values(params).some(Number.isNaN)) throw createInvalidRequestError("SQLite cannot store NaN");
@@ -68,7 +75,7 @@ export class Client {
   /** Returns a handle without contacting the cluster. `Class` types its methods' arguments and results. */
   getEntity<Class = Methods>(className: string, name: string): Entity<Class> {
     return new Entity(this.#transport, {
-      path: `/v1/entities/${encodePathSegment(className)}/${encodePathSegment(name)}`,
+      path: `/v1/entities/${encodePathSegment(className)}${encodeNameSegment(name)}`,
       routingKey: `${className}\0${name}`,
       site: /^site:([^:]*):/.exec(name)?.[1],
     });

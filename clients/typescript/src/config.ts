@@ -13,6 +13,8 @@ export interface ClientConfig {
   maxConcurrentAttempts?: number;
   /** Whether to connect to the owners that routes name. Set it to false if only `urls` are reachable. */
   useDirectRouting?: boolean;
+  /** Declares that no proxy behind `urls` repeats a request, so that an error from them can be `not_applied`. */
+  urlsNeverRepeat?: boolean;
   /** Sends every request through this function, instead of the client's own connections or the global `fetch`. */
   fetch?: typeof fetch;
 }

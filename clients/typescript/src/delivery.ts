@@ -183,6 +183,9 @@ export class Delivery {
       if (this.#table)
         this.#transport.discovery.checkRoute(this.#table, this.#request.target, attempt.node, result);
       bodyOrError = result.status >= 200 && result.status < 300 ? result.body : decodeError(result);
+      // The response may describe only one of a proxy's copies of the attempt.
+      this.#isOutcomeUnknown ||=
+        !this.#request.isReadOnly && !this.#transport.urlsNeverRepeat && !attempt.node.isAdvertised;
     }
     if (typeof bodyOrError !== "string" && bodyOrError.isTransient) {
       if (suggestsIsolation(bodyOrError)) attempt.node.replaceConnection(attempt);

@@ -18,10 +18,6 @@ const MAX_DOWNLOAD_PAUSE_MS = 2000;
 /** A connection that has received more than this carries responses, and not only answers to pings. */
 const MIN_BACKLOG_BYTES = 4 * 1024;
 
-function removeOutcomeHeader(request: Request): Request {
-  return { ...request, headers: request.headers.filter(([name]) => name !== "pindb-outcome") };
-}
-
 /** The state that a client's nodes share. */
 export interface Network {
   readonly connect: Connector;
@@ -128,7 +124,7 @@ export class Attempt {
     this.#uploadBytes = countUploadBytes(this.#request.body);
     if (this.#uploadBytes > 0) this.node.uploads.addUpload(connection, this.#uploadBytes);
     this.#cancelStream = connection.sendRequest(
-      this.node.isAdvertised ? this.#request : removeOutcomeHeader(this.#request),
+      this.#request,
       remainingMs,
       (result) => this.complete(result),
       (byteCount) => this.#recordProgress(byteCount),

@@ -29,6 +29,7 @@ export interface Request {
   idempotencyKey?: string;
   /** Whether the caller chose the key, so that an earlier request may have had it. */
   hasCallerKey?: boolean;
+  isReadOnly?: boolean;
   body?: string;
   startTime: number;
   deadline: number;
@@ -78,6 +79,7 @@ export class RequestFactory {
       headers,
       idempotencyKey,
       hasCallerKey: options.idempotencyKey != null && !isReadOnly,
+      isReadOnly,
       body: body && encodeJson(body),
       startTime,
       // A longer delay overflows in setTimeout.

@@ -21,6 +21,7 @@ export class Transport {
   readonly deliveries: Delivery[] = [];
   readonly attemptTimeoutMs: number;
   readonly useDirectRouting: boolean;
+  readonly urlsNeverRepeat: boolean;
   #isChangePending = false;
 
   /** `connect` applies unless `config` has a `fetch`. */
@@ -42,6 +43,7 @@ export class Transport {
     this.requestFactory = new RequestFactory(config.token, config.timeoutMs ?? 30_000);
     this.attemptTimeoutMs = Math.max(config.attemptTimeoutMs ?? 3000, 1);
     this.useDirectRouting = config.useDirectRouting ?? true;
+    this.urlsNeverRepeat = config.urlsNeverRepeat ?? false;
   }
 
   /** Sends a POST with `body`, or a GET without one, and returns the decoded response. */

@@ -167,10 +167,13 @@ test("only a stream past a GOAWAY counts as not sent", async (context) => {
   for (const [failCall, outcome] of cases) {
     const handlers = [failCall, refuseWith(422)];
     const node = await startNode(context, (stream, headers) => handlers.shift()?.(stream, headers));
-    await assert.rejects(createClient(node).getEntity("Flight", "a").call("hold"), {
-      kind: "application",
-      outcome,
-    });
+    await assert.rejects(
+      createClient(node, { urlsNeverRepeat: true }).getEntity("Flight", "a").call("hold"),
+      {
+        kind: "application",
+        outcome,
+      },
+    );
   }
 });
 
@@ -283,13 +286,18 @@ test("no copy is sent while a response arrives", async (context) => {
   assert.equal(node.calls.length, 1);
 });
 
-test("only a request to an advertised URL asks for the outcome of one request", async (context) => {
-  const node = await startNode(context, succeed);
-  for (const expected of [undefined, "request"]) {
-    const entity = createClient(node).getEntity("Flight", "a");
-    for (const method of ["connect", "hold"]) await entity.call(method);
-    assert.equal(node.calls.at(-1)?.["pindb-outcome"], expected);
-    node.routeTable = { urls: [node.url], partitions: [["0000000000000000", 0, null]] };
+test("a refusal is not_applied only if no proxy can have repeated the request", async (context) => {
+  for (const [isAdvertised, urlsNeverRepeat, outcome] of [
+    [false, undefined, "unknown"],
+    [true, undefined, "not_applied"],
+    [false, true, "not_applied"],
+  ] as const) {
+    const node = await startNode(context, refuseWith(401));
+    if (isAdvertised) node.routeTable = { urls: [node.url], partitions: [["0000000000000000", 0, null]] };
+    const entity = createClient(node, { urlsNeverRepeat }).getEntity("Flight", "a");
+    await assert.rejects(entity.call("hold"), { outcome });
+    assert.equal(node.calls.at(-1)?.["pindb-outcome"], "request");
+    await assert.rejects(entity.read("get"), { outcome: "not_applied" });
   }
 });
 

@@ -42,7 +42,10 @@ async function startNode(context: TestContext, ...replies: Reply[]): Promise<Scr
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   const url = `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
-  const entity = new Client({ urls: url, token: "token" }).getEntity("Flight", "a/b ü?");
+  const entity = new Client({ urls: url, token: "token", urlsNeverRepeat: true }).getEntity(
+    "Flight",
+    "a/b ü?",
+  );
   const node: ScriptedNode = { url, requests, entity };
   return node;
 }
@@ -64,8 +67,20 @@ test("every attempt of a call has the same key", async (context) => {
     [0, 0, 0, 0, 4, 5],
   );
   assert.equal(keys[5], undefined);
-  assert.equal(requests[0].url, "/v1/entities/Flight/a%2Fb%20%C3%BC%3F/call/hold");
-  assert.equal(requests[0].headers["pindb-encoded-slash"], "true");
+  assert.equal(requests[0].url, "/v1/entities/Flight~base64url/YS9iIMO8Pw/call/hold");
+});
+
+test("a name that a proxy could change is in base64url, and a method's slash is announced", async (context) => {
+  const { url, requests } = await startNode(context, succeed);
+  const client = new Client({ urls: url, token: "token" });
+  for (const name of [".", "..", "x/../y", "\\", "%2F", "/??>", "/>>>"]) {
+    await client.getEntity("Flight", name).call("a/b");
+    const path = `/v1/entities/Flight~base64url/${Buffer.from(name).toString("base64url")}/call/a%2Fb`;
+    assert.deepEqual([requests.at(-1)?.url, requests.at(-1)?.headers["pindb-encoded-slash"]], [path, "true"]);
+  }
+  await client.getEntity("Flight", "... ü?").call("hold");
+  assert.equal(requests.at(-1)?.url, "/v1/entities/Flight/...%20%C3%BC%3F/call/hold");
+  assert.throws(() => client.getEntity("Flight", "/\ud800"), { kind: "invalid_request" });
 });
 
 test("the outcome covers all attempts", async (context) => {
@@ -219,7 +234,11 @@ test("a name lookup may take longer than the connect timeout", async (context) =
   context.mock.method(dns, "lookup", (_host: string, options: dns.LookupOptions, callback: () => void) =>
     setTimeout(() => lookup("127.0.0.1", options, callback), 3200),
   );
-  const client = new Client({ urls: url.replace("127.0.0.1", "localhost"), token: "token", timeoutMs: 90_000 });
+  const client = new Client({
+    urls: url.replace("127.0.0.1", "localhost"),
+    token: "token",
+    timeoutMs: 90_000,
+  });
   assert.equal(await client.getEntity("Flight", "a").call("hold"), 7);
 });
 

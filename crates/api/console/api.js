@@ -49,7 +49,6 @@ async function sendRequest(path, signal, headers = {}, body = undefined) {
     cache: "no-store",
     body,
   });
-  if (path.split("?")[0]?.includes("%2F")) request.headers.set("Pindb-Encoded-Slash", "true");
   /** @type {(cause: unknown) => never} */
   const throwConnectionError = (cause) => {
     throw new ConnectionError("The node that serves this console does not answer.", { cause });
@@ -82,11 +81,13 @@ export async function fetchJson(path, signal, parameters = {}) {
  * @returns {string}
  */
 function formatEntityPath(key) {
-  const segments = [key.class, key.name];
-  // A browser removes these path segments even if they are percent-encoded, which would select another entity.
-  const dotSegment = segments.find((segment) => segment === "." || segment === "..");
-  if (dotSegment) throw new Error(`a browser cannot send the name "${dotSegment}" in a URL path`);
-  return `/v1/entities/${segments.map(encodeURIComponent).join("/")}`;
+  // A browser or a proxy that decodes the path could turn such a segment into another entity's path.
+  const unsafePattern = /^\.\.?$|[/\\%]/;
+  if (unsafePattern.test(key.class)) throw new Error(`"${key.class}" cannot be a class name`);
+  const prefix = `/v1/entities/${encodeURIComponent(key.class)}`;
+  if (!unsafePattern.test(key.name)) return `${prefix}/${encodeURIComponent(key.name)}`;
+  const bytes = Array.from(new TextEncoder().encode(key.name), (byte) => String.fromCharCode(byte));
+  return `${prefix}~base64url/${btoa(bytes.join("")).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}`;
 }
 
 /**

@@ -9,7 +9,7 @@ use anyhow::{Context, ensure};
 use futures::FutureExt;
 use futures::future::join_all;
 use pindb_bench::workload::generate_run_id;
-use pindb_client::{Client, ClientConfig};
+use pindb_client::Client;
 use pindb_history_checker::{Condition, Event, LedgerState};
 use pindb_local_cluster::{LocalApplication, LocalCluster, LocalClusterOptions, Topology};
 use rand::prelude::*;
@@ -77,7 +77,7 @@ pub async fn run_scenario(options: &RunOptions, history_path: &Path) -> anyhow::
     let application = LocalApplication { bundle: create_bundle(0), secrets: [].into() };
     let cluster = LocalCluster::start(cluster_options, Some(&application)).await?;
     let cluster_file = cluster.get_cluster_file();
-    let client = Client::new(ClientConfig::new(cluster_file.list_host_urls(), &cluster_file.token))?;
+    let client = Client::new(cluster_file.create_client_config())?;
     let workload = Workload::prepare(&client, options.workload, recorder).await?;
     let injector = Injector::new(cluster, client.clone(), workload.clone())?;
 

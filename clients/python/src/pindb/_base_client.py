@@ -28,6 +28,7 @@ class BaseClient(ABC):
         attempt_timeout_seconds: float = 3,
         ca_certificate_path: str | os.PathLike[str] | None = None,
         use_direct_routing: bool = True,
+        urls_never_repeat: bool = False,
         max_concurrent_attempts: int | None = None,
     ) -> None:
         """Create a connection pool and a route cache for one cluster.
@@ -39,6 +40,8 @@ class BaseClient(ABC):
             attempt_timeout_seconds: The wait before a copy is sent. It doubles each time.
             ca_certificate_path: A PEM file with the certificates to trust instead of the system's.
             use_direct_routing: Whether to connect to the owners that routes name, or only to ``urls``.
+            urls_never_repeat: Declares that no proxy behind ``urls`` repeats a request, so that an error
+                from them can be ``not_applied``.
             max_concurrent_attempts: The number of attempts on one node, under a second old, at which
                 further ones wait. The default is 16 over HTTP/1.1, and no limit over HTTP/2.
         """
@@ -60,6 +63,7 @@ class BaseClient(ABC):
             tls_context=tls_context,
             create_tls_context=create_tls_context,
             use_direct_routing=use_direct_routing,
+            urls_never_repeat=urls_never_repeat,
             max_concurrent_attempts=max_concurrent_attempts,
         )
         self._is_closed = False

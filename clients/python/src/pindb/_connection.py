@@ -75,9 +75,7 @@ class ConnectionListener(Protocol):
         """The connection accepts no more requests. ``cause`` is None after a graceful shutdown."""
 
 
-def build_headers(
-    request: Request[Any], authorization: str, remaining_seconds: float, *, is_advertised_url: bool
-) -> list[Header]:
+def build_headers(request: Request[Any], authorization: str, remaining_seconds: float) -> list[Header]:
     """Return the headers whose values repeat between requests, which excludes the idempotency key."""
     # The server's deadline is earlier, so that its error, with an exact outcome, arrives in time.
     timeout_ms = max(int(1000 * (remaining_seconds - min(remaining_seconds / 10, 0.25))), 1)
@@ -90,7 +88,7 @@ def build_headers(
     ]
     if request.options.is_read_only:
         headers.append(("pindb-read-only", "true"))
-    elif request.options.idempotency_key is None and is_advertised_url:
+    elif request.options.idempotency_key is None:
         headers.append(("pindb-outcome", "request"))
     if request.options.is_quorum_read:
         headers.append(("pindb-read", "quorum"))

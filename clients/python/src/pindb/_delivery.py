@@ -232,6 +232,9 @@ class _Delivery:
             self._transport.discovery.check_route(self._table, self._request.target, node, response)
         if response.status < 300:
             return response.body
+        # The response may describe only one of a proxy's copies of the attempt.
+        is_single_copy = node.is_advertised or self._transport.network.config.urls_never_repeat
+        self._is_outcome_unknown |= not is_single_copy and not self._request.options.is_read_only
         return decode_error(response.status, response.headers, response.body)
 
     def _handle_failure(self, node: Node, error: PindbError) -> None:

@@ -21,6 +21,7 @@ class Config:
     # httpx overwrites the ALPN protocols of its context, so it cannot share ``tls_context``.
     create_tls_context: Callable[[], ssl.SSLContext]
     use_direct_routing: bool
+    urls_never_repeat: bool
     max_concurrent_attempts: int | None
 
 

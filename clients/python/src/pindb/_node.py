@@ -140,9 +140,7 @@ class Attempt:
         if (body_bytes := len(self._request.body or b"")) > MAX_SMALL_BODY_BYTES:
             self._upload_bytes = body_bytes
             self.node.uploads.add_upload(connection, body_bytes)
-        headers = build_headers(
-            self._request, authorization, remaining_seconds, is_advertised_url=self.node.is_advertised
-        )
+        headers = build_headers(self._request, authorization, remaining_seconds)
         self._cancel_stream = connection.send_request(
             self._request, headers, self.complete, self._record_progress
         )

@@ -2,6 +2,7 @@
 
 import math
 import os
+from base64 import urlsafe_b64encode
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import Any, Generic, TypeVar
@@ -167,8 +168,15 @@ def _encode_path_segment(text: str) -> str:
     return quote(text, safe="")
 
 
+def _encode_name_segment(name: str) -> str:
+    """Use base64url if a URL parser or a proxy that decodes the path could change ``name``."""
+    if name in (".", "..") or any(character in name for character in "/\\%"):
+        return f"~base64url/{urlsafe_b64encode(name.encode()).decode().rstrip('=')}"
+    return f"/{_encode_path_segment(name)}"
+
+
 def create_entity_target(class_name: str, name: str) -> Target:
-    path = f"/v1/entities/{_encode_path_segment(class_name)}/{_encode_path_segment(name)}"
+    path = f"/v1/entities/{_encode_path_segment(class_name)}{_encode_name_segment(name)}"
     parts = name.split(":", 2)
     site = parts[1] if len(parts) == 3 and parts[0] == "site" else None
     return Target(path, xxh3_64_intdigest(f"{class_name}\0{name}".encode()), site)

@@ -80,7 +80,7 @@ async fn a_proxy_may_have_a_path_prefix_and_lack_http2() {
     let proxy = start_http1_node(&[Reply::Success]).await;
     let entity = connect(&format!("{}/pindb/", proxy.url));
     entity.call_with_options::<u32>("hold", (), &Idempotency::None.into()).await.unwrap();
-    assert_eq!(proxy.requests.lock()[0].uri, "/pindb/v1/entities/Flight/a%2Fb%20%C3%BC%3F/call/hold");
+    assert_eq!(proxy.requests.lock()[0].uri, "/pindb/v1/entities/Flight~base64url/YS9iIMO8Pw/call/hold");
 }
 
 #[tokio::test]

@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
-use pindb_client::{ChangeQuery, Client, ClientConfig, ErrorKind, Idempotency, Outcome, SqlValue, Statement};
+use pindb_client::{
+    ChangeQuery, Client, ClientConfig, ErrorKind, Idempotency, Method, Outcome, SqlValue, Statement,
+};
 
 use crate::scripted_node::{
     Reply, connect, create_client, reserve_closed_port, start_http1_node, start_node, wait_until,
@@ -24,7 +26,7 @@ async fn every_attempt_of_a_call_has_the_same_key() {
     assert!(keys[0].is_some() && keys[..4].iter().all(|key| *key == keys[0]));
     assert_ne!(keys[4], keys[0]);
     assert_eq!(keys[5], None);
-    assert_eq!(requests[0].uri.path(), "/v1/entities/Flight/a%2Fb%20%C3%BC%3F/call/hold");
+    assert_eq!(requests[0].uri.path(), "/v1/entities/Flight~base64url/YS9iIMO8Pw/call/hold");
 }
 
 #[tokio::test]
@@ -97,7 +99,14 @@ fn names_that_a_url_would_change_are_encoded_or_refused() {
     for (class, name) in [("Flight", ""), (".", "a"), ("..", "a")] {
         assert_eq!(client.get_entity(class, name).err().unwrap().kind, ErrorKind::InvalidRequest);
     }
-    for (name, encoded_name) in [(".", "Lg"), ("..", "Li4")] {
+    for (name, encoded_name) in [
+        (".", "Lg"),
+        ("..", "Li4"),
+        ("x/../y", "eC8uLi95"),
+        ("\\", "XA"),
+        ("%2F", "JTJG"),
+        ("/??>", "Lz8_Pg"),
+    ] {
         let path = pindb_client::format_entity_path("Flight", name).unwrap();
         assert_eq!(path, format!("/v1/entities/Flight~base64url/{encoded_name}"));
     }
@@ -133,16 +142,41 @@ async fn no_copy_is_sent_while_a_response_arrives() {
 }
 
 #[tokio::test]
-async fn only_a_request_to_an_advertised_url_asks_for_the_outcome_of_one_request() {
-    let node = start_node(&[Reply::Success]).await;
-    for expected in [false, true] {
-        let entity = connect(&node.url);
-        for method in ["connect", "hold"] {
-            entity.call::<u32>(method, ()).await.unwrap();
+async fn a_refusal_is_not_applied_only_if_no_proxy_can_have_repeated_the_request() {
+    for (is_advertised, urls_never_repeat, expected) in [
+        (false, false, Outcome::Unknown),
+        (true, false, Outcome::NotApplied),
+        (false, true, Outcome::NotApplied),
+    ] {
+        let node = start_node(&[Reply::Error(401, "not_applied")]).await;
+        if is_advertised {
+            node.set_route(&node.url, &node.url);
         }
-        assert_eq!(node.requests.lock().last().unwrap().headers.contains_key("pindb-outcome"), expected);
-        node.set_route(&node.url, &node.url);
+        let config = ClientConfig { urls_never_repeat, ..ClientConfig::new([&node.url], "token") };
+        let client = Client::new(config).unwrap();
+        let entity = client.get_entity("Flight", "a").unwrap();
+        for idempotency in [Idempotency::GeneratedKey, Idempotency::NewKey("a".into()), Idempotency::None] {
+            let result = entity.call_with_options::<u32>("hold", (), &idempotency.into()).await;
+            assert_eq!(result.unwrap_err().outcome, expected);
+        }
+        assert_eq!(node.requests.lock()[0].headers["pindb-outcome"], "request");
+        assert_eq!(entity.read::<u32>("get", ()).await.unwrap_err().outcome, Outcome::NotApplied);
+
+        let build_request = || client.build_request(Method::POST, "/v1/entities/Flight/a/sql");
+        let expected = if urls_never_repeat { Outcome::NotApplied } else { Outcome::Unknown };
+        assert_eq!(client.send_request(build_request()).await.unwrap_err().outcome, expected);
+        let result = client.send_until_accepted(|| Ok::<_, pindb_client::Error>(build_request())).await;
+        assert_eq!(result.unwrap_err().outcome, expected);
     }
+}
+
+#[tokio::test]
+async fn a_refusal_through_a_proxy_is_retried_but_stays_unknown() {
+    let node = start_node(&[Reply::Error(429, "not_applied"), Reply::Error(422, "not_applied")]).await;
+    let entity =
+        Client::new(ClientConfig::new([&node.url], "token")).unwrap().get_entity("Flight", "a").unwrap();
+    let error = entity.call_with_options::<u32>("hold", (), &Idempotency::None.into()).await.unwrap_err();
+    assert_eq!((error.kind, error.outcome), (ErrorKind::Application, Outcome::Unknown));
 }
 
 #[tokio::test]

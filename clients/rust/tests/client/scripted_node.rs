@@ -253,6 +253,7 @@ pub fn reserve_closed_port() -> (String, TcpSocket) {
 pub fn create_client(url: &str) -> Client {
     Client::new(ClientConfig {
         attempt_timeout: Duration::from_hours(1),
+        urls_never_repeat: true,
         ..ClientConfig::new([url], "token")
     })
     .unwrap()

@@ -78,6 +78,10 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
 async fn reject_unknown_path(caller: Result<Caller, ApiError>, uri: Uri) -> ApiError {
     match caller {
         Err(error) if uri.path().starts_with("/v1") => error,
+        _ if uri.path().starts_with("/v1/entities/") => {
+            let hint = "if the name has a slash, use /v1/entities/{class}~base64url/{name in base64url}";
+            ApiError::new(ErrorCode::NotFound, format!("no route matches {}; {hint}", uri.path()))
+        }
         _ => ApiError::new(ErrorCode::NotFound, format!("no route matches {}", uri.path())),
     }
 }
