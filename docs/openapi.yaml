@@ -408,6 +408,81 @@ paths:
         "200": { $ref: "#/components/responses/Text" }
         default: { $ref: "#/components/responses/Hrana" }
 
+  /v1/entities/{class}/{name}/foreign-keys-off/v2:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: checkHrana2WithoutForeignKeys
+      summary: Check for Hrana 2, the protocol of the libSQL clients, for streams that start with foreign keys off
+      responses:
+        "200":
+          description: The version is supported
+        default: { $ref: "#/components/responses/Hrana" }
+
+  /v1/entities/{class}/{name}/foreign-keys-off/v2/pipeline:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: executeHrana2PipelineWithoutForeignKeys
+      summary: Run a Hrana 2 pipeline, for streams that start with foreign keys off
+      security: [{ token: [sql-read] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+      responses:
+        "200": { $ref: "#/components/responses/Hrana" }
+        default: { $ref: "#/components/responses/Hrana" }
+
+  /v1/entities/{class}/{name}/foreign-keys-off/v3:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: checkHrana3WithoutForeignKeys
+      summary: Check for Hrana 3, the protocol of the libSQL clients, for streams that start with foreign keys off
+      responses:
+        "200":
+          description: The version is supported
+        default: { $ref: "#/components/responses/Hrana" }
+
+  /v1/entities/{class}/{name}/foreign-keys-off/v3/pipeline:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: executeHrana3PipelineWithoutForeignKeys
+      summary: Run a Hrana 3 pipeline, for streams that start with foreign keys off
+      security: [{ token: [sql-read] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+      responses:
+        "200": { $ref: "#/components/responses/Hrana" }
+        default: { $ref: "#/components/responses/Hrana" }
+
+  /v1/entities/{class}/{name}/foreign-keys-off/v3/cursor:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: executeHrana3CursorWithoutForeignKeys
+      summary: Run a Hrana 3 batch as a cursor, for streams that start with foreign keys off
+      security: [{ token: [sql-read] }]
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { type: object }
+      responses:
+        "200": { $ref: "#/components/responses/Text" }
+        default: { $ref: "#/components/responses/Hrana" }
+
   /v1/entities:
     get:
       operationId: listEntities

@@ -247,3 +247,10 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | queued_steps.rs, now steps.rs; durable_methods.rs | Steps come from `getCall()`, and outlive a later exception. Of the two tests of calls that cancel each other, one remains, with a delay that grows beyond a run; that scheduling is deleted. The alarm's backoff test starts its call with a step, since the refusal now resets it. | Unchecked |
 | web_sockets.rs, three tests; `instance_with_stale_fields_accepts_a_callback_from_another_node` | A rollback ends an unfinished handshake and a socket with listeners on a shared instance. The former assertions hold with an instance per call. | Unchecked |
 | `random_programs` | Its programs changed: they also have read-only and durable calls, refused commits, backpressure and cached values, on four kinds of instance. Every former check remains. | Unchecked |
+| Seven tests of lost pragmas in sql_differential.rs, six in libsql.test.ts, and the cases `other_connection_clears_lost_pragma` and `failed_script_ends_foreign_keys_pragma` | An accepted `OFF` blocked later cascades; now the request is refused. `an_accepted_request_leaves_foreign_keys_on` and three tests in libsql.test.ts replace them. | Unchecked |
+| "a table rebuild keeps child rows, and an infinite REAL arrives" | Its script and batch get the new refusal, and the script runs on `foreign-keys-off/`. The child row must still remain. | Unchecked |
+| `expired_stream_keeps_pragmas_and_reports_lost_counters` | A new stream starts with `PRAGMA foreign_keys = ON`, and the mock reports the expiry as a step's error. | Unchecked |
+| The clients' tests of `Pindb-Outcome` for an advertised URL, and both cases `repeating_proxy_*` | The header depended on the URL; now the reported outcome does. Each client tests that a refusal is `not_applied` only if no proxy can have repeated the request. Scripted nodes without routes get `urls_never_repeat`. | Unchecked |
+| The clients' expected paths, the console's and the example's tests of the name `.`, and the case `libsql_name_with_slash_reaches_other_entity` | Such names were percent-encoded or refused, and are now in base64url. The case's URL is a documented limit. | Unchecked |
+| The tests of literal_values.rs | A `Value` kept a reserved key, or misread it. `a_result_is_exact_or_refused_for_a_reserved_key` requires the exact value or the error. | Unchecked |
+| `comment_in_a_script_with_cr_line_endings_is_rejected` | Moved with its check to the reader's `text_that_would_be_misread_is_refused`. | Unchecked |

@@ -16,7 +16,7 @@ matches no route gets a 404 that names `~base64url`.
 
 **What a node cannot know.** Take two programs with one token: A addresses `y`, and B addresses `x/../y` through a library or proxy that decodes
 and resolves the path. That happens before the node receives a byte, and adds no header, so both send the same bytes over the same route. A must
-be served, so B is. Only a token for B's own name tells them apart, and that gets 403.
+be served, so B is. Only a token whose name prefix excludes `y` tells them apart, and that gets 403.
 
 ## A proxy that repeats a request
 

@@ -1,4 +1,4 @@
-# A failed script ends its foreign key pragma (open)
+# A failed script ends its foreign key pragma
 
 - **Found by:** the model that wrote the fix that causes it.
 - **Symptom:** A script fails between its `OFF` and its `ON`. The same connection's `DELETE` then deletes child rows, unlike in SQLite.
@@ -15,3 +15,4 @@
 - **Tried and undone:** Setting the flag when the script's stream closes. That [refused other processes' deletes](failed_script_drops_other_deletes.md).
 - **Test:** "a failed script leaves foreign keys off for its own connection" and "the stream of a failed script does not expire" in
   tests/applications/libsql.test.ts. The case `failed_script_ends_foreign_keys_pragma` is an expected failure.
+- **Since then:** [A new design](../libsql-foreign-keys.md) has replaced this one, and its tests.

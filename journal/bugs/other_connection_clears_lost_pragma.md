@@ -1,4 +1,4 @@
-# Another connection ends the protection after a lost foreign key pragma (open)
+# Another connection ends the protection after a lost foreign key pragma
 
 - **Found by:** the model that wrote [that protection](lost_pragma_still_deletes_child_rows.md).
 - **Symptom:** One connection turns foreign keys off, and a second with the same token and library turns them on. The first one's `DELETE`
@@ -20,3 +20,4 @@
   So the node gets the same requests from two programs, of which one must cascade and the other must not. It can only choose which is wrong.
   Counting `OFF` against `ON` fails too: the counts are equal in both.
 - **Test:** The case `other_connection_clears_lost_pragma`, an expected failure.
+- **Since then:** [A new design](../libsql-foreign-keys.md) has replaced this one, and its tests.

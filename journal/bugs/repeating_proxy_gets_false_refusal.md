@@ -1,4 +1,4 @@
-# A proxy's copy of a committed call is refused with `not_applied` (open)
+# A proxy's copy of a committed call is refused with `not_applied`
 
 - **Found by:** the model that fixed [the same bug for 503 and 504](retrying_proxy_gives_false_not_applied.md).
 - **Symptom:** A keyed call commits, its token is revoked, and a proxy's repetition gets 401 with `not_applied`. A 429 does the same.
@@ -9,3 +9,4 @@
   caller that retries after `not_applied`, and must run that retry. A client gets the same response through a proxy that repeats nothing. So no error
   through a load balancer could be `not_applied`. The manual forbids a repeating proxy instead.
 - **Test:** the cases `repeating_proxy_gets_false_refusal` and `repeating_proxy_delivers_call_after_failure`.
+- **Since then:** [A new design](../paths-and-proxies.md) has replaced this one, and its tests.

@@ -167,12 +167,18 @@ test("entity operations match the description", async () => {
   await checkOperation("executeSql", { body: { statements } });
   await checkOperation("executeReadOnlySql", { body: { statements }, headers: { "Pindb-Read": "quorum" } });
   await checkOperation("executeReadOnlySql", { body: { statements: [{ sql: "DELETE FROM seats" }] } }, 403);
-  for (const operationId of ["inspectEntity", "getLocation", "migrateEntity", "checkHrana2", "checkHrana3"])
+  for (const operationId of ["inspectEntity", "getLocation", "migrateEntity"])
     await checkOperation(operationId);
   const stmt = { sql: "SELECT 1" };
-  await checkOperation("executeHrana2Pipeline", { body: { requests: [{ type: "execute", stmt }] } });
-  await checkOperation("executeHrana3Pipeline", { body: { requests: [{ type: "execute", stmt }] } });
-  await checkOperation("executeHrana3Cursor", { body: { batch: { steps: [{ stmt }] } } });
+  for (const suffix of ["", "WithoutForeignKeys"]) {
+    for (const version of [2, 3]) {
+      await checkOperation(`checkHrana${version}${suffix}`);
+      await checkOperation(`executeHrana${version}Pipeline${suffix}`, {
+        body: { requests: [{ type: "execute", stmt }] },
+      });
+    }
+    await checkOperation(`executeHrana3Cursor${suffix}`, { body: { batch: { steps: [{ stmt }] } } });
+  }
   await checkOperation("openWebSocket", {}, 400);
 
   const importOptions = {
