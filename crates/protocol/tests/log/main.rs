@@ -1,5 +1,6 @@
 //! Tests of the log writer, relays and recovery together, in virtual time.
 
+mod admission_checks;
 mod backpressure;
 mod decoding;
 mod ensemble_change;
