@@ -98,6 +98,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .context("--config must name a file with an [object_store] section")?;
     let archive =
         Archive::new(store, config.archive.clone(), Arc::new(SystemEnvironment::default()), TaskScope::new());
+    pindb_node::check_bucket_version(&archive).await?;
     arguments.source.configure_archive(&archive);
     pindb_node::ignore_unordered_records(&archive).await;
     pindb_node::relax_copied_records(&archive, &config).await;

@@ -208,9 +208,11 @@ class Cluster:
     def verify_archive(self, binary: Path) -> None:
         self.run_command(binary, "archive", "verify", "--config=node-1.toml")
 
-    def send_request(self, port: int, method: str, path: str, body: Any = None, key: str | None = None) -> Response:
+    def send_request(
+        self, port: int, method: str, path: str, body: Any = None, key: str | None = None, timeout_ms: int = 20_000
+    ) -> Response:
         """`body` is sent as JSON unless it is bytes."""
-        headers = {"Authorization": f"Bearer {self.token}", "Pindb-Timeout-Ms": "20000"}
+        headers = {"Authorization": f"Bearer {self.token}", "Pindb-Timeout-Ms": str(timeout_ms)}
         if key:
             headers["Idempotency-Key"] = key
         payload = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()

@@ -240,8 +240,9 @@ class UnfinishedCall:
         self.workload, self.name, self.value = workload, name, generate_value()
         self.alarm_time_ms = round((time.time() + 86_400) * 1000)
         workload.call_with_key(name, "appendAtTime", generate_value(), self.alarm_time_ms)
-        arguments = ("POST", f"{format_path(name)}/call/appendAfterRelease", [self.value])
-        threading.Thread(target=workload.cluster.send_to_any_node, args=arguments, daemon=True).start()
+        path, cluster = f"{format_path(name)}/call/appendAfterRelease", workload.cluster
+        response = cluster.send_request(cluster.nodes[0].port, "POST", path, [self.value], timeout_ms=2000)
+        require_condition(response.status == 504, f"expected the deadline of the call to {name}, got {response}")
         wait_until(lambda: workload.read_values(name), f"the first step of {name}")
 
     def check_listed_alarm(self) -> None:

@@ -12,9 +12,7 @@ use parking_lot::Mutex;
 use pindb_cluster::{Cluster, Route, run_ordered_call};
 use pindb_flow_control::{MemoryBudget, RefusalPacer};
 use pindb_javascript::ISOLATE_LOST_MESSAGE;
-use pindb_protocol::{
-    DecodeError, EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned,
-};
+use pindb_protocol::{DecodeError, EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
 use pindb_runtime::{
     CallError, ErrorCode, Operation, Outcome, ROLLBACK_RESET_MESSAGE, Request, Response, Router, Runtime,
     TimingReport,
@@ -35,9 +33,9 @@ mod owner_change;
 mod reply_window;
 
 const MESSAGE_VERSION: u8 = 1;
-/// The version of a reply that is a refusal followed by a number of credits. It needs [`ProtocolVersion::V2`].
+/// The version of a reply that is a refusal followed by a number of credits.
 const GRANT_VERSION: u8 = 2;
-/// The version of a reply that is a result followed by its timings. It needs [`ProtocolVersion::V2`].
+/// The version of a reply that is a result followed by its timings.
 const TIMED_RESULT_VERSION: u8 = 3;
 /// The version of a request that is followed by a list of its callers. Only nodes of protocol 3 send it.
 const CALLERS_VERSION: u8 = 5;
@@ -395,7 +393,7 @@ impl CallRouter {
         let send_request =
             |payload| network.request(recipient, Service::Forwarding, Lane::Calls, payload, timeout);
         // An entity's call is not withdrawn, since its caller has committed and its later calls follow it.
-        if call_depth > 0 || network.accepted_peers().get_cluster_version() < ProtocolVersion::V3 {
+        if call_depth > 0 {
             return send_request(payload).await;
         }
         let request_id = self.next_request_id.fetch_add(1, Ordering::Relaxed);
@@ -406,18 +404,8 @@ impl CallRouter {
         reply
     }
 
-    /// A reply may pass through a relay to any node, so it has a new version only once every node can decode that.
-    fn is_cluster_upgraded(&self) -> bool {
-        self.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V2
-    }
-
     fn encode_refusal(&self, forwarder: NodeId, handler_id: u64, error: CallError) -> Bytes {
-        match self
-            .runtime
-            .as_ref()
-            .filter(|_| self.is_cluster_upgraded())
-            .and_then(|runtime| runtime.get_concurrency_limit(handler_id))
-        {
+        match self.runtime.as_ref().and_then(|runtime| runtime.get_concurrency_limit(handler_id)) {
             Some(limit) => {
                 encode_versioned(GRANT_VERSION, &(error, self.credits.compute_grant(forwarder, limit)))
             }
@@ -471,7 +459,7 @@ impl CallRouter {
                 }
             }
         };
-        let reply = match report.filter(|_| self.is_cluster_upgraded()) {
+        let reply = match report {
             Some(report) => {
                 encode_versioned(TIMED_RESULT_VERSION, &(result, report.compute_timings(Instant::now())))
             }

@@ -18,8 +18,8 @@ use crate::node_record::{NodeRecord, NodeState};
 pub const IDENTITY_PATH: &str = "identity";
 const VERSION_TOPIC: &str = "protocol";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
-/// The delay after the bucket has shown a registered node that is not upgraded, and is not in the directory.
-const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+/// The delay doubles up to this while the bucket shows a registered node that is not upgraded, and is not in the directory.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const CONCURRENT_READS: usize = 16;
 
 /// Two fields of the manifest at [`IDENTITY_PATH`].
@@ -45,14 +45,6 @@ impl Cluster {
         Some(self.membership.read_directory().get_node(node_id)?.record.instance.clone())
     }
 
-    /// The version of the node's latest process, from memory. It is the minimum while that is unknown.
-    pub fn get_peer_version(&self, node_id: &NodeId) -> ProtocolVersion {
-        let peers = self.membership.context.network.accepted_peers();
-        self.get_instance(node_id)
-            .and_then(|instance| peers.get_version(instance.boot_id))
-            .unwrap_or(ProtocolVersion::MINIMUM)
-    }
-
     /// Selects one node for a task that several may do without harm.
     pub fn is_first_running_node(&self) -> bool {
         let directory = self.membership.read_directory();
@@ -65,6 +57,7 @@ impl Cluster {
     pub async fn follow_cluster_version(&self, own_version: ProtocolVersion) {
         let (peers, published_version) =
             (self.membership.context.network.accepted_peers(), self.watch_version(VERSION_TOPIC));
+        let mut retry_delay = CHECK_INTERVAL;
         loop {
             let version = peers.get_cluster_version();
             metrics::gauge!("pindb_cluster_protocol_version").set(version.0);
@@ -86,7 +79,10 @@ impl Cluster {
                     tracing::info!(version = %stored_version, "every node is upgraded; using the new protocol version");
                     peers.raise_cluster_version(stored_version.min(own_version));
                 }
-                Ok(_) => tokio::time::sleep(RETRY_INTERVAL).await,
+                Ok(_) => {
+                    tokio::time::sleep(retry_delay).await;
+                    retry_delay = MAX_RETRY_DELAY.min(2 * retry_delay);
+                }
                 Err(error) => tracing::warn!(%error, "cannot update the cluster's protocol version"),
             }
         }

@@ -84,14 +84,19 @@ impl BucketIdentity {
         self.retired_fingerprints.contains(&cluster_secret.compute_fingerprint())
     }
 
-    /// Checks that this build can read the bucket, and that `security` is the configuration of its cluster.
-    pub fn check_access(&self, security: &SecurityConfig) -> anyhow::Result<()> {
+    fn check_format_version(&self) -> anyhow::Result<()> {
         ensure!(
             self.format_version <= ProtocolVersion::CURRENT,
             "the bucket has format version {}, but this build reads up to version {}; upgrade pindb",
             self.format_version,
             ProtocolVersion::CURRENT
         );
+        Ok(())
+    }
+
+    /// Checks that this build can read the bucket, and that `security` is the configuration of its cluster.
+    pub fn check_access(&self, security: &SecurityConfig) -> anyhow::Result<()> {
+        self.check_format_version()?;
         ensure!(
             security.list_cluster_secrets().any(|secret| self.has_secret(secret)),
             "the bucket holds cluster {}, which has another security.cluster_secret",
@@ -103,6 +108,15 @@ impl BucketIdentity {
 
 pub(crate) async fn read_identity(archive: &Archive) -> Result<Option<BucketIdentity>, ArchiveError> {
     archive.read_manifest(IDENTITY_PATH).await
+}
+
+/// Fails if a later release may have written the bucket, whose formats this build would report as damage.
+pub async fn check_bucket_version(archive: &Archive) -> anyhow::Result<()> {
+    match read_identity(archive).await {
+        Ok(Some(identity)) => identity.check_format_version(),
+        // The entities can be read without the identity.
+        Ok(None) | Err(_) => Ok(()),
+    }
 }
 
 pub(crate) async fn update_identity(
@@ -256,7 +270,24 @@ async fn reject_copy_of_running_cluster(probe: &BucketProbe<'_>, config: &NodeCo
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
+    use pindb_executor::{SystemEnvironment, TaskScope};
+
     use super::*;
+
+    #[tokio::test]
+    async fn a_bucket_of_a_later_release_is_refused() {
+        let (store, environment) = (object_store::memory::InMemory::new(), SystemEnvironment::default());
+        let archive =
+            Archive::new(Arc::new(store), Default::default(), Arc::new(environment), TaskScope::new());
+        let identity = serde_json::json!({ "format_version": ProtocolVersion::CURRENT, "cluster_id": "a", "secret_fingerprint": "b" });
+        archive.create_manifest(IDENTITY_PATH, identity).await.unwrap();
+        check_bucket_version(&archive).await.unwrap();
+        update_identity(&archive, |identity| identity.format_version.0 += 1).await.unwrap();
+        let error = check_bucket_version(&archive).await.unwrap_err();
+        assert!(error.to_string().contains("upgrade pindb"), "{error}");
+    }
 
     #[test]
     fn an_identity_of_version_0_4_0_keeps_every_field() {

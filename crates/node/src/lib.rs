@@ -35,7 +35,7 @@ pub use config::{NodeConfig, ProcessConfig, SimulationConfig};
 pub use config_loader::{ConfigError, SECRET_KEYS};
 pub use faults::NodeFaults;
 pub use fork::BucketFork;
-pub use identity::initialize_bucket;
+pub use identity::{check_bucket_version, initialize_bucket};
 pub use pindb_api::{
     ActivitySample, ClusterActivity, HttpConfig, METRIC_CATALOG, MetricDescription, MetricKind, Permissions,
     Scope, Secret, SecurityConfig, create_application_log_layer,

@@ -1,7 +1,7 @@
 //! Withdraws a forwarded request whose client has gone, so that its owner drops it as it would a local one.
 //!
 //! A cancellable request is preceded by an id. Its cancellation is a message without a reply that has only the id, and
-//! that follows the request on the same connection. Both need [`pindb_protocol::ProtocolVersion::V3`].
+//! that follows the request on the same connection.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

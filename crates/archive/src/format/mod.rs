@@ -5,6 +5,8 @@
 //! layer is one run of merged page deltas.
 
 pub mod block;
+#[cfg(test)]
+mod fixture_tests;
 pub mod frame;
 #[cfg(test)]
 mod fuzz_tests;

@@ -16,7 +16,7 @@ use pindb_archive::ArchiveError;
 use pindb_protocol::partition_manifest::PartitionManifest;
 use pindb_protocol::{
     AppendRefusal, CommitLog, ConfirmCallback, EntityKey, Epoch, LogEnded, LogId, LogRecord, NodeId,
-    PartitionId, ProtocolVersion, RetainedPartition,
+    PartitionId, RetainedPartition,
 };
 use tokio::sync::{mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
@@ -90,8 +90,7 @@ impl Rounds {
             let Some((node_id, log_id)) = successor else { return true };
             let request = ConfirmUnserved { log_id, partition: self.partition, released_epoch: self.epoch };
             let timeout = membership.get_reply_timeout(&node_id) + QUORUM_TIMEOUT;
-            self.cluster.get_peer_version(&node_id) >= ProtocolVersion::V3
-                && send_request(&membership.context, &node_id, request, timeout).await == Ok(true)
+            send_request(&membership.context, &node_id, request, timeout).await == Ok(true)
         };
         futures::join!(self.owned.confirm_quorum(), ask_successor) == (true, true)
     }
@@ -136,11 +135,10 @@ pub(super) async fn end_remote_split_reads(
     let Some(log) = log.filter(|log| !log.is_closed() && log.writer != membership.context.instance) else {
         return Ok(true);
     };
-    let (node_id, peers) = (&log.writer.node_id, membership.context.network.accepted_peers());
+    let node_id = &log.writer.node_id;
     let timeout = membership.get_reply_timeout(node_id);
-    Ok(peers.get_version(log.writer.boot_id).is_some_and(|version| version < ProtocolVersion::V3)
-        || send_request(&membership.context, node_id, EndSplitReads { child }, timeout).await
-            == Ok(log.writer.boot_id)
+    Ok(send_request(&membership.context, node_id, EndSplitReads { child }, timeout).await
+        == Ok(log.writer.boot_id)
         || close_if_silent(cluster, range.log_id).await.is_some())
 }
 

@@ -58,7 +58,7 @@ impl Checkpoint {
 
 impl SqlStep {
     /// The first step of a request. `checkpoint` is from the stream's previous response, or empty for a new stream.
-    /// The condition is never true, so that an owner of version 0.2.0 skips the step during a rolling upgrade.
+    /// The condition is never true, so the step only carries `checkpoint`.
     pub fn resume_stream(checkpoint: String) -> Self {
         Self { condition: Some(StepCondition::Any(Vec::new())), command: SqlCommand::Describe(checkpoint) }
     }

@@ -14,7 +14,7 @@ use crate::routes::error::{ApiError, ApiResult};
 use crate::routes::opaque_token::{decode_token, encode_token};
 
 /// The entry of `stored_sql` that holds the owner's checkpoint of the stream. A separate field would make batons
-/// unreadable to nodes of version 0.2.0 during a rolling upgrade.
+/// unreadable to nodes of protocol version 3 during a rolling upgrade.
 const CHECKPOINT_ID: i32 = i32::MIN;
 
 /// The content of a baton.
