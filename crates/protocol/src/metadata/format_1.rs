@@ -1,6 +1,6 @@
 //! Commit metadata before protocol version 4, whose flags are implied by special alarms and checksums.
 //!
-//! The decoder stays for stored data. The encoder serves only clusters that still have a node of version 3.
+//! New commits get this format only while the cluster has a node of version 3. The encoder also copies stored values.
 
 use serde::Deserialize;
 
