@@ -76,6 +76,26 @@ pub(crate) async fn check_health(hosts: &[Client]) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Confirms each recovery that waits only because two relays are lost and others have restarted (R7), as an operator
+/// who knows that no third disk is damaged.
+pub(crate) async fn confirm_restarted_disks(client: &Client) -> anyhow::Result<()> {
+    #[derive(Deserialize)]
+    struct Recovery {
+        log_id: String,
+        message: String,
+    }
+    #[derive(Deserialize)]
+    struct RecoveryList {
+        recoveries: Vec<Recovery>,
+    }
+    let list: RecoveryList = fetch_json(client, "/v1/recoveries", REQUEST_TIMEOUT).await?;
+    for recovery in list.recoveries.iter().filter(|recovery| recovery.message.contains("have restarted")) {
+        let path = format!("/v1/recoveries/{}/accept-loss", recovery.log_id);
+        client.send_request(client.build_request(Method::POST, &path).timeout(REQUEST_TIMEOUT)).await?;
+    }
+    Ok(())
+}
+
 /// Sums the samples whose name and labels start with `prefix`.
 pub(crate) async fn sum_metric(hosts: &[Client], prefix: &str) -> anyhow::Result<f64> {
     let mut sum = 0.0;

@@ -15,7 +15,7 @@ use rand::prelude::*;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::health::{check_health, wait_until_ok};
+use crate::health::{check_health, confirm_restarted_disks, wait_until_ok};
 use crate::ledger_client::format_ledger_path;
 use crate::recorder::Recorder;
 use crate::workload::Workload;
@@ -29,6 +29,8 @@ pub(crate) struct Injector {
     pub workload: Arc<Workload>,
     pub nodes: Vec<NodeProcess>,
     pub added_migration_count: Cell<usize>,
+    /// Whether the current fault has damaged two disks beside a restarted relay, so that healing needs an operator.
+    pub needs_confirmation: Cell<bool>,
     cluster: RefCell<LocalCluster>,
     fault_endpoint: FaultEndpoint,
     /// Any other process that exits has crashed.
@@ -47,6 +49,7 @@ impl Injector {
             workload,
             nodes: cluster.get_cluster_file().nodes.clone(),
             added_migration_count: Cell::default(),
+            needs_confirmation: Cell::default(),
             fault_endpoint: FaultEndpoint::new(cluster.get_cluster_file())?,
             cluster: RefCell::new(cluster),
             stopped_processes: RefCell::default(),
@@ -160,8 +163,12 @@ impl Injector {
         for path in self.fault_paths.take() {
             wait_until_ok(async || self.fault_endpoint.set_faults(&path, &json!({})).await).await?;
         }
+        let needs_confirmation = self.needs_confirmation.take();
         let health = wait_until_ok(async || {
             self.restart_exited_processes()?;
+            if needs_confirmation && let Err(error) = confirm_restarted_disks(&self.client).await {
+                tracing::debug!(%error, "cannot confirm the blocked recoveries yet");
+            }
             check_health(&self.workload.client.hosts).await
         });
         health.await.context("the cluster did not recover")?;

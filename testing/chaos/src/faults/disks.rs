@@ -55,6 +55,7 @@ impl Injection<'_> {
         }
         self.make_two_relays_lag().await?;
         self.injector.kill_processes(&[self.owner, first, second, intact]).await?;
+        self.injector.needs_confirmation.set(true);
         for directory in directories {
             match damage {
                 DiskDamage::Empty => fs::remove_dir_all(directory).await?,
