@@ -35,6 +35,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [density](density.md) | 600,000 entities on one host, served from the disk cache |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [sql-semantics](sql-semantics.md) | Connection state, table rebuilds, batons and dumps |
+| | [libsql-foreign-keys](libsql-foreign-keys.md) | A refusal instead of an emulated connection |
+| | [script-line-endings](script-line-endings.md) | One reader for scripts and dumps |
 | | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
 | | [key-stores](key-stores.md) | Durable idempotency keys for a name that has no database |
 | Archive | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
@@ -66,6 +68,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [http2](http2.md) | The cost of the `h2` crate, and an implementation of our own that was removed |
 | | [clients](clients.md) | Outcomes, reads and routing in the clients |
 | | [script-clients](script-clients.md) | HTTP/2 in the TypeScript and Python clients |
+| | [paths-and-proxies](paths-and-proxies.md) | Names in base64url, outcomes through a proxy, and what a node cannot know |
+| | [reserved-json-keys](reserved-json-keys.md) | An error instead of a misread in the Rust client |
 | | [client-routing](client-routing.md) | Routes by partition, coalesced writes, pings and the retry budget |
 | Tools | [console](console.md) | The source of the console's charts, its behaviour in faults, and a test of the alerts |
 | | [call-timings](call-timings.md) | Timing every call without an allocation |
