@@ -235,6 +235,11 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | Test | Change | Verdict |
 |---|---|---|
 | `restarted_members_suffice_only_if_every_member_replies`, `only_copy_is_read_from_a_relay_whose_sync_has_failed`, `a_copied_disk_counts_as_lost`, `check_third_relay` | R7 now waits with two lost members and a restarted one. Each asserts that wait, confirms it, and requires every write as before. | Unchecked |
+| The simulation's runs without manifest replicas | Only a cluster with a node of 0.3.0 ran that way. The random seeds' second run is now an upgrade from protocol 3 to 4, with the same counts and one more check. Named scenarios and the mutations' searches run once, with replicas. | Unchecked |
+| `a_snapshot_counts_as_the_third_loss_during_an_upgrade`, `only_a_version_that_this_process_has_seen_proves_a_shared_bucket` | Deleted with the code for peers of protocol 1 and 2. The token manifest's test loses its assertion of a required version. | Unchecked |
+| `batches_are_compressed_once_the_cluster_is_upgraded_and_a_mixed_tail_is_recovered` | Every batch without fragments is now compressed. The tail is still mixed, through fragments. | Unchecked |
+| `run_mixed_load` in the log's backpressure tests | They ran without compression. The heavy records are now incompressible, so they fill a relay as before. Sizes and limits are unchanged. | Unchecked |
+| The stored alarm of durable calls in decoding.rs, and `may_have_staged_pages` in the storage tests | `format_1_implies_its_flags` has the same value. Each commit of a replacement must now have its exact flags, in both formats. | Unchecked |
 | The simulation's operator | It confirms such a recovery once the faults have ended, and no other. The checkers expect no loss after it. | Unchecked |
 | `archive_commands`: four tests with crashed or paused nodes | They expected a warning, or the search for running nodes. They expect a failure, and success with `--archived-only`. | Unchecked |
 | The tests of sampled lags in archive_wait.rs and archive_lag.rs | Deleted with that code, which served mixed clusters with 0.3.0. | Unchecked |
