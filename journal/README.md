@@ -83,6 +83,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [fleet-measurements](fleet-measurements.md) | Every run of 0.2.0 on 16 to 880 hosts, the failed ones included |
 | | [dense-fleet](dense-fleet.md) | 72 million entities on 120 hosts, 40 hosts with the full size mix, and their rehearsals |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
+| | [random-programs](random-programs.md) | The mutations that generated JavaScript programs detect |
 | | [protocol-4](protocol-4.md) | Explicit commit flags, one previous release in a mixed cluster, and what the upgrade test found |
 | | [chaos](chaos.md) | Checking real processes from the outside |
 | | [endurance](endurance.md) | A peak workload of bounded size, and what 48 minutes of it with faults showed |
