@@ -1,6 +1,8 @@
-//! Finds a module's imports.
+//! Finds a module's imports, and whether it has decorators.
 
-use oxc::ast::ast::{CallExpression, Expression, IdentifierReference, ImportExpression};
+use oxc::ast::ast::{
+    AccessorProperty, CallExpression, Decorator, Expression, IdentifierReference, ImportExpression,
+};
 use oxc::ast_visit::{Visit, walk};
 use oxc::span::GetSpan;
 
@@ -15,6 +17,8 @@ pub(super) struct Import {
     pub specifier: String,
     pub kind: ImportKind,
     pub offset: u32,
+    /// The value of the import attribute `type`.
+    pub module_type: Option<String>,
 }
 
 #[derive(Default)]
@@ -22,6 +26,8 @@ pub(super) struct ModuleAnalysis {
     /// Calls of `import` and `require` with a literal specifier.
     pub imports: Vec<Import>,
     pub uses_commonjs_names: bool,
+    /// Also true for an `accessor` field.
+    pub has_decorators: bool,
 }
 
 impl ModuleAnalysis {
@@ -36,6 +42,7 @@ impl ModuleAnalysis {
             specifier: specifier.to_string(),
             kind,
             offset,
+            module_type: None,
         }));
     }
 }
@@ -43,6 +50,16 @@ impl ModuleAnalysis {
 impl<'a> Visit<'a> for ModuleAnalysis {
     fn visit_identifier_reference(&mut self, identifier: &IdentifierReference<'a>) {
         self.uses_commonjs_names |= matches!(identifier.name.as_str(), "exports" | "module" | "require");
+    }
+
+    fn visit_decorator(&mut self, decorator: &Decorator<'a>) {
+        self.has_decorators = true;
+        walk::walk_decorator(self, decorator);
+    }
+
+    fn visit_accessor_property(&mut self, accessor: &AccessorProperty<'a>) {
+        self.has_decorators = true;
+        walk::walk_accessor_property(self, accessor);
     }
 
     fn visit_import_expression(&mut self, expression: &ImportExpression<'a>) {

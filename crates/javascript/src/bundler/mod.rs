@@ -2,12 +2,17 @@
 
 mod analysis;
 mod constructors;
+mod decorators;
+mod experimental_decorators;
 mod initializers;
 mod interop;
+mod literal_keys;
 mod manifest;
+mod moved_initializers;
 mod namespaces;
 mod transpile;
 mod tsconfig;
+mod unsupported_syntax;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -23,6 +28,11 @@ use crate::{Bundle, BundleModule, ModuleFormat};
 
 /// The module for an import that a package's `browser` field maps to `false`.
 const EMPTY_MODULE_NAME: &str = "(empty)";
+
+/// Compiled decorators import their helpers from the bundle, so they depend on nothing in the node.
+const DECORATORS_SPECIFIER: &str = "pindb:decorators";
+const DECORATORS_MODULE_NAME: &str = "(decorators)";
+const DECORATORS_SOURCE: &str = include_str!("../../builtins/bundled/decorators.ts");
 
 #[derive(Debug, thiserror::Error)]
 pub enum BundleError {
@@ -79,7 +89,7 @@ pub fn bundle_application_with_inputs(
         }
         let text = read_text_file(&path, input_paths)?;
         let (mut module, imports) = transpile::convert_file(&name, &text, || {
-            tsconfig::read_class_fields(&import_resolver, &path, input_paths)
+            tsconfig::read_compiler_options(&import_resolver, &path, input_paths)
         })?;
         if is_node_module(&import_resolver, &path) {
             node_importers.push(name.clone());
@@ -90,9 +100,21 @@ pub fn bundle_application_with_inputs(
             if find_public_builtin(&import.specifier).is_some() {
                 continue;
             }
+            if import.specifier == DECORATORS_SPECIFIER {
+                module.imports.insert(import.specifier, DECORATORS_MODULE_NAME.to_owned());
+                if !modules.contains_key(DECORATORS_MODULE_NAME) {
+                    let helpers =
+                        strip_types(DECORATORS_MODULE_NAME, DECORATORS_SOURCE, ClassFields::Define)?;
+                    modules.insert(DECORATORS_MODULE_NAME.to_owned(), helpers);
+                }
+                continue;
+            }
             match resolver.resolve(path.parent().unwrap_or(&root), &import.specifier) {
                 Ok(resolution) => {
                     let target = format_module_name(&root, resolution.path());
+                    if let Err(message) = unsupported_syntax::check_import_type(&import, &target) {
+                        return Err(BundleError::at_offset(&name, &text, import.offset, message));
+                    }
                     if import.kind == ImportKind::Dynamic && module.format == ModuleFormat::CommonJs {
                         interop::add_dynamic_import(&mut modules, &target);
                     }

@@ -11,11 +11,13 @@ use oxc::ast::ast::{
 };
 use oxc::semantic::{NodeId, Semantic, SymbolId};
 
+use super::BundleError;
+
 /// Equal for the blocks that merge: the outermost block's symbol, and the names of the exported blocks inside it.
 type NamespaceKey<'a> = (SymbolId, Vec<&'a str>);
 
 /// Returns the source text of the module with the qualifiers inserted. Line numbers do not change.
-pub(super) fn qualify_members(semantic: &Semantic<'_>) -> String {
+pub(super) fn qualify_members(name: &str, semantic: &Semantic<'_>) -> Result<String, BundleError> {
     let (nodes, scoping, text) = (semantic.nodes(), semantic.scoping(), semantic.source_text());
     let mut member_names = HashMap::<NamespaceKey<'_>, HashSet<&str>>::new();
     let mut member_symbols = HashSet::new();
@@ -26,8 +28,15 @@ pub(super) fn qualify_members(semantic: &Semantic<'_>) -> String {
                 |member: &&BindingIdentifier<'_>| scoping.symbol_flags(member.symbol_id()).is_value();
             for member in list_members(block).into_iter().filter(is_value) {
                 let key = get_namespace_key(semantic, node.id(), block);
-                member_names.entry(key).or_default().insert(member.name.as_str());
-                member_symbols.insert(member.symbol_id());
+                let is_new_name = member_names.entry(key).or_default().insert(member.name.as_str());
+                let is_new_symbol = member_symbols.insert(member.symbol_id());
+                if !is_new_name && is_new_symbol && scoping.symbol_flags(member.symbol_id()).is_enum() {
+                    let message = format!(
+                        "the enum {} cannot merge with one in another block of its namespace",
+                        member.name
+                    );
+                    return Err(BundleError::at_offset(name, text, member.span.start, message));
+                }
             }
         }
     }
@@ -86,7 +95,7 @@ pub(super) fn qualify_members(semantic: &Semantic<'_>) -> String {
         qualified_text.extend([&text[copied_length..*offset], insertion]);
         copied_length = *offset;
     }
-    qualified_text + &text[copied_length..]
+    Ok(qualified_text + &text[copied_length..])
 }
 
 /// Returns the offset of the statement that declares `block`, and the block's dotted name in that statement.

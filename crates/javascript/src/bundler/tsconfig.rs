@@ -9,17 +9,48 @@ use super::{BundleError, ClassFields, read_text_file};
 
 const MAX_EXTENDS_DEPTH: usize = 32;
 
-/// Reads `useDefineForClassFields`, or its default for the `target`, from the nearest tsconfig.json above `path`.
-pub(super) fn read_class_fields(
+/// The options that a file's configuration sets before any file of it turns out to be unreadable.
+#[derive(Default)]
+pub(super) struct CompilerOptions {
+    values: Map<String, Value>,
+    /// It matters only to a module whose code depends on an option that is not in `values`.
+    pub error: Option<BundleError>,
+}
+
+impl CompilerOptions {
+    pub fn get_flag(&self, name: &str) -> Option<bool> {
+        self.values.get(name)?.as_bool()
+    }
+
+    /// Follows `useDefineForClassFields`, or its default for the `target`.
+    pub fn get_class_fields(&self) -> ClassFields {
+        let edition = (self.values.get("target").and_then(Value::as_str))
+            .and_then(|target| target.to_lowercase().strip_prefix("es")?.parse::<u32>().ok());
+        let has_native_fields = edition.is_none_or(|edition| edition >= 2022);
+        match (self.get_flag("useDefineForClassFields").unwrap_or(has_native_fields), has_native_fields) {
+            (true, _) => ClassFields::Define,
+            (false, true) => ClassFields::Assign,
+            (false, false) => ClassFields::AssignAll,
+        }
+    }
+
+    /// Whether an import stays, with the effects of its module, although none of its names is used as a value.
+    pub fn keeps_unused_imports(&self) -> bool {
+        ["verbatimModuleSyntax", "preserveValueImports"].iter().any(|name| self.get_flag(name) == Some(true))
+    }
+}
+
+/// Reads the nearest tsconfig.json above `path`.
+pub(super) fn read_compiler_options(
     resolver: &Resolver,
     path: &Path,
     input_paths: &mut Vec<PathBuf>,
-) -> Result<ClassFields, BundleError> {
+) -> CompilerOptions {
     let directories = path.ancestors().skip(1).take_while(|directory| !directory.ends_with("node_modules"));
     let Some(config_path) =
         directories.map(|directory| directory.join("tsconfig.json")).find(|path| path.is_file())
     else {
-        return Ok(ClassFields::Define);
+        return CompilerOptions::default();
     };
     let resolver = resolver.clone_with_options(ResolveOptions {
         condition_names: ["node", "require", "types"].map(str::to_owned).into(),
@@ -28,20 +59,9 @@ pub(super) fn read_class_fields(
         main_files: vec!["tsconfig".to_owned()],
         ..ResolveOptions::default()
     });
-    let mut options = Map::new();
-    add_compiler_options(&resolver, &config_path, 0, &mut options, input_paths)?;
-    let edition = (options.get("target").and_then(Value::as_str))
-        .and_then(|target| target.to_lowercase().strip_prefix("es")?.parse::<u32>().ok());
-    let has_native_fields = edition.is_none_or(|edition| edition >= 2022);
-    Ok(match (get_explicit_setting(&options).unwrap_or(has_native_fields), has_native_fields) {
-        (true, _) => ClassFields::Define,
-        (false, true) => ClassFields::Assign,
-        (false, false) => ClassFields::AssignAll,
-    })
-}
-
-fn get_explicit_setting(options: &Map<String, Value>) -> Option<bool> {
-    options.get("useDefineForClassFields")?.as_bool()
+    let mut values = Map::new();
+    let error = add_compiler_options(&resolver, &config_path, 0, &mut values, input_paths).err();
+    CompilerOptions { values, error }
 }
 
 /// Adds the options that `options` lacks from the file at `path`, and then from the files that it extends.
@@ -68,11 +88,9 @@ fn add_compiler_options(
     }
     let bases = config["extends"].as_array().map_or(std::slice::from_ref(&config["extends"]), Vec::as_slice);
     for specifier in bases.iter().rev().filter_map(Value::as_str) {
-        if get_explicit_setting(options).is_none() {
-            let base = (resolver.resolve(path.parent().unwrap_or(path), specifier))
-                .map_err(|error| reject(format!("cannot resolve {specifier:?} in `extends`: {error}")))?;
-            add_compiler_options(resolver, base.path(), depth + 1, options, input_paths)?;
-        }
+        let base = (resolver.resolve(path.parent().unwrap_or(path), specifier))
+            .map_err(|error| reject(format!("cannot resolve {specifier:?} in `extends`: {error}")))?;
+        add_compiler_options(resolver, base.path(), depth + 1, options, input_paths)?;
     }
     Ok(())
 }
