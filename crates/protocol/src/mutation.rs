@@ -31,6 +31,8 @@ pub enum Mutation {
     R6AnswerWithoutLease,
     X4ReportClaimedAsNotApplied,
     ForgetStartedKeys,
+    ForgetDeletedKeys,
+    KeepKeyStoreResults,
     LeakBacklogEntries,
     RaiseVersionBeforeLastUpgrade,
 }

@@ -7,20 +7,21 @@ use std::time::Duration;
 use futures::StreamExt;
 use pindb_executor::Group;
 use pindb_flow_control::MemoryBudget;
-use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages, Sequence};
-use pindb_storage::{Database, count_staging_commits};
+use pindb_protocol::{EntityKey, EntityMetadata, RestoreError, RestoredEntity, RestoredPages};
+use pindb_storage::Database;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use crate::administration::explain_refused_deletion;
 use crate::host::Host;
-use crate::idempotency::store_keys_of_deleted_entities;
-use crate::job::Job;
+use crate::idempotency::RestoredKeys;
+use crate::job::{Job, RequestJob};
 use crate::partition::Partition;
 use crate::purge::MAX_CONCURRENT_PURGES;
 use crate::slot::Slot;
-use crate::state::{EntityState, ExclusiveWork};
+use crate::state::EntityState;
 use crate::store::StoredEntity;
-use crate::{CallError, ErrorCode};
+use crate::{CallError, ErrorCode, Operation};
 
 /// Restores of single entities in one partition while its prefetch runs. If every entity is called at once, the
 /// prefetch serves most of them sooner than a request for each would, and within the object store's request limit.
@@ -84,16 +85,12 @@ impl CachedCopy {
 pub(crate) enum Restore {
     Requested(Result<RestoredEntity, RestoreError>),
     Prefetched(CachedCopy, OwnedSemaphorePermit),
-    /// The state before the entity's deletion, for its idempotency keys.
-    BeforeDeletion(Result<RestoredEntity, RestoreError>),
-    /// The key store, with the time of its latest commit.
-    KeyStore(Result<RestoredEntity, RestoreError>, u64),
+    Keys(RestoredKeys),
 }
 
 /// Fills the cache with a new partition's databases while it has room, at a low CPU priority. Those on the local disk are
-/// left out. Also starts to restore the keys of its deleted entities.
+/// left out.
 pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
-    partition.tasks.spawn(store_keys_of_deleted_entities(partition.clone()));
     let delay = partition.owned.source.get_prefetch_delay();
     // The partition starts with `MAX_RESTORES_DURING_PREFETCH` permits. It gets the others after the prefetch, or at
     // once if that is delayed.
@@ -169,39 +166,6 @@ async fn run_queued_restore(slot: Arc<Slot>) {
     }
 }
 
-/// If the commit of `metadata` is recent and has no database, returns the latest earlier one that may have one.
-fn find_sequence_before_deletion(host: &Host, metadata: &EntityMetadata) -> Option<Sequence> {
-    let sequence = metadata.sequence.0.saturating_sub(count_staging_commits(metadata).max(1));
-    (sequence > 0 && !metadata.exists() && host.is_within_key_lifetime(metadata.commit_time_ms))
-        .then_some(Sequence(sequence))
-}
-
-async fn restore_state_before_deletion(slot: Arc<Slot>, sequence: Sequence) {
-    let _permit = slot.partition.restore_permits.acquire().await;
-    let source = &slot.partition.owned.source;
-    // The archive has the same error for a future sequence as for an expired one.
-    let mut result = if source.get_metadata(&slot.key).unwrap_or_default().sequence < sequence {
-        Err(RestoreError::Unavailable(format!(
-            "sequence {sequence} of the deleted entity is not archived yet"
-        )))
-    } else {
-        source.restore_entity_at(&slot.key, sequence).await
-    };
-    // Failed replacements, and the removals of their pages, may have followed the deletion.
-    while let Ok(restored) = &result
-        && let Some(sequence) = find_sequence_before_deletion(slot.get_host(), &restored.metadata)
-    {
-        result = source.restore_entity_at(&slot.key, sequence).await;
-    }
-    slot.enqueue(Job::Restored(Box::new(Restore::BeforeDeletion(result))));
-}
-
-async fn restore_key_store(slot: Arc<Slot>, key: EntityKey, commit_time_ms: u64) {
-    let _permit = slot.partition.restore_permits.acquire().await;
-    let result = slot.partition.owned.source.restore_entity(&key).await;
-    slot.enqueue(Job::Restored(Box::new(Restore::KeyStore(result, commit_time_ms))));
-}
-
 /// The concurrent reads with which the database of `key` may be paged in. A busy entity has no limit, because its backlog
 /// grows with each page fault.
 fn compute_page_in_concurrency(partition: &Arc<Partition>, key: &EntityKey) -> usize {
@@ -228,10 +192,6 @@ async fn page_in_database(partition: Arc<Partition>, key: EntityKey, database: D
     }
 }
 
-pub(crate) fn create_stored_entity(database: Database, metadata: EntityMetadata) -> StoredEntity {
-    StoredEntity { lacks_deleted_keys: !metadata.exists(), ..StoredEntity::new(database, metadata) }
-}
-
 impl Slot {
     /// Reads the state of an entity that has no cached database, and tells the output gate that it is durable.
     pub fn load_archived_metadata(&self) -> EntityMetadata {
@@ -247,7 +207,7 @@ impl EntityState {
         if self
             .stored
             .as_ref()
-            .is_some_and(|stored| stored.database.is_damaged() || slot.is_key_store_damaged())
+            .is_some_and(|stored| stored.database.is_damaged() || slot.keys.lock().is_damaged())
         {
             self.try_drop_database(slot);
         }
@@ -259,7 +219,7 @@ impl EntityState {
         }
         let metadata = slot.load_archived_metadata();
         if metadata.page_count == 0 {
-            self.stored = Some(create_stored_entity(slot.get_host().storage.create_empty(), metadata));
+            self.stored = Some(StoredEntity::new(slot.get_host().storage.create_empty(), metadata));
             return self.restore_keys(slot);
         }
         // After a failure here, the restore below reports the error.
@@ -272,67 +232,33 @@ impl EntityState {
         self.restore_keys(slot);
     }
 
-    /// Starts to read the idempotency keys that are neither in the database nor in memory: first the key store, and
-    /// then the keys of a recently deleted database from the entity's history.
     fn restore_keys(&mut self, slot: &Arc<Slot>) {
-        let (Some(stored), host) = (&mut self.stored, slot.get_host()) else { return };
-        if self.is_restoring
-            || matches!(self.exclusive_work, Some(ExclusiveWork::Deletion(_)))
-            || slot.partition.is_read_only.load(Ordering::Relaxed)
-        {
-            return;
-        }
-        if std::mem::take(&mut stored.may_lack_key_store)
-            && let Some((key, metadata)) = slot.find_uncached_key_store(stored.metadata.exists())
-        {
-            self.is_restoring = true;
-            slot.partition.tasks.spawn(restore_key_store(slot.clone(), key, metadata.commit_time_ms));
-        } else if std::mem::take(&mut stored.lacks_deleted_keys)
-            && let Some(sequence) = find_sequence_before_deletion(host, &stored.metadata)
-            && !slot.has_stored_deleted_keys(stored.metadata.sequence)
-        {
-            self.is_restoring = true;
-            slot.partition.tasks.spawn(restore_state_before_deletion(slot.clone(), sequence));
+        if let Some(stored) = self.stored.as_ref().filter(|_| !self.is_restoring) {
+            self.is_restoring = slot.keys.lock().start_restore(slot, &stored.metadata);
         }
     }
 
-    fn install_deleted_keys(
-        &mut self,
-        slot: &Arc<Slot>,
-        result: Result<RestoredEntity, RestoreError>,
-    ) -> Result<(), CallError> {
-        self.end_restore();
-        let (stored, host) = (self.get_stored(), slot.get_host());
-        // This keeps the entity in the cache, so that its history is read once even if it has no keys.
-        stored.unstored_results.get_or_insert_default().update_time_ms = host.environment.get_wall_time_ms();
-        let restored = result?;
-        if restored.metadata.exists() {
-            let database = host.storage.install(&restored)?;
-            if stored.keep_deleted_keys(slot, &database)? {
-                stored.try_store_deleted_keys(slot, &database);
+    /// Fails the deferred jobs of an entity whose database cannot be restored, except for a forced deletion.
+    fn fail_restore(&mut self, slot: &Arc<Slot>, error: &CallError) {
+        tracing::error!(entity = %slot.key, %error, "cannot restore the entity");
+        slot.get_host().metrics.restore_failures.increment(1);
+        self.is_restoring = false;
+        for job in std::mem::take(&mut self.deferred_jobs) {
+            match job {
+                // A forced deletion has succeeded.
+                job if self.stored.is_some() => self.deferred_jobs.push_back(job),
+                Job::Request(RequestJob { operation: Operation::DeleteDamaged, responder, .. })
+                    if error.is_damage() =>
+                {
+                    let next_job = self.delete_unrestorable_entity(slot, responder);
+                    self.deferred_jobs.extend(next_job);
+                }
+                Job::Request(RequestJob { operation: Operation::Delete, .. }) if error.is_damage() => {
+                    job.refuse(&explain_refused_deletion(error));
+                }
+                job => job.refuse(error),
             }
         }
-        Ok(())
-    }
-
-    /// Follows a failed read of keys that are no newer than `time_ms`, and returns whether the next job must repeat it.
-    fn handle_unread_keys(
-        &mut self,
-        slot: &Slot,
-        error: &CallError,
-        has_expired: bool,
-        time_ms: u64,
-    ) -> bool {
-        tracing::warn!(entity = %slot.key, %error, "cannot restore the idempotency keys outside the database");
-        if has_expired || !matches!(error.code, ErrorCode::Unavailable | ErrorCode::Overloaded) {
-            self.get_stored().record_lost_keys(slot.get_host(), time_ms);
-            return false;
-        }
-        // A commit would make the loss of the keys permanent.
-        for job in std::mem::take(&mut self.deferred_jobs) {
-            if job.needs_database() { job.refuse(error) } else { self.deferred_jobs.push_back(job) }
-        }
-        true
     }
 
     fn end_restore(&mut self) {
@@ -344,35 +270,19 @@ impl EntityState {
 
     pub fn finish_restore(&mut self, slot: &Arc<Slot>, restore: Restore) {
         match restore {
-            Restore::BeforeDeletion(result) if self.is_restoring => {
-                let has_expired = matches!(result, Err(RestoreError::Invalid(_)));
-                if let Err(error) = self.install_deleted_keys(slot, result) {
-                    let time_ms = self.get_stored().metadata.commit_time_ms;
-                    self.get_stored().lacks_deleted_keys =
-                        self.handle_unread_keys(slot, &error, has_expired, time_ms);
-                }
-            }
-            Restore::KeyStore(result, time_ms) if self.is_restoring => {
+            Restore::Keys(restored) if self.is_restoring => {
                 self.end_restore();
-                let result =
-                    result.map_err(CallError::from).and_then(|restored| slot.install_key_store(restored));
-                if let Err(error) = result {
-                    self.get_stored().may_lack_key_store =
-                        self.handle_unread_keys(slot, &error, false, time_ms);
-                }
-                // After a deletion, there may be no job to start the next step.
-                if !self.get_stored().may_lack_key_store {
-                    self.restore_keys(slot);
+                let result = slot.keys.lock().finish_restore(slot, &self.get_stored().metadata, restored);
+                let Err(error) = result else { return self.restore_keys(slot) };
+                for job in std::mem::take(&mut self.deferred_jobs) {
+                    if job.needs_database() { job.refuse(&error) } else { self.deferred_jobs.push_back(job) }
                 }
             }
             Restore::Prefetched(copy, _permit) if self.stored.is_none() => _ = self.install_copy(slot, copy),
             // The prefetch may have overtaken this restore, and `is_restoring` may now stand for a read of deleted keys.
             Restore::Requested(result) if self.is_restoring && self.stored.is_none() => {
                 if let Err(error) = self.install_restored(slot, result) {
-                    tracing::error!(entity = %slot.key, %error, "cannot restore the entity");
-                    slot.get_host().metrics.restore_failures.increment(1);
-                    self.is_restoring = false;
-                    std::mem::take(&mut self.deferred_jobs).into_iter().for_each(|job| job.refuse(&error));
+                    self.fail_restore(slot, &error);
                 }
             }
             _ => {}
@@ -401,7 +311,7 @@ impl EntityState {
                 copy.database.clone(),
             ));
         }
-        self.stored = Some(create_stored_entity(copy.database, copy.metadata));
+        self.stored = Some(StoredEntity::new(copy.database, copy.metadata));
         self.end_restore();
         slot.is_restore_queued.store(false, Ordering::Relaxed);
         Ok(())

@@ -1,6 +1,5 @@
 //! The events that application code adds to its transaction for the change feed.
 
-use pindb_protocol::ProtocolVersion;
 use pindb_protocol::commit_events::MAX_EVENT_BYTES;
 
 use crate::store::Store;
@@ -26,16 +25,7 @@ fn measure_depth(json: &str) -> usize {
 }
 
 impl Store<'_> {
-    /// A node of an earlier version could not restore an entity whose log has events.
-    pub fn can_emit_events(&self) -> bool {
-        (self.slot.get_host().get_cluster_version)() >= ProtocolVersion::V2
-    }
-
     pub fn add_event(&mut self, json: &str) -> Result<(), EntityError> {
-        if !self.can_emit_events() {
-            let message = "events cannot be emitted until every node of the cluster is upgraded";
-            return Err(EntityError::new(message).with_code(ErrorCode::Unavailable));
-        }
         let events = &mut self.transaction.events;
         let separator = if events.is_empty() { "" } else { "," };
         let byte_count = events.len() + separator.len() + json.len();

@@ -145,6 +145,12 @@ define_error_codes! {
     StreamExpired = "stream_expired", 400;
     /// The changes that follow a cursor of the change feed have left the retention window.
     CursorExpired = "cursor_expired", 410;
+    /// The first request with the idempotency key has run, and its result has been erased.
+    ResultErased = "result_erased", 422;
+    /// The idempotency key is unknown, and so old that a request with it may have been forgotten.
+    KeyExpired = "key_expired", 422;
+    /// The idempotency key's time is ahead of cluster time.
+    ClockSkew = "clock_skew", 400;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -67,10 +67,6 @@ impl OutputGate {
         self.confirmed_key_store_sequence = self.confirmed_key_store_sequence.max(metadata.sequence);
     }
 
-    pub fn get_confirmed_key_store_sequence(&self) -> Sequence {
-        self.confirmed_key_store_sequence
-    }
-
     pub fn get_confirmed_metadata(&self) -> EntityMetadata {
         self.confirmed_metadata
     }

@@ -114,7 +114,7 @@ fn visit_slot(slot: &Arc<Slot>, reason: VisitReason) -> Option<u64> {
     if state.stored.is_none()
         && state.is_idle()
         && state.web_sockets.is_empty()
-        && slot.is_key_store_archived()
+        && slot.keys.lock().is_archived(slot)
     {
         // New references come only from the table, so with these two gone no job can reach the slot.
         let mut table = partition.table.lock();
@@ -137,10 +137,7 @@ impl EntityState {
         }
         let size_bytes = u64::from(stored.metadata.page_count) * PAGE_BYTES as u64;
         let mut counted_bytes = if size_bytes <= MAX_SMALL_DATABASE_BYTES { size_bytes } else { 0 };
-        let results = (stored.unstored_results.as_ref())
-            .filter(|results| slot.get_host().is_within_min_key_lifetime(results.update_time_ms));
-        counted_bytes += results.map_or(0, |results| (PAGE_BYTES + results.get_byte_count()) as u64);
-        let key_store = slot.get_key_store_metadata().filter(|metadata| metadata.page_count > 0);
+        let key_store = slot.keys.lock().get_key_store_metadata();
         counted_bytes += key_store.map_or(0, |metadata| {
             (u64::from(metadata.page_count) * PAGE_BYTES as u64).min(MAX_SMALL_DATABASE_BYTES)
         });
@@ -149,9 +146,7 @@ impl EntityState {
                 .is_some_and(|metadata| slot.get_host().is_within_min_key_lifetime(metadata.commit_time_ms));
         let is_victim = match reason {
             VisitReason::SpillPressure if has_recent_keys => !self.is_recently_used,
-            _ if results.is_some() || has_recent_keys => {
-                reason == VisitReason::MemoryPressure && !self.is_recently_used
-            }
+            _ if has_recent_keys => reason == VisitReason::MemoryPressure && !self.is_recently_used,
             _ if self.instance.is_none() && !stored.exists() => true,
             VisitReason::SpillPressure => {
                 !self.is_recently_used
@@ -174,9 +169,7 @@ impl EntityState {
             return 0;
         }
         self.get_stored().start_page_release(slot);
-        if let Some(key_store) = &mut *slot.key_store.lock() {
-            key_store.release_memory(slot);
-        }
+        slot.keys.lock().start_page_release(slot);
         counted_bytes
     }
 
@@ -191,7 +184,7 @@ impl EntityState {
         archived_sequence == stored.metadata.sequence
             && !is_being_read
             && self.is_idle()
-            && slot.is_key_store_archived()
+            && slot.keys.lock().is_archived(slot)
     }
 
     /// Drops the database, the key store and the instance, if that is possible.
@@ -202,7 +195,7 @@ impl EntityState {
         stored.database.fail_snapshots();
         slot.get_host().storage.record_dropped_database(&stored.database);
         slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));
-        (self.instance, self.stored, *slot.key_store.lock()) = (None, None, None);
+        (self.instance, self.stored, *slot.keys.lock()) = Default::default();
         true
     }
 }

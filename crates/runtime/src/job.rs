@@ -38,7 +38,8 @@ pub(crate) type Action = Box<dyn FnOnce(&mut EntityState, &Arc<Slot>, Responder)
 pub(crate) enum Job {
     Request(RequestJob),
     Action(Action, Responder),
-    /// The rest of a SQL stream's request, which lets other jobs run between two of its transactions.
+    /// The rest of a request that has begun, such as that of a SQL stream, which lets other jobs run between two of its
+    /// transactions.
     ContinueStream(Action, Responder),
     WebSocket(Box<WebSocketJob>),
     /// The permit bounds the partition's alarms that wait for a worker or a restore.
@@ -46,21 +47,22 @@ pub(crate) enum Job {
     Completion(OperationId, OperationOutput),
     Restored(Box<Restore>),
     ContinueReplacement,
-    FinishDeletion,
-    FinishBlockingCommit,
+    ContinueDeletion,
     CheckTimeouts,
 }
 
 impl Job {
     pub fn needs_database(&self) -> bool {
         match self {
-            Self::Request(request) => !matches!(request.operation, Operation::Delete),
-            Self::Action(..) | Self::ContinueStream(..) | Self::WebSocket(_) | Self::Alarm(_) => true,
+            Self::Request(_)
+            | Self::Action(..)
+            | Self::ContinueStream(..)
+            | Self::WebSocket(_)
+            | Self::Alarm(_) => true,
             Self::Completion(..)
             | Self::Restored(_)
             | Self::ContinueReplacement
-            | Self::FinishDeletion
-            | Self::FinishBlockingCommit
+            | Self::ContinueDeletion
             | Self::CheckTimeouts => false,
         }
     }
@@ -104,7 +106,7 @@ impl Job {
         match request.operation {
             _ if request.responder.is_abandoned() => None,
             Operation::Inspect if request.call_depth == 0 => Some(Interruption::Inspection),
-            Operation::Delete => Some(Interruption::Deletion),
+            Operation::Delete | Operation::DeleteDamaged => Some(Interruption::Deletion),
             _ => None,
         }
     }

@@ -52,7 +52,6 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
     let partitions = runtime.list_open_partitions();
     let mut entity_count = 0;
     for (index, partition) in partitions.iter().enumerate() {
-        crate::idempotency::store_read_results(partition);
         if (round + index).is_multiple_of(ROUNDS_PER_SCAN) {
             spawn_archived_page_cleanups(partition);
             let slots = &mut partition.table.lock().slots;

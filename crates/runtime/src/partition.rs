@@ -18,7 +18,7 @@ use crate::alarms::AlarmQueue;
 use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::drain::Drain;
 use crate::host::Host;
-use crate::idempotency::{compute_key_store_base_sequence, store_read_results};
+use crate::idempotency::compute_key_store_base_sequence;
 use crate::purge::PurgeQueue;
 use crate::retained_databases::RetainedSlots;
 use crate::seeded_hasher::SeededHasher;
@@ -51,8 +51,6 @@ pub(crate) struct Partition {
     pub load: Mutex<PartitionLoad>,
     /// The rolling checksums of databases whose `HAS_STAGED_PAGES`, as format 1 implies it, was a false positive.
     pub unstaged_checksums: Mutex<BTreeSet<u64>>,
-    /// The slots that have kept results of reads in memory, because the cluster's version had no key stores.
-    pub slots_with_read_results: Mutex<Vec<Weak<Slot>>>,
     /// At least the sequence of every commit that has cleared one of the partition's key stores, in any epoch.
     pub key_store_base_sequence: AtomicU64,
     /// Cancelled when the partition closes.
@@ -88,7 +86,6 @@ impl Partition {
             restore_permits: Semaphore::new(MAX_RESTORES_DURING_PREFETCH),
             load: Mutex::new(load),
             unstaged_checksums: Mutex::default(),
-            slots_with_read_results: Mutex::default(),
             drain: Arc::default(),
             retained_slots: Mutex::default(),
             is_read_only: AtomicBool::new(false),
@@ -127,10 +124,6 @@ impl Partition {
     pub async fn close_after_draining(self: &Arc<Self>) -> Result<(), LogEnded> {
         let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
         self.drain.wait_for_work(drain_timeout).await;
-        if self.slots_with_read_results.try_lock().is_none_or(|slots| !slots.is_empty()) {
-            let partition = self.clone();
-            self.host.tasks.run_blocking(move || store_read_results(&partition)).await;
-        }
         self.close();
         self.unconfirmed_commits.wait().await;
         if self.is_discarded.load(Ordering::SeqCst) { Err(LogEnded) } else { Ok(()) }

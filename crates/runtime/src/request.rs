@@ -30,6 +30,10 @@ pub enum Operation {
     OrderedCall { method: String, arguments: Bytes, order: Box<CallOrder> },
     /// A `Call`, or with `order` an `OrderedCall`, that fails with `forbidden` if its code attempts an effect.
     ReadOnlyCall { method: String, arguments: Bytes, order: Option<Box<CallOrder>> },
+    /// Like `Delete`, even if damage keeps the entity's idempotency keys from being read. It needs protocol version 4.
+    DeleteDamaged,
+    /// Erases the stored results, and keeps the keys and the data. The response is `{}`. It needs protocol version 4.
+    EraseResults,
 }
 
 impl Operation {
@@ -52,7 +56,7 @@ impl Operation {
             | Self::ReadOnlyCall { arguments: body, .. }
             | Self::Sql { body, .. } => body.len(),
             Self::SqlStream(request) => request.get_payload_bytes(),
-            Self::Inspect | Self::Migrate | Self::Delete => 0,
+            Self::Inspect | Self::Migrate | Self::Delete | Self::DeleteDamaged | Self::EraseResults => 0,
         }
     }
 }
@@ -104,7 +108,8 @@ impl Request {
             | Operation::ReadOnlyCall { method, .. } => method,
             Operation::Sql { .. } | Operation::SqlStream(_) => "/sql",
             Operation::Migrate => "/migrate",
-            Operation::Inspect | Operation::Delete => "/",
+            Operation::Inspect | Operation::Delete | Operation::DeleteDamaged => "/",
+            Operation::EraseResults => "/results",
         };
         compute_handler_id(self.key.class(), name)
     }

@@ -18,7 +18,7 @@ use crate::CallError;
 use crate::activation::BUSY_JOB_COUNT;
 use crate::gate::OutputGate;
 use crate::host::Host;
-use crate::idempotency::KeyStore;
+use crate::idempotency::IdempotencyKeys;
 use crate::interrupt::{Interruption, take_blocked_duration};
 use crate::job::Job;
 use crate::partition::Partition;
@@ -68,12 +68,7 @@ pub(crate) struct Slot {
     /// Locked by a worker for a whole slice, so other threads only use `try_lock`.
     pub state: Mutex<EntityState>,
     pub gate: Mutex<OutputGate>,
-    /// Locked only while `state` is. `None` implies that the archive has the key store's latest commit.
-    pub key_store: Mutex<Option<Box<KeyStore>>>,
-    /// The key store's unconfirmed commits with a result that the entity's first commit would not copy. Jobs wait for them.
-    pub blocking_commit_count: AtomicUsize,
-    /// The argument of the latest [`Self::start_key_store_erasure`].
-    pub key_store_erasure_sequence: AtomicU64,
+    pub keys: Mutex<IdempotencyKeys>,
     /// The memory of the entity's unanswered requests.
     pub request_bytes: AtomicUsize,
     /// The sum of the entity's `TransferMemory`.
@@ -95,9 +90,7 @@ impl Slot {
             inbox: Mutex::default(),
             state: Mutex::default(),
             gate: Mutex::default(),
-            key_store: Mutex::default(),
-            blocking_commit_count: AtomicUsize::new(0),
-            key_store_erasure_sequence: AtomicU64::new(0),
+            keys: Mutex::default(),
             request_bytes: AtomicUsize::new(0),
             transfer_bytes: AtomicUsize::new(0),
             latest_slice_id: AtomicU64::new(0),

@@ -43,7 +43,7 @@ pub(crate) enum LatePolicy {
 impl LatePolicy {
     pub fn for_operation(operation: &Operation, call_depth: u32) -> Self {
         match operation {
-            Operation::Delete | Operation::Inspect => Self::Interrupt,
+            Operation::Delete | Operation::DeleteDamaged | Operation::Inspect => Self::Interrupt,
             Operation::SqlStream(request) if request.is_in_transaction => Self::Wait,
             _ if call_depth > 0 => Self::RefuseNestedCall,
             _ => Self::Refuse,
@@ -129,19 +129,6 @@ impl Slot {
         let handler_id = compute_handler_id(self.key.class(), "/database");
         let submission = Submission { handler_id, timeout_ms, read_policy, ..Submission::default() };
         self.submit_request(submission, |responder| Job::Action(Box::new(action), responder)).await
-    }
-
-    /// Runs `action` as a job that no caller waits for. Its result does not pass the output gate.
-    pub async fn run_internal_action<T: Send + 'static>(
-        self: &Arc<Self>,
-        action: impl FnOnce(&mut EntityState, &Arc<Self>) -> T + Send + 'static,
-    ) -> Option<T> {
-        let (sender, mut receiver) = tokio::sync::oneshot::channel();
-        let run_action = |state: &mut EntityState, slot: &Arc<Self>, _responder: Responder| {
-            _ = sender.send(action(state, slot));
-        };
-        _ = self.submit_action(None, ReadPolicy::default(), run_action).await;
-        receiver.try_recv().ok()
     }
 
     async fn charge_memory(

@@ -35,7 +35,9 @@ pub use host::{CallError, Operation};
 pub use network::NetworkFaults;
 pub use object_store::StoreFaults;
 pub use process::Process;
-pub use run::{Report, run_manifest_damage_seed, run_runtime_seed, run_scenario, run_seed};
+pub use run::{
+    Report, run_deletion_seed, run_manifest_damage_seed, run_runtime_seed, run_scenario, run_seed,
+};
 pub use runtime::RuntimeSettings;
 pub use settings::Settings;
 pub use simulator::{Simulator, Step};

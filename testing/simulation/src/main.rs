@@ -7,7 +7,9 @@ use std::time::{Duration, Instant};
 use clap::Parser;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
-use pindb_simulation::{Report, enable_tracing, run_manifest_damage_seed, run_runtime_seed, run_seed};
+use pindb_simulation::{
+    Report, enable_tracing, run_deletion_seed, run_manifest_damage_seed, run_runtime_seed, run_seed,
+};
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -32,6 +34,9 @@ struct Arguments {
     /// Runs the entity runtime and SQLite on the hosts, instead of arrays of pages.
     #[arg(long)]
     runtime: bool,
+    /// Like `--runtime`, while further clients delete entities and retry keyed requests.
+    #[arg(long, conflicts_with_all = ["runtime", "manifest_damage"])]
+    deletions: bool,
     /// Also overwrites manifests, which the nodes must repair from their replicas.
     #[arg(long, conflicts_with = "runtime")]
     manifest_damage: bool,
@@ -47,6 +52,7 @@ struct Arguments {
 fn run_seed_with_timeout(seed: u64, arguments: &Arguments) -> Report {
     let run_simulation = match arguments {
         Arguments { runtime: true, .. } => run_runtime_seed,
+        Arguments { deletions: true, .. } => |seed, _| run_deletion_seed(seed),
         Arguments { manifest_damage: true, .. } => |seed, _| run_manifest_damage_seed(seed),
         _ => run_seed,
     };

@@ -12,7 +12,7 @@ use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
 use crate::manifest_faults::inject_manifest_damage;
 use crate::metric_recorder::MetricRecorder;
-use crate::runtime::inject_runtime_faults;
+use crate::runtime::{inject_runtime_faults, run_deletion_clients};
 use crate::upgrade::upgrade_nodes;
 use crate::{Settings, Simulator, World};
 
@@ -66,6 +66,14 @@ pub fn run_manifest_damage_seed(seed: u64) -> Report {
     run_random_faults(seed, settings, random)
 }
 
+/// Like [`run_runtime_seed`], while further clients delete entities, under the lowest limit of unarchived bytes.
+pub fn run_deletion_seed(seed: u64) -> Report {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    let mut settings = Settings { has_deletions: true, ..Settings::generate_with_runtime(&mut random) };
+    settings.log.max_unarchived_mib = 1;
+    run_random_faults(seed, settings, random)
+}
+
 fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -> Report {
     run_scenario(seed, settings, async |world| {
         // The faults meet the drawn load, which may overload a log. Liveness is checked under a load that cannot.
@@ -80,8 +88,16 @@ fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -
         let manifest_faults =
             world.settings.has_manifest_damage.then(|| tokio::spawn(inject_manifest_damage(world.clone())));
         let upgrade = world.settings.is_upgrading.then(|| tokio::spawn(upgrade_nodes(world.clone())));
+        let deletions =
+            world.settings.has_deletions.then(|| tokio::spawn(run_deletion_clients(world.clone())));
         inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
         runtime_faults.iter().chain(&manifest_faults).chain(&upgrade).for_each(|task| task.abort());
+        if let Some(deletions) = deletions {
+            // The retries go on after the last fault, so that they meet what its recovery has left.
+            world.heal_and_check().await;
+            tokio::time::sleep(Duration::from_secs(2)).await;
+            deletions.abort();
+        }
         *world.traffic.lock() = sustainable_traffic;
         if sustainable_traffic != Some(world.settings.traffic) {
             world.heal_until(world.wait_until_queues_drain()).await;

@@ -31,6 +31,8 @@ pub struct Settings {
     pub is_upgrading: bool,
     /// Whether the random faults include damage to manifests.
     pub has_manifest_damage: bool,
+    /// Whether further clients delete entities and retry keyed requests. It needs `runtime`.
+    pub has_deletions: bool,
     pub traffic: Traffic,
     pub log: LogConfig,
     pub relay: RelayConfig,
@@ -57,6 +59,7 @@ impl Default for Settings {
             eviction_fraction: 0.05,
             is_upgrading: false,
             has_manifest_damage: false,
+            has_deletions: false,
             traffic: Traffic::default(),
             log: LogConfig::default(),
             relay: RelayConfig::default(),
@@ -90,6 +93,7 @@ impl Settings {
             eviction_fraction: choose(random, &[0.0, 0.1, 1.0]),
             is_upgrading: false,
             has_manifest_damage: false,
+            has_deletions: false,
             traffic: Traffic {
                 mean_interval_ms: choose(random, &[8, 20, 20, 100]),
                 large_write_fraction: choose(random, &[0.0, 0.02, 0.2]),

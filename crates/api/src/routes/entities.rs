@@ -10,17 +10,18 @@ use axum::extract::{Request, State};
 use axum::http::{HeaderValue, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Json, RequestExt, Router};
 use percent_encoding::percent_decode_str;
 use pindb_cluster::Route;
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, ProtocolVersion};
 use pindb_runtime::{CallError, ErrorCode, Operation, TimingReport};
+use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::error::{ApiError, ApiResult, OwnerLocation};
-use super::extractors::{Caller, ClientId, EntityTarget, check_path_encoding, parse_choice};
+use super::extractors::{Caller, ClientId, EntityTarget, QueryParameters, check_path_encoding, parse_choice};
 use super::owner_routes::forward_to_owner;
 use super::request_body::RequestBody;
 use crate::Scope;
@@ -39,6 +40,7 @@ pub(super) fn create_routes(node: &Arc<Node>) -> Router<Arc<Node>> {
         .route("/v1/entities/{class}/{name}/query", post(execute_query).route_layer(forward_query))
         .route("/v1/entities/{class}/{name}/location", get(get_location))
         .route("/v1/entities/{class}/{name}/migrate", post(migrate_entity))
+        .route("/v1/entities/{class}/{name}/results", delete(erase_results))
         .route("/v1/entities/{class}/{name}", get(inspect_entity).delete(delete_entity))
 }
 
@@ -135,9 +137,35 @@ async fn migrate_entity(State(node): State<Arc<Node>>, target: EntityTarget) -> 
     respond_with_operation(&node, &target, Operation::Migrate, "result").await
 }
 
-async fn delete_entity(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {
+#[derive(Deserialize)]
+struct DeletionParameters {
+    #[serde(default)]
+    force: bool,
+}
+
+/// An owner of an earlier protocol version could not decode `operation`.
+fn require_protocol_4(node: &Node, operation: Operation) -> ApiResult<Operation> {
+    if node.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4 {
+        return Ok(operation);
+    }
+    Err(ApiError::new(ErrorCode::BadRequest, "this operation needs every node of the cluster to be upgraded"))
+}
+
+async fn delete_entity(
+    State(node): State<Arc<Node>>,
+    target: EntityTarget,
+    QueryParameters(DeletionParameters { force }): QueryParameters<DeletionParameters>,
+) -> ApiResult<Response> {
     target.permissions.require_scope(Scope::Sql)?;
-    respond_with_operation(&node, &target, Operation::Delete, "result").await
+    let operation =
+        if force { require_protocol_4(&node, Operation::DeleteDamaged)? } else { Operation::Delete };
+    respond_with_operation(&node, &target, operation, "result").await
+}
+
+async fn erase_results(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {
+    target.permissions.require_scope(Scope::Sql)?;
+    respond_with_operation(&node, &target, require_protocol_4(&node, Operation::EraseResults)?, "result")
+        .await
 }
 
 async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Json<Value>> {
@@ -177,14 +205,24 @@ pub(super) async fn execute_operation(
     let owner_timings = report.map(|report| report.compute_timings(end_time));
     let timings = RequestTimings { total_duration: end_time - start_time, owner_timings };
     REQUEST_DURATION.record(timings.total_duration);
-    (result.map_err(|error| attach_owner(node, &target.key, target.include_earlier_requests(error))), timings)
+    (
+        result.map_err(|error| add_error_details(node, &target.key, target.include_earlier_requests(error))),
+        timings,
+    )
+}
+
+/// Adds cluster time to the refusal of an idempotency key's time, and otherwise is [`attach_owner`].
+fn add_error_details(node: &Node, key: &EntityKey, error: CallError) -> ApiError {
+    let is_time_refused = matches!(error.code, ErrorCode::KeyExpired | ErrorCode::ClockSkew);
+    let cluster_time_ms = is_time_refused.then(|| node.context.environment.get_wall_time_ms());
+    ApiError { cluster_time_ms, ..attach_owner(node, key, error) }
 }
 
 /// Names the owner in a `not_owner` error.
 pub(super) fn attach_owner(node: &Node, key: &EntityKey, error: CallError) -> ApiError {
     let route = (error.code == ErrorCode::NotOwner).then(|| node.cluster.get_route(key));
     let Some(Route::Remote { node_id, url, .. }) = route else { return error.into() };
-    ApiError { error, owner: Some(OwnerLocation { owner: node_id, url }) }
+    ApiError { owner: Some(OwnerLocation { owner: node_id, url }), ..error.into() }
 }
 
 async fn respond_with_operation(

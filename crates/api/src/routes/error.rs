@@ -18,6 +18,8 @@ pub(crate) struct ApiError {
     pub error: CallError,
     /// Present in a 421 response.
     pub owner: Option<OwnerLocation>,
+    /// Present if the time in an idempotency key was refused, so that a client can correct its next key.
+    pub cluster_time_ms: Option<u64>,
 }
 
 #[derive(Serialize)]
@@ -35,7 +37,7 @@ impl ApiError {
 
 impl From<CallError> for ApiError {
     fn from(error: CallError) -> Self {
-        Self { error, owner: None }
+        Self { error, owner: None, cluster_time_ms: None }
     }
 }
 
@@ -56,6 +58,8 @@ impl IntoResponse for ApiError {
             retry_after_ms: Option<u64>,
             #[serde(skip_serializing_if = "Option::is_none")]
             exception: Option<RawJson>,
+            #[serde(skip_serializing_if = "Option::is_none")]
+            cluster_time_ms: Option<u64>,
             #[serde(flatten)]
             owner: Option<OwnerLocation>,
         }
@@ -74,7 +78,16 @@ impl IntoResponse for ApiError {
             StatusCode::from_u16(code.get_http_status()).expect("each error code has a valid status");
         let reason = self.error.is_damage().then_some("damaged_data");
         let body = Body {
-            error: Fields { code, message, outcome, reason, retry_after_ms, exception, owner: self.owner },
+            error: Fields {
+                code,
+                message,
+                outcome,
+                reason,
+                retry_after_ms,
+                exception,
+                cluster_time_ms: self.cluster_time_ms,
+                owner: self.owner,
+            },
         };
         let mut response = (status, Json(body)).into_response();
         if retry_after_ms.is_some() || status == StatusCode::TOO_MANY_REQUESTS {

@@ -154,13 +154,13 @@ impl EntityTarget {
     }
 
     /// An earlier request with the key may have committed. An owner that was unreachable or too late has not looked it up,
-    /// and one without a quorum may have a stale database.
+    /// and one without a quorum may have a stale database. An expired key cannot be looked up.
     pub fn include_earlier_requests(&self, error: CallError) -> CallError {
-        use ErrorCode::{DeadlineExceeded, NoOwner, NoQuorum, Unavailable};
+        use ErrorCode::{DeadlineExceeded, KeyExpired, NoOwner, NoQuorum, Unavailable};
         let has_key = self.idempotency_key.is_some() && !self.is_read_only;
         if has_key
             && self.is_outcome_per_key
-            && matches!(error.code, NoOwner | NoQuorum | Unavailable | DeadlineExceeded)
+            && matches!(error.code, NoOwner | NoQuorum | Unavailable | DeadlineExceeded | KeyExpired)
         {
             return CallError { outcome: Outcome::Unknown, ..error };
         }

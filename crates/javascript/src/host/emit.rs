@@ -1,17 +1,15 @@
 //! `ctx.emit()`.
 
-use rquickjs::{Ctx, Result};
+use rquickjs::Result;
 
 use super::HostObject;
-use super::entity::use_turn;
 use super::json::format_json;
 use super::scope::with_raw_turn;
 use super::writes::count_writes;
 use crate::raw::{Call, OwnedValue, RawResult};
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
-    host.define_native(c"createEmitEvent", create_emit_event)?;
-    host.define("canEmitEvents", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.can_emit_events()))
+    host.define_native(c"createEmitEvent", create_emit_event)
 }
 
 fn create_emit_event<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {

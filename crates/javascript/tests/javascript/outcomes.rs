@@ -47,7 +47,7 @@ async fn a_first_commit_that_changes_no_row_stores_the_keys_of_the_deleted_entit
     let key = EntityKey::new("Test", "a").unwrap();
     host.execute_json(Request::new(key, Operation::Delete)).await.unwrap();
     host.run_sql("Test", "a", "DELETE FROM log").await.unwrap();
-    assert_eq!(call_with_key(&host, "run").await.unwrap_err().code, ErrorCode::CallInterrupted);
+    assert_eq!(call_with_key(&host, "run").await.unwrap_err().code, ErrorCode::ResultErased);
 }
 
 #[tokio::test]
@@ -185,4 +185,18 @@ async fn success_whose_response_passes_its_deadline_is_not_reported_as_not_appli
     call_method(&host, "a", "flush").await.unwrap();
     assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([0, 1]));
     assert_eq!(result.unwrap_err().outcome, Outcome::Unknown);
+}
+
+#[tokio::test]
+async fn erase_results_commits_and_rolls_back_with_its_transaction() {
+    let host = start_class(
+        "run() { this.append('ada@example.com'); return 'ada@example.com'; }
+         forget(shouldFail) { this.ctx.eraseResults(); if (shouldFail) throw new Error('failure'); }",
+    );
+    let expected = call_with_key(&host, "run").await.unwrap();
+    host.call_method("Test", "a", "forget", json!([true])).await.unwrap_err();
+    assert_eq!(call_with_key(&host, "run").await.unwrap(), expected);
+    host.call_method("Test", "a", "forget", json!([false])).await.unwrap();
+    assert_eq!(call_with_key(&host, "run").await.unwrap_err().code, ErrorCode::ResultErased);
+    assert_eq!(host.run_sql("Test", "a", "SELECT count(*) FROM log").await.unwrap(), json!([[1]]));
 }

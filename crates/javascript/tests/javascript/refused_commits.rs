@@ -152,7 +152,9 @@ async fn oversized_result_is_an_exception() {
             let expected = Some((TooLarge, outcome));
             assert_eq!((get_failure(&result), read_log(&host).await), (expected, log), "{kind:?}: {write}");
             let retry = host.execute_json(create_keyed_request("run")).await;
-            assert_eq!(retry.unwrap_err().message, result.unwrap_err().message, "{kind:?}: {write}");
+            let [retry, first] =
+                [retry, result].map(|result| result.map_err(|error| (error.code, error.message)));
+            assert_eq!(retry, first, "{kind:?}: {write}");
         }
     }
 }

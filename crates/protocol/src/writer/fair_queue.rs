@@ -12,7 +12,8 @@ const ENTRY_HEADER_BYTES: usize = 128;
 const MIN_BULK_RECORD_BYTES: usize = 512 << 10;
 const MAX_STARTED_BULK_RECORDS: usize = 8;
 
-/// Exists while its entity has unarchived bytes.
+/// Exists while its entity has unarchived bytes. It also holds the records of the entity's key store, so that a recovery
+/// yields a prefix of the appends to the two.
 #[derive(Clone, Debug)]
 struct Account<T> {
     key: EntityKey,
@@ -103,11 +104,11 @@ impl<T> FairQueue<T> {
     }
 
     pub fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
-        self.account_indexes.get(key).map_or(0, |&index| self.accounts[index].unconfirmed_bytes)
+        self.find_account_index(key).map_or(0, |index| self.accounts[index].unconfirmed_bytes)
     }
 
     pub fn get_unarchived_bytes(&self, key: &EntityKey) -> ByteCounts {
-        self.account_indexes.get(key).map(|&index| self.accounts[index].unarchived_bytes).unwrap_or_default()
+        self.find_account_index(key).map(|index| self.accounts[index].unarchived_bytes).unwrap_or_default()
     }
 
     /// Estimates the queued bytes that would be sent before the last fragment of `record`.
@@ -176,10 +177,18 @@ impl<T> FairQueue<T> {
         }
     }
 
+    fn find_account_index(&self, key: &EntityKey) -> Option<usize> {
+        match key.is_key_store() {
+            true => self.account_indexes.get(&key.to_entity()).copied(),
+            false => self.account_indexes.get(key).copied(),
+        }
+    }
+
     fn open_account(&mut self, key: &EntityKey) -> usize {
-        if let Some(&index) = self.account_indexes.get(key) {
+        if let Some(index) = self.find_account_index(key) {
             return index;
         }
+        let key = key.to_entity();
         let account = Account {
             key: key.clone(),
             records: VecDeque::new(),
@@ -193,7 +202,7 @@ impl<T> FairQueue<T> {
             Some(free_account) => *free_account = account,
             None => self.accounts.push(account),
         }
-        self.account_indexes.insert(key.clone(), index);
+        self.account_indexes.insert(key, index);
         index
     }
 

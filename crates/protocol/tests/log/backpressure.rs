@@ -214,3 +214,18 @@ fn a_slow_log_refuses_a_burst_that_precedes_its_first_confirmation() {
     let is_confirmed = harness.appends.iter().all(|append| append.outcome.is_some());
     assert!(is_confirmed, "admitted commits are unconfirmed after 120 s");
 }
+
+#[test]
+fn an_entity_and_its_key_store_are_confirmed_in_the_order_of_their_appends() {
+    for key_store_index in 0..2 {
+        let mut harness = Harness::start(5);
+        let mut records = [create_record("a", 1, 4 << 20), create_record("a", 2, 100)];
+        records[key_store_index].key = records[key_store_index].key.to_key_store();
+        for record in records.into_iter().chain([create_record("b", 1, 100)]) {
+            harness.try_append_record(record, ms(0)).unwrap();
+        }
+        harness.run_for(ms(5000));
+        let [large, small, other] = [0, 1, 2].map(|index| harness.appends[index].outcome.unwrap().0);
+        assert!(other < large && large <= small, "{other:?}, {large:?}, {small:?}");
+    }
+}

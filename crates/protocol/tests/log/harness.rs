@@ -143,8 +143,15 @@ impl Harness {
         name: &str,
         byte_count: usize,
     ) -> Result<usize, AppendRefusal> {
+        self.try_append_record(create_record(name, self.appends.len() as u64 + 1, byte_count), queue_time)
+    }
+
+    pub fn try_append_record(
+        &mut self,
+        record: LogRecord,
+        queue_time: Duration,
+    ) -> Result<usize, AppendRefusal> {
         let index = self.appends.len();
-        let record = create_record(name, index as u64 + 1, byte_count);
         self.writer.try_append(self.now, record.clone(), queue_time, Token::Append(index))?;
         self.appends.push(Append { record, start_time: self.now, outcome: None });
         Ok(index)

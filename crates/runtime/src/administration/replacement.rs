@@ -10,9 +10,9 @@ use pindb_storage::{Database, Session, Snapshot, StorageError};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::ImportOptions;
+use super::{BACKLOG_RETRY_DELAY, ImportOptions};
 use crate::gate::Output;
-use crate::idempotency::{Progress, copy_keys};
+use crate::idempotency::{Progress, copy_keys, is_unreadable_data};
 use crate::job::Job;
 use crate::panic_guard::abort_on_panic;
 use crate::responder::Responder;
@@ -22,8 +22,6 @@ use crate::store::{Store, StoredEntity};
 use crate::{CallError, ErrorCode, Fingerprint};
 
 const MAX_UNCONFIRMED_COMMITS: usize = 4;
-/// The delay that the log suggests is meant for many clients. One segment upload usually frees space much sooner.
-const MAX_BACKLOG_DELAY_MS: u64 = 50;
 /// Several times the default `log.segment_interval_ms`, after which a commit is archived.
 const FULL_CACHE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a replacement waits for the archive without progress. A slow object store can take minutes for a segment.
@@ -53,13 +51,17 @@ impl Replacement {
             Err(error @ StorageError::CacheFull) if self.progress_time.elapsed() < FULL_CACHE_TIMEOUT => {
                 stored.start_page_release(slot);
                 let error = CallError::not_applied(ErrorCode::ArchiveBacklog, error.to_string());
-                return Err(CallError { retry_after_ms: Some(MAX_BACKLOG_DELAY_MS), ..error });
+                return Err(error.with_retry_after_ms(BACKLOG_RETRY_DELAY.as_millis() as u64));
             }
             result => result?.expect("a replacement ends with its last commit"),
         };
         let is_last = self.session.is_last_replacement_commit();
         if is_last {
             self.responder.claim()?;
+        }
+        if is_last && self.summary["previous_exists"] == true {
+            // The key store's commits come first in the log, so no failover keeps the replacement without them.
+            erase_key_store_results(slot).inspect_err(|_| self.session.discard())?;
         }
         let (alarm_time_ms, own_alarm) = if is_last {
             (self.final_alarm_time_ms, self.final_own_alarm)
@@ -83,24 +85,16 @@ fn create_summary(previous: &StoredEntity, size_bytes: u64) -> Value {
     })
 }
 
-/// Adds the idempotency keys of `stored` to `source`.
-fn transfer_keys(
-    slot: &Arc<Slot>,
-    stored: &StoredEntity,
-    source: &mut StoredEntity,
-) -> Result<(), CallError> {
-    let class = slot.get_host().find_class(slot.key.class())?;
-    match copy_keys(stored, &mut Store::open(slot, source, &class, Duration::MAX, None)?) {
-        // A replacement must also repair a damaged database.
-        Err(error)
-            if stored.database.is_damaged()
-                || matches!(error.code, ErrorCode::Internal | ErrorCode::SqlError) =>
-        {
-            tracing::warn!(entity = %slot.key, %error, "cannot keep the idempotency keys of the replaced database");
-            Ok(())
+/// A replacement must also repair a damaged key store, so it deletes one whose results cannot be erased.
+fn erase_key_store_results(slot: &Arc<Slot>) -> Result<(), CallError> {
+    let mut keys = slot.keys.lock();
+    keys.erase_all_key_store_results(slot).or_else(|error| {
+        if !is_unreadable_data(&error) {
+            return Err(error);
         }
-        result => result,
-    }
+        keys.discard_keys(slot, 0);
+        keys.erase_all_key_store_results(slot)
+    })
 }
 
 /// Captures `source`, with the replacement's own result in it if the request has an idempotency key.
@@ -141,7 +135,8 @@ fn open_replacement(
     // An upload's size has been checked, and a past commit stays restorable, however many keys are added to either.
     source.remove_size_limit();
     let mut source = StoredEntity::new(source, Default::default());
-    transfer_keys(slot, stored, &mut source)?;
+    let class = slot.get_host().find_class(slot.key.class())?;
+    copy_keys(stored, &mut Store::open(slot, &mut source, &class, Duration::MAX, None)?)?;
     let snapshot = create_source_snapshot(slot, source.database, stored, options.fingerprint)?;
     let summary = create_summary(stored, snapshot.get_size_bytes());
     let session = slot.get_host().storage.open(&stored.database)?;
@@ -216,12 +211,8 @@ impl EntityState {
         let backlog_timeout = if has_waiting_request { CONTENDED_BACKLOG_TIMEOUT } else { BACKLOG_TIMEOUT };
         match result {
             Ok(true) => {
-                let stored = self.get_stored();
-                (stored.unstored_results, stored.may_have_pending_erasure) = (None, true);
+                slot.keys.lock().finish_replacement();
                 self.disconnect_from_old_database(slot);
-                if replacement.summary["previous_exists"] == true {
-                    slot.start_key_store_erasure(sequence);
-                }
                 let response = self.create_json_response(&replacement.summary);
                 return slot.send_output(
                     sequence,
@@ -238,7 +229,7 @@ impl EntityState {
                 if replacement.progress_time.elapsed() < backlog_timeout =>
             {
                 drop(slot.enqueue_at(
-                    Instant::now() + Duration::from_millis(delay_ms.min(MAX_BACKLOG_DELAY_MS)),
+                    Instant::now() + Duration::from_millis(delay_ms).min(BACKLOG_RETRY_DELAY),
                     Job::ContinueReplacement,
                 ));
             }

@@ -54,9 +54,9 @@ fn remove_pages_beside_file(slot: &Arc<Slot>, stored: &mut StoredEntity) -> Resu
 pub(crate) fn spawn_page_cleanup(slot: &Arc<Slot>) {
     let cleaned_slot = slot.clone();
     slot.partition.tasks.spawn(async move {
-        let cleanup = cleaned_slot.submit_action(None, ReadPolicy::default(), |state, slot, responder| {
+        let cleanup = cleaned_slot.submit_action(None, ReadPolicy::default(), |state, slot, _responder| {
             match state.get_stored().read_existence(slot) {
-                Ok(false) => state.handle_delete(slot, responder),
+                Ok(false) => _ = state.delete_staged_pages(slot),
                 Ok(true) => _ = remove_pages_beside_file(slot, state.get_stored()),
                 Err(_) => {}
             }

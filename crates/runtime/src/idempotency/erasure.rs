@@ -1,4 +1,5 @@
-//! Erases the stored results and error messages, which can quote deleted rows, after `deleteAll()`.
+//! Erases the stored results and error messages, which can quote deleted rows, in the transaction of `deleteAll()` or
+//! `eraseResults()`.
 //!
 //! The keys stay, so that no retry is applied twice. The result `null` holds no data, and stays too. A busy entity has
 //! more results than one commit can rewrite, so the older ones get commits of their own. Until the last of those, a
@@ -7,14 +8,16 @@
 use pindb_storage::Session;
 use rusqlite::OptionalExtension;
 
-use super::{ERASED, Fingerprint, Progress};
+use super::row::ERASED;
+use super::table::{self, Cursor};
+use super::{Fingerprint, Progress};
 use crate::CallError;
 use crate::store::Store;
 
 /// A rewritten row takes about 75 bytes of page deltas.
 const MAX_ROWS_PER_COMMIT: i64 = if cfg!(test) { 10 } else { 200_000 };
 
-pub(super) const PENDING_ERASURE: Fingerprint = Fingerprint::from_hashes(1, 0);
+const PENDING_ERASURE: Fingerprint = Fingerprint::PENDING_ERASURE;
 
 /// Erases the newest results before `end_id`. Returns the lowest erased id if older results may remain.
 fn erase_results(session: &Session, end_id: i64) -> rusqlite::Result<Option<i64>> {
@@ -31,8 +34,8 @@ fn erase_results(session: &Session, end_id: i64) -> rusqlite::Result<Option<i64>
 
 /// Erases the newest results in the open transaction, and leaves any others to [`finish_erasure`].
 pub(crate) fn begin_erasure(store: &mut Store<'_>) -> Result<(), CallError> {
-    if erase_results(&store.session, i64::MAX)?.is_some() {
-        store.stored.may_have_pending_erasure = true;
+    if erase_results(store.begin()?, i64::MAX)?.is_some() {
+        store.slot.keys.lock().is_erasure_finished = false;
         PENDING_ERASURE.delete_row(store)?;
         PENDING_ERASURE.insert_row(store, Progress::Started)?;
     }
@@ -41,8 +44,8 @@ pub(crate) fn begin_erasure(store: &mut Store<'_>) -> Result<(), CallError> {
 }
 
 pub(super) fn is_erasure_pending(store: &mut Store<'_>, row_id: i64) -> Result<bool, CallError> {
-    Ok(store.stored.may_have_pending_erasure
-        && PENDING_ERASURE.find_row_id(store)?.is_some_and(|end_id| row_id < end_id))
+    let may_be_pending = store.slot.keys.lock().may_have_pending_erasure();
+    Ok(may_be_pending && PENDING_ERASURE.find_row_id(store)?.is_some_and(|end_id| row_id < end_id))
 }
 
 /// Commits the rest of an erasure that this or an earlier owner has begun. No transaction may be open.
@@ -56,8 +59,18 @@ pub(crate) fn finish_erasure(store: &mut Store<'_>) -> Result<(), CallError> {
         store.commit(|| Ok(()))?;
     }
     store.roll_back();
-    store.stored.may_have_pending_erasure = false;
+    store.slot.keys.lock().is_erasure_finished = true;
     Ok(())
+}
+
+/// Commits one step of an operator's erasure, and returns a cursor if more results remain. No transaction may be open.
+pub(crate) fn erase_database_results(
+    store: &mut Store<'_>,
+    cursor: Cursor,
+) -> Result<Option<Cursor>, CallError> {
+    let next_cursor =
+        table::erase_results(store.begin()?, cursor).map_err(|error| store.abort(error.into()))?;
+    store.commit(|| Ok(())).map(|()| next_cursor)
 }
 
 #[cfg(test)]
@@ -78,7 +91,7 @@ mod tests {
             let mut request = create_call_request("Test", "a", "get", &json!([index]));
             request.idempotency_key = Some(index.to_string());
             let result = host.execute_json(request).await.map_err(|error| error.code);
-            assert!(result == Ok(json!(index)) || result == Err(ErrorCode::CallInterrupted));
+            assert!(result == Ok(json!(index)) || result == Err(ErrorCode::ResultErased));
             erased_count += usize::from(result.is_err());
         }
         erased_count

@@ -4,17 +4,21 @@
 //! from one host's own clock, which may have been behind. Rows are in commit order, so a row with an unreliable time
 //! expires together with a later row that has a reliable one.
 
+use pindb_protocol::Sequence;
 use pindb_storage::Session;
 use rusqlite::{OptionalExtension, Result, params_from_iter};
 
 use super::key_index::read_row_id_range;
+use super::row::ResultRow;
+use super::unknown_keys::MAX_KEY_LEAD_MS;
+use super::{Fingerprint, Progress, table};
 use crate::HostConfig;
 use crate::host::Host;
 
 /// The number of oldest rows that one run examines.
 const WINDOW_ROWS: i64 = 128;
 /// How far the cluster time of an earlier owner may be ahead of this host's.
-const CLOCK_MARGIN_SECONDS: i64 = 60;
+pub(super) const CLOCK_MARGIN_SECONDS: i64 = 60;
 
 /// Conditions on a row. The parameters ?1 to ?4 are the result of `compute_limits`.
 macro_rules! row_condition {
@@ -33,9 +37,11 @@ pub(super) fn encode_time(time_ms: u64) -> f64 {
 
 fn compute_limits(config: &HostConfig, now_ms: u64, sequence: i64) -> [i64; 4] {
     let now_seconds = (now_ms / 1000) as i64;
+    // A timed key's lifetime starts at its own time, which can be later than its row's.
+    let end_seconds = now_seconds - (MAX_KEY_LEAD_MS / 1000) as i64;
     [
-        now_seconds.saturating_sub_unsigned(config.idempotency_lifetime_seconds),
-        now_seconds.saturating_sub_unsigned(config.idempotency_min_lifetime_seconds),
+        end_seconds.saturating_sub_unsigned(config.idempotency_lifetime_seconds),
+        end_seconds.saturating_sub_unsigned(config.idempotency_min_lifetime_seconds),
         sequence.saturating_sub_unsigned(config.idempotency_max_commits),
         now_seconds + CLOCK_MARGIN_SECONDS,
     ]
@@ -65,12 +71,19 @@ fn find_expired_row_id(session: &Session, limits: [i64; 4], first_id: i64) -> Re
     Ok(expired_id)
 }
 
+/// Returns whether it has written the row [`Fingerprint::EXPIRY_WATERMARK`].
 pub(super) fn delete_expired_rows(
     session: &Session,
     config: &HostConfig,
     now_ms: u64,
     sequence: i64,
-) -> Result<()> {
+) -> Result<bool> {
+    const FIND_LATEST_EARLY_TIME: &str = concat!(
+        "SELECT max(time) FROM _pindb_results WHERE id < ?5 AND time >= ?1 AND ",
+        row_condition!(is_expired),
+        " AND ",
+        row_condition!(is_reliable)
+    );
     const DELETE: &str = concat!(
         "DELETE FROM _pindb_results WHERE id < ?6 AND iif(",
         row_condition!(is_reliable),
@@ -82,9 +95,16 @@ pub(super) fn delete_expired_rows(
     let first_id: i64 = session
         .prepare_internal("SELECT ifnull((SELECT min(id) FROM _pindb_results), 1)")?
         .query_row([], |row| row.get(0))?;
-    let Some(expired_id) = find_expired_row_id(session, limits, first_id)? else { return Ok(()) };
+    let Some(expired_id) = find_expired_row_id(session, limits, first_id)? else { return Ok(false) };
+    // The removal of a row at the end of its full lifetime needs no record, since the time alone implies it.
+    let early_time_seconds: Option<f64> = (session.prepare_internal(FIND_LATEST_EARLY_TIME)?)
+        .query_row(params_from_iter(limits.into_iter().chain([first_id + WINDOW_ROWS])), |row| row.get(0))?;
     let parameters = limits.into_iter().chain([expired_id, first_id + WINDOW_ROWS]);
-    session.prepare_internal(DELETE)?.execute(params_from_iter(parameters)).map(drop)
+    session.prepare_internal(DELETE)?.execute(params_from_iter(parameters))?;
+    let Some(time_seconds) = early_time_seconds else { return Ok(false) };
+    let time_ms = (time_seconds * 1000.0) as u64;
+    let watermark = ResultRow::new(Fingerprint::EXPIRY_WATERMARK, Progress::Started, Sequence(0), time_ms);
+    table::upsert_row(session, &watermark).map(|()| true)
 }
 
 /// The sequences of a key store's rows are the entity's, which do not rise. So each later row counts as a commit.
@@ -92,5 +112,5 @@ pub(super) fn delete_expired_key_store_rows(session: &Session, host: &Host) -> R
     let row_ids = read_row_id_range(session)?;
     let later_row_count = (row_ids.end() - row_ids.start() - WINDOW_ROWS).max(0) as u64;
     let sequence = if later_row_count > host.config.idempotency_max_commits { i64::MAX } else { 0 };
-    delete_expired_rows(session, &host.config, host.environment.get_wall_time_ms(), sequence)
+    delete_expired_rows(session, &host.config, host.environment.get_wall_time_ms(), sequence).map(drop)
 }

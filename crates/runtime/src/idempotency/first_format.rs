@@ -2,7 +2,8 @@
 
 use pindb_storage::Session;
 
-use super::{ResultRow, create_table};
+use super::create_table;
+use super::row::ResultRow;
 
 pub(crate) fn convert_first_format(session: &Session) -> rusqlite::Result<()> {
     const SELECT: &str = "SELECT sequence, key_hash, key_check, request_hash, time, status, body \

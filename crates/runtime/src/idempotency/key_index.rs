@@ -62,7 +62,7 @@ pub(super) fn read_row_id_range(session: &Session) -> Result<RangeInclusive<i64>
 }
 
 /// What a lookup has found in the bucket that covers one hash.
-pub(crate) struct Bucket {
+pub(super) struct Bucket {
     hash: u32,
     first_hash: u32,
     matching_entries: Vec<Entry>,

@@ -5,37 +5,48 @@ use pindb_protocol::Sequence;
 use pindb_storage::Session;
 use rusqlite::types::Value;
 
-use super::{
-    Bucket, ERASED, FAILED, Fingerprint, Progress, REFUSED_BY_SQLITE, REFUSED_FOR_SIZE, STARTED, SUCCEEDED,
-    expiry,
-};
+use super::key_index::Bucket;
+use super::{Fingerprint, expiry};
+use crate::host::Host;
 use crate::responder::CallResult;
 use crate::{CallError, ErrorCode, Response};
 
-/// The memory of a row without its body.
-pub(super) const ROW_OVERHEAD_BYTES: usize = 128;
+pub(super) const STARTED: u8 = 0;
+const SUCCEEDED: u8 = 1;
+const FAILED: u8 = 2;
+pub(super) const ERASED: u8 = 3;
+const REFUSED_BY_SQLITE: u8 = 4;
+const REFUSED_FOR_SIZE: u8 = 5;
+
+/// What is recorded for a key.
+pub(crate) enum Progress {
+    /// An asynchronous call may have had an effect and has not finished.
+    Started,
+    Succeeded(Bytes),
+    /// The call failed after it may have had an effect.
+    Failed(CallError),
+}
 
 #[derive(Clone, PartialEq)]
-pub(crate) struct ResultRow {
-    pub(super) fingerprint: Fingerprint,
-    pub(super) sequence: i64,
+pub(super) struct ResultRow {
+    pub fingerprint: Fingerprint,
+    pub sequence: i64,
     /// Its type is significant (see [`expiry`]).
     time: Value,
     status: u8,
-    pub(super) body: Bytes,
+    pub body: Bytes,
 }
 
 impl ResultRow {
-    pub(super) fn new(
-        fingerprint: Fingerprint,
-        progress: Progress,
-        sequence: Sequence,
-        time_ms: u64,
-    ) -> Self {
+    pub fn new(fingerprint: Fingerprint, progress: Progress, sequence: Sequence, time_ms: u64) -> Self {
         let (status, body) = match progress {
             Progress::Started => (STARTED, Bytes::new()),
             Progress::Succeeded(body) => (SUCCEEDED, body),
-            Progress::Failed(message) => (FAILED, message.into()),
+            Progress::Failed(CallError { code, message, .. }) => match code {
+                ErrorCode::SqlError => (REFUSED_BY_SQLITE, message.into()),
+                ErrorCode::TooLarge => (REFUSED_FOR_SIZE, message.into()),
+                _ => (FAILED, message.into()),
+            },
         };
         Self {
             fingerprint,
@@ -46,8 +57,8 @@ impl ResultRow {
         }
     }
 
-    /// `row` has the columns `sequence`, `key_hash`, `key_check`, `request_hash`, `time`, `status` and `body`.
-    pub(super) fn decode(row: &rusqlite::Row<'_>) -> rusqlite::Result<Self> {
+    /// `row` starts with the columns `sequence`, `key_hash`, `key_check`, `request_hash`, `time`, `status` and `body`.
+    pub fn decode(row: &rusqlite::Row<'_>) -> rusqlite::Result<Self> {
         let (sequence, key_hash, key_check, request_hash, time, status, body): (
             _,
             i64,
@@ -62,52 +73,33 @@ impl ResultRow {
         Ok(Self { fingerprint, sequence, time, status, body: body.into() })
     }
 
-    pub(super) fn read(session: &Session, row_id: i64) -> rusqlite::Result<Self> {
+    pub fn read(session: &Session, row_id: i64) -> rusqlite::Result<Self> {
         const SELECT: &str = "SELECT sequence, key_hash, key_check, request_hash, time, status, body FROM _pindb_results WHERE id = ?";
         session.prepare_internal(SELECT)?.query_row([row_id], Self::decode)
     }
 
-    pub(super) fn delete(session: &Session, row_id: i64) -> rusqlite::Result<()> {
+    pub fn delete(session: &Session, row_id: i64) -> rusqlite::Result<()> {
         session.prepare_internal("DELETE FROM _pindb_results WHERE id = ?")?.execute([row_id]).map(drop)
     }
 
-    /// The row's memory, which is more than its size in a database.
-    pub(super) fn get_byte_count(&self) -> usize {
-        ROW_OVERHEAD_BYTES + self.body.len()
-    }
-
     /// Returns `None` if the time is not cluster time.
-    pub(super) fn get_time_ms(&self) -> Option<u64> {
+    pub fn get_time_ms(&self) -> Option<u64> {
         if let Value::Real(seconds) = self.time { Some((seconds * 1000.0) as u64) } else { None }
     }
 
-    pub(super) fn without_result(self) -> Self {
-        Self { status: ERASED, body: Bytes::new(), ..self }
-    }
-
-    pub(super) fn to_started_row(&self) -> Self {
-        Self { status: STARTED, body: Bytes::new(), ..self.clone() }
-    }
-
-    pub(super) fn is_started(&self) -> bool {
+    pub fn is_started(&self) -> bool {
         self.status == STARTED
     }
 
-    /// Whether this row has no result to keep, like a flag's, and `current_row` is another version of it.
-    pub(super) fn is_superseded_by(&self, current_row: &Self) -> bool {
-        matches!(self.status, STARTED | ERASED)
-            && (self.fingerprint != current_row.fingerprint || self.time != current_row.time)
-    }
-
     /// The result `null` holds no data, and stays.
-    pub(super) fn erase_result(&mut self) {
+    pub fn erase_result(&mut self) {
         if !matches!(&*self.body, b"" | b"null") {
             (self.status, self.body) = (ERASED, Bytes::new());
         }
     }
 
     /// `bucket` is that of an earlier lookup in the same transaction.
-    pub(super) fn insert_into(&self, session: &Session, bucket: Option<Bucket>) -> rusqlite::Result<()> {
+    pub fn insert_into(&self, session: &Session, bucket: Option<Bucket>) -> rusqlite::Result<()> {
         const INSERT: &str = "INSERT INTO _pindb_results VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)";
         let ([key_hash, key_check], request_hash) =
             (self.fingerprint.split_key_hash(), self.fingerprint.request_hash);
@@ -118,22 +110,23 @@ impl ResultRow {
     }
 
     /// Returns the answer for a retry.
-    pub(super) fn into_result(self) -> CallResult {
+    pub fn into_result(self, host: &Host) -> CallResult {
         let create_error = |code| CallError::unknown(code, String::from_utf8_lossy(&self.body));
-        let message = match self.status {
-            SUCCEEDED => return Ok(Response { body: self.body, sequence: Sequence(self.sequence as u64) }),
-            FAILED => return Err(create_error(ErrorCode::ApplicationError)),
-            REFUSED_BY_SQLITE => return Err(create_error(ErrorCode::SqlError)),
-            REFUSED_FOR_SIZE => return Err(create_error(ErrorCode::TooLarge)),
-            ERASED => {
-                "the first call with this idempotency key has run, and a deletion, an import, a restore or \
-                 deleteAll() has since erased its result; use a new key to call again"
-            }
-            _ => {
+        match self.status {
+            SUCCEEDED => Ok(Response { body: self.body, sequence: Sequence(self.sequence as u64) }),
+            FAILED => Err(create_error(ErrorCode::ApplicationError)),
+            REFUSED_BY_SQLITE => Err(create_error(ErrorCode::SqlError)),
+            REFUSED_FOR_SIZE => Err(create_error(ErrorCode::TooLarge)),
+            ERASED => Err(CallError::unknown(
+                if host.has_key_error_codes() { ErrorCode::ResultErased } else { ErrorCode::CallInterrupted },
+                "the first request with this idempotency key has run, and its result has since been erased; use a \
+                 new key to run the request again",
+            )),
+            _ => Err(CallError::unknown(
+                ErrorCode::CallInterrupted,
                 "the first call with this idempotency key was interrupted, and a part of its work may have taken \
-                 effect; check the entity's state, and use a new key to call again"
-            }
-        };
-        Err(CallError::unknown(ErrorCode::CallInterrupted, message))
+                 effect; check the entity's state, and use a new key to call again",
+            )),
+        }
     }
 }

@@ -1,185 +1,127 @@
 //! Keeps an entity's keys when its database is replaced or deleted, so that no retry is applied a second time. The
-//! results describe the old database, so they are erased.
+//! results describe the old database, so they are left out.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use pindb_protocol::Sequence;
+use pindb_protocol::{Mutation, Sequence};
 use pindb_storage::{Database, Session};
 
-use super::erasure::PENDING_ERASURE;
-use super::key_store::{create_deletion_marker, run_in_transaction};
-use super::lost_keys::LOST_KEYS;
-use super::{ERASED, Progress, ResultRow, UnstoredResults};
-use crate::CallError;
+use super::row::ResultRow;
+use super::table::{self, Cursor, run_in_transaction};
+use super::unknown_keys::MAX_KEY_LEAD_MS;
+use super::{Fingerprint, IdempotencyKeys, Progress};
 use crate::durable::list_call_fingerprints;
 use crate::host::Host;
-use crate::partition::Partition;
 use crate::slot::Slot;
 use crate::store::{Store, StoredEntity};
+use crate::{CallError, ErrorCode};
 
-/// Keeps each transaction of a copy below the size limit of a commit.
-const BYTES_PER_TRANSACTION: usize = 512 << 10;
-
-#[derive(Clone, Copy)]
-pub(super) enum KeyOrder {
-    OldestFirst,
-    NewestFirst,
-}
-
-/// Visits the stored rows until `visit_row` returns false, and returns whether it has visited all.
-pub(super) fn visit_rows(
-    session: &Session,
-    order: KeyOrder,
-    keeps_results: bool,
-    mut visit_row: impl FnMut(ResultRow) -> Result<bool, CallError>,
-) -> Result<bool, CallError> {
-    let result_columns = if keeps_results { "status, body".into() } else { format!("{ERASED}, x''") };
-    let direction = match order {
-        KeyOrder::OldestFirst => "ASC",
-        KeyOrder::NewestFirst => "DESC",
-    };
-    let sql = format!(
-        "SELECT sequence, key_hash, key_check, request_hash, time, {result_columns} FROM _pindb_results ORDER BY id {direction}"
-    );
-    for row in session.prepare_internal(&sql)?.query_map([], ResultRow::decode)? {
-        let row = row?;
-        if row.fingerprint != PENDING_ERASURE && !visit_row(row)? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
-}
-
-/// Visits the keys in `database` until `visit_row` returns false, and returns whether it has visited all. Those of
-/// unfinished durable calls are the newest, and get `sequence`.
-fn visit_keys(
+/// Returns the next unexpired keys of `database`, and a cursor if more may follow. Those of unfinished durable calls are
+/// the last, and get `sequence`.
+fn read_keys(
     host: &Host,
     database: &Database,
     sequence: Sequence,
-    order: KeyOrder,
-    mut visit_row: impl FnMut(ResultRow) -> Result<bool, CallError>,
-) -> Result<bool, CallError> {
-    let visit_all = |session: &Session| {
-        let now_ms = host.environment.get_wall_time_ms();
-        let mut durable_rows = (list_call_fingerprints(session)?.into_iter())
-            .map(|fingerprint| ResultRow::new(fingerprint, Progress::Started, sequence, now_ms));
-        if let KeyOrder::NewestFirst = order {
-            durable_rows.try_for_each(|row| visit_row(row).map(drop))?;
+    cursor: Cursor,
+) -> Result<(Vec<ResultRow>, Option<Cursor>), CallError> {
+    let read_step = |session: &Session| {
+        let (mut rows, next_cursor) = table::read_rows(session, cursor, false)?;
+        rows.retain(|row| {
+            row.get_time_ms()
+                .is_none_or(|time_ms| host.is_within_key_lifetime(time_ms + MAX_KEY_LEAD_MS + 1000))
+        });
+        if next_cursor.is_none() {
+            let now_ms = host.environment.get_wall_time_ms();
+            let create_row = |fingerprint| ResultRow::new(fingerprint, Progress::Started, sequence, now_ms);
+            rows.extend(list_call_fingerprints(session)?.into_iter().map(create_row));
         }
-        let is_complete = visit_rows(session, order, false, &mut visit_row)?;
-        durable_rows.try_for_each(|row| visit_row(row).map(drop))?;
-        Ok(is_complete)
+        Ok((rows, next_cursor))
     };
-    Ok(run_in_transaction(host, database, visit_all)?.1)
+    Ok(run_in_transaction(host, database, read_step)?.1)
 }
 
-/// Adds the keys of `old` that the replacement in `store` lacks, and the current value of each flag. The key of a
-/// durable call that the replacement resumes is left out, because that call has yet to store its result.
+/// Adds the keys of `old` that the replacement in `store` lacks. The key of a durable call that the replacement resumes is
+/// left out, because that call has yet to store its result.
+///
+/// A replacement is how an operator repairs damage. So it succeeds without the keys that cannot be read, and ends the
+/// refusal of all unknown keys. Timed keys from before the loss are still refused.
 pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(), CallError> {
-    let (slot, mut uncommitted_bytes) = (store.slot, 0_usize);
-    let host = slot.get_host();
-    let resumed_key_hashes: BTreeSet<_> =
+    let (slot, host) = (store.slot, store.slot.get_host());
+    let mut excluded_hashes: BTreeSet<_> =
         list_call_fingerprints(store.begin()?)?.iter().map(|fingerprint| fingerprint.key_hash).collect();
-    // An import or a restore is how an operator repairs a damaged entity, so it ends the refusal of unknown keys.
-    LOST_KEYS.delete_row(store)?;
-    store.commit_without_log()?;
-    let mut copy_row = |row: ResultRow| {
-        if uncommitted_bytes + row.get_byte_count() > BYTES_PER_TRANSACTION {
-            store.commit_without_log()?;
-            uncommitted_bytes = 0;
+    excluded_hashes.insert(Fingerprint::LOST_KEYS.key_hash);
+    Fingerprint::LOST_KEYS.delete_row(store)?;
+    let mut commit_rows = |rows: Vec<ResultRow>| {
+        let session = store.begin()?;
+        for row in rows.iter().filter(|row| !excluded_hashes.contains(&row.fingerprint.key_hash)) {
+            // A restored state keeps its own results.
+            table::merge_row(session, row, |own| {
+                own.body.is_empty() && own.get_time_ms() < row.get_time_ms()
+            })?;
         }
-        if row.fingerprint == LOST_KEYS || resumed_key_hashes.contains(&row.fingerprint.key_hash) {
-            return Ok(());
-        }
-        if let Some(row_id) = row.fingerprint.find_row_id(store)? {
-            if !ResultRow::read(&store.session, row_id)?.is_superseded_by(&row) {
-                return Ok(());
-            }
-            ResultRow::delete(&store.session, row_id)?;
-            if let Some(bucket) = store.transaction.key_bucket.take() {
-                bucket.remove_row_id(&store.session, row_id)?;
-            }
-        }
-        uncommitted_bytes += row.get_byte_count();
-        Ok(row.insert_into(&store.session, store.transaction.key_bucket.take())?)
+        store.commit_without_log()
     };
-    if old.read_existence(slot)? {
-        let visit_row = |row| copy_row(row).map(|()| true);
-        visit_keys(host, &old.database, old.metadata.sequence, KeyOrder::OldestFirst, visit_row)?;
-    } else {
-        old.unstored_results
-            .iter()
-            .flat_map(|results| results.list_rows())
-            .cloned()
-            .try_for_each(&mut copy_row)?;
-        slot.visit_merged_rows(|row| match row.fingerprint.find_unstored_row(old) {
-            Some(_) => Ok(()),
-            None => copy_row(row),
-        })?;
+    let mut copy_old_keys = || {
+        if !old.read_existence(slot)? {
+            return commit_rows(slot.keys.lock().read_merged_rows(slot)?);
+        }
+        let mut next_cursor = Some(Cursor::default());
+        while let Some(cursor) = next_cursor {
+            let rows;
+            (rows, next_cursor) = read_keys(host, &old.database, old.metadata.sequence, cursor)?;
+            commit_rows(rows)?;
+        }
+        Ok(())
+    };
+    let mut rows = slot.keys.lock().list_loss_rows();
+    match copy_old_keys() {
+        Err(error) if old.database.is_damaged() || is_unreadable_data(&error) => {
+            tracing::warn!(entity = %slot.key, %error, "cannot keep the idempotency keys of the replaced database");
+            let store_time_ms =
+                slot.keys.lock().get_key_store_metadata().map_or(0, |store| store.commit_time_ms);
+            let time_ms = old.metadata.commit_time_ms.max(store_time_ms);
+            rows.push(ResultRow::new(Fingerprint::EXPIRY_WATERMARK, Progress::Started, Sequence(0), time_ms));
+        }
+        result => result?,
     }
-    store.commit_without_log()
+    commit_rows(rows)
 }
 
-impl StoredEntity {
-    /// Keeps the newest keys of `deleted_database` in memory until this entity's first commit. An error leaves those
-    /// that were read before it. Returns whether [`Self::store_deleted_keys`] must follow, because there are further
-    /// keys, or because the entity's history can end before they expire.
-    pub fn keep_deleted_keys(&mut self, slot: &Slot, deleted_database: &Database) -> Result<bool, CallError> {
-        let (host, mut rows) = (slot.get_host(), Vec::new());
-        let result =
-            visit_keys(host, deleted_database, self.metadata.sequence, KeyOrder::NewestFirst, |row| {
-                rows.push(row.without_result());
-                Ok(rows.len() < UnstoredResults::MAX_ROW_COUNT)
-            });
-        rows.reverse();
-        self.keep_rows(host, rows, UnstoredResults::insert_deleted_row);
-        Ok(!result? || slot.partition.has_short_history())
-    }
+/// Whether a repetition of the read that has failed with `error` would fail too.
+pub(crate) fn is_unreadable_data(error: &CallError) -> bool {
+    matches!(error.code, ErrorCode::Internal | ErrorCode::SqlError)
+}
 
-    /// Commits all keys of `deleted_database` to the key store. The deletion must be confirmed. After a failure, the
-    /// entity's next activation reads them from its history.
-    pub fn store_deleted_keys(&self, slot: &Arc<Slot>, deleted_database: &Database) {
-        let (host, sequence, mut rows) = (slot.get_host(), self.metadata.sequence, Vec::new());
-        if !host.can_write_key_stores() {
-            return;
-        }
-        let store_row = |row: ResultRow| {
-            if rows.len() * row.get_byte_count() >= BYTES_PER_TRANSACTION {
-                slot.write_key_store(&std::mem::take(&mut rows))?;
-            }
-            rows.push(row.without_result());
-            Ok(true)
-        };
-        let result = visit_keys(host, deleted_database, sequence, KeyOrder::OldestFirst, store_row);
-        let now_ms = host.environment.get_wall_time_ms();
-        rows.push(ResultRow::new(create_deletion_marker(sequence), Progress::Started, sequence, now_ms));
-        if let Err(error) = result.and_then(|_| slot.write_key_store(&rows)) {
-            tracing::warn!(entity = %slot.key, %error, "cannot store the idempotency keys of the deleted database");
-        }
-    }
-
-    pub fn keep_results(&mut self, host: &Host, rows: Vec<ResultRow>) {
-        self.keep_rows(host, rows, UnstoredResults::insert_row);
-    }
-
-    pub(super) fn keep_rows(
+impl IdempotencyKeys {
+    /// Commits the next keys of `database` to the key store, and returns a cursor if more may follow. The database is
+    /// deleted by the commit with `deletion_sequence`.
+    pub fn store_deleted_keys(
         &mut self,
-        host: &Host,
-        rows: Vec<ResultRow>,
-        insert_row: fn(&mut UnstoredResults, ResultRow),
-    ) {
-        if !rows.is_empty() {
-            let results = self.unstored_results.get_or_insert_default();
-            results.update_time_ms = host.environment.get_wall_time_ms();
-            rows.into_iter().for_each(|row| insert_row(results, row));
+        slot: &Arc<Slot>,
+        database: &Database,
+        deletion_sequence: Sequence,
+        cursor: Cursor,
+    ) -> Result<Option<Cursor>, CallError> {
+        let (mut rows, next_cursor) = read_keys(slot.get_host(), database, deletion_sequence, cursor)?;
+        rows.retain(|_| !Mutation::ForgetDeletedKeys.is_active());
+        if next_cursor.is_none() {
+            rows.push(create_marker_row(slot.get_host(), deletion_sequence));
         }
+        self.write_key_store(slot, &rows).map(|()| next_cursor)
+    }
+
+    /// Commits to the key store that it lacks no readable key of a database that is deleted up to `deletion_sequence`.
+    pub fn store_deletion_marker(
+        &mut self,
+        slot: &Arc<Slot>,
+        deletion_sequence: Sequence,
+    ) -> Result<(), CallError> {
+        self.write_key_store(slot, &[create_marker_row(slot.get_host(), deletion_sequence)])
     }
 }
 
-impl Partition {
-    /// Whether a deleted database can leave the archive before its idempotency keys expire.
-    pub fn has_short_history(&self) -> bool {
-        self.owned.source.get_retention().as_secs() < self.host.config.idempotency_lifetime_seconds
-    }
+fn create_marker_row(host: &Host, deletion_sequence: Sequence) -> ResultRow {
+    let fingerprint = Fingerprint::create_deletion_marker(deletion_sequence);
+    ResultRow::new(fingerprint, Progress::Started, deletion_sequence, host.environment.get_wall_time_ms())
 }

@@ -82,8 +82,7 @@ pub(crate) fn run_batch(
 ) -> CallResult {
     let idempotency_key = idempotency_key.filter(|_| !read_only);
     let batch = JsonBatch::parse(body, idempotency_key.is_some())?;
-    let fingerprint =
-        idempotency_key.map(|key| Fingerprint::new(store.slot.get_host(), key, "\0sql", body, batch.hash));
+    let fingerprint = idempotency_key.map(|key| Fingerprint::new(key, "\0sql", body, batch.hash));
     if let Some(fingerprint) = fingerprint
         && let Some(result) = fingerprint.find_result(store)?
     {
@@ -130,7 +129,7 @@ pub(crate) fn run_batch(
         Some(fingerprint) => {
             // A retry gets the kept result, so the loss of this response must not become `not_applied`.
             responder.claim()?;
-            fingerprint.keep_unstored_result(store, &body);
+            fingerprint.insert_read_result(store, &body);
         }
         None => {}
     }

@@ -78,12 +78,6 @@ impl MemoryLog {
         assert!(self.complete_first(&mut self.state.lock()), "nothing awaits confirmation");
     }
 
-    /// Confirms the newest record of a paused log, which must be the only unconfirmed one of its key.
-    pub fn confirm_last(&self) {
-        self.state.lock().unconfirmed.rotate_right(1);
-        self.confirm_next();
-    }
-
     pub fn set_lease_expired(&self, is_expired: bool) {
         self.state.lock().is_lease_expired = is_expired;
     }

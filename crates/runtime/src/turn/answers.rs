@@ -8,7 +8,7 @@ use super::outcome::{CallEffect, CallEnd, KeyRecord};
 use super::{ActiveTurn, claim_call};
 use crate::durable::create_suspension_error;
 use crate::gate::Output;
-use crate::idempotency::{Fingerprint, Progress, UnstoredResults};
+use crate::idempotency::{Fingerprint, Progress};
 use crate::instance::{CallKind, PendingCall};
 use crate::job::Job;
 use crate::{Answer, CallError, CallId, CallMemory, EntityError, ErrorCode, OperationId, Response, Turn};
@@ -97,24 +97,19 @@ impl ActiveTurn<'_> {
         if effect == CallEffect::Committed {
             fingerprint.delete_row(&mut self.store)?;
         }
-        // Unfinished work may be another call's. Without key stores, the commit of its effect stores the unstored
-        // results, of which none may therefore be forgotten.
-        let may_have_work = (effect == CallEffect::Pending || self.new_call_id != Some(answer.call_id))
-            && !self.store.slot.get_host().can_write_key_stores();
-        let is_full = self.store.stored.unstored_results.as_ref().is_some_and(|results| results.is_full());
-        let may_forget_work = (is_full && self.activity.has_unstored_work)
-            || (may_have_work && answer.get_byte_count() > UnstoredResults::MAX_BODY_BYTES);
         match &answer.result {
-            Ok(body) if record == KeyRecord::WriteResult || may_forget_work || self.store.stored.exists() => {
+            Ok(body) if record == KeyRecord::WriteResult || self.store.stored.exists() => {
                 fingerprint.insert_row(&mut self.store, Progress::Succeeded(body.clone()))?;
             }
             // A retry gets the kept result, so the loss of this response must not become `not_applied`.
             Ok(body) if self.try_claim_for_result(answer.call_id) => {
-                self.activity.has_unstored_work |= may_have_work;
-                fingerprint.keep_unstored_result(&mut self.store, body);
+                fingerprint.insert_read_result(&mut self.store, body);
             }
             Ok(_) => {}
-            Err(error) => fingerprint.insert_row(&mut self.store, Progress::Failed(error.message.clone()))?,
+            Err(error) => {
+                let progress = Progress::Failed(self.apply_refusal(error.clone().into()));
+                fingerprint.insert_row(&mut self.store, progress)?;
+            }
         }
         Ok(())
     }

@@ -41,8 +41,6 @@ impl ActiveTurn<'_> {
         {
             self.store_durable_call(call_id)?;
         }
-        self.store.transaction.must_store_results =
-            self.activity.has_unstored_work && !self.store.stored.exists() && self.has_external_effects();
         let has_started_calls =
             !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls()?;
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
@@ -102,7 +100,7 @@ impl ActiveTurn<'_> {
 
     /// Precedes the transaction's outputs, so that the response to `deleteAll()` waits for these commits too.
     fn erase_older_results(&mut self) {
-        if !self.store.has_committed || !self.store.stored.may_have_pending_erasure {
+        if !self.store.has_committed || !self.store.slot.keys.lock().may_have_pending_erasure() {
             return;
         }
         if let Err(error) = finish_erasure(&mut self.store) {

@@ -217,6 +217,13 @@ impl Turn for ActiveTurn<'_> {
         }
     }
 
+    fn erase_results(&mut self) -> Result<(), EntityError> {
+        self.check_effect("erase its stored results")?;
+        self.get_session()?;
+        self.record_requested_write();
+        Ok(begin_erasure(&mut self.store)?)
+    }
+
     fn get_alarm_time_ms(&self) -> Option<u64> {
         let is_running = self.activity.running_alarm.as_ref().is_some_and(|alarm| !alarm.is_superseded);
         let committed_time_ms = self.get_committed_alarm_time_ms().filter(|_| !is_running);
@@ -237,10 +244,6 @@ impl Turn for ActiveTurn<'_> {
     fn emit_unchecked_event(&mut self, json: &str) -> Result<(), EntityError> {
         self.check_effect("emit an event")?;
         self.store.add_event(json)
-    }
-
-    fn can_emit_events(&self) -> bool {
-        self.store.can_emit_events()
     }
 
     fn begin_step(&mut self, call_id: CallId, name: &str) -> Result<StepState, EntityError> {

@@ -202,7 +202,7 @@ async fn a_listing_needs_a_quorum_and_shows_only_confirmed_commits() {
     wait_for_unconfirmed(&host, 1).await;
     let _creation = spawn_request(&host, create_call_request("Counter", "b", "add", &json!([1])));
     let _deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
-    wait_for_unconfirmed(&host, 3).await;
+    wait_for_unconfirmed(&host, 4).await;
     host.log.confirm_next();
     assert_eq!(listing.await.unwrap(), expected);
 
@@ -318,7 +318,7 @@ async fn a_failed_restore_is_an_error_and_never_an_empty_database() {
     host.fail_over();
     assert_refused(call_counter(&host, "add", json!([1])).await, ErrorCode::Internal);
     assert_eq!(
-        host.execute_json(Request::new(create_key("b"), Operation::Delete)).await.unwrap()["deleted"],
+        host.execute_json(Request::new(create_key("b"), Operation::DeleteDamaged)).await.unwrap()["deleted"],
         true
     );
     host.source.set_error(None);
@@ -533,7 +533,7 @@ async fn a_failed_import_keeps_the_keys_of_a_deleted_entity() {
         for _ in 0..2 {
             host.fail_over();
             let result = host.runtime.execute(request.clone()).await;
-            assert_error(result, ErrorCode::CallInterrupted, Outcome::Unknown);
+            assert_error(result, ErrorCode::ResultErased, Outcome::Unknown);
             wait_until(async || read_archived_image(&host).await.is_empty()).await;
         }
     }
@@ -666,7 +666,7 @@ async fn later_keys_do_not_prevent_the_replacement_by_a_full_database() {
         host.execute_json(create_request(index)).await.unwrap();
     }
     import_file(&host, "a", chunks, Default::default()).await.unwrap();
-    assert_error(host.execute_json(create_request(0)).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+    assert_error(host.execute_json(create_request(0)).await, ErrorCode::ResultErased, Outcome::Unknown);
     let growth = host.run_sql("Counter", "a", "INSERT INTO large VALUES (randomblob(100000))").await;
     assert_refused(growth, ErrorCode::TooLarge);
     assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);

@@ -1,13 +1,42 @@
-//! The idempotency keys of a deleted entity whose history cannot be read.
+//! The idempotency keys of a deleted entity whose database or history cannot be read.
 
-use std::sync::{Arc, Once, OnceLock};
+use std::sync::Once;
 use std::time::Duration;
 
-use pindb_protocol::{PartitionSource, RestoreError};
+use pindb_protocol::{AppendRefusal, EntityMetadata, Epoch, LogRecord, PartitionSource, RestoreError};
 use pindb_runtime::ImportOptions;
 use pindb_runtime::testing::TestHost;
 
 use crate::fixtures::*;
+
+/// Deletes the entity as versions up to 0.4.0 did, which left its keys only in its history.
+fn delete_without_keys(host: &mut TestHost) {
+    host.log.seal();
+    host.archive_log();
+    let EntityMetadata { sequence, commit_time_ms, .. } = host.source.get_metadata(&create_key("a")).unwrap();
+    host.source.apply_record(&LogRecord {
+        key: create_key("a"),
+        partition: TEST_PARTITION,
+        epoch: Epoch(1),
+        metadata: EntityMetadata { sequence: sequence.next(), commit_time_ms, ..Default::default() },
+        deltas: Default::default(),
+    });
+    host.fail_over();
+}
+
+#[tokio::test]
+async fn keys_that_only_the_history_has_go_to_the_key_store_before_any_job_runs() {
+    let mut host = start_host_with_remote_keys().await;
+    delete_without_keys(&mut host);
+    host.log.set_refusal(Some(AppendRefusal::NoQuorum));
+    assert_refused(host.runtime.execute(create_keyed_write(0)).await, ErrorCode::NoQuorum);
+    host.log.set_refusal(None);
+    assert_oldest_key_is_kept(&host).await;
+    host.fail_over();
+    host.source.delete_history();
+    assert_oldest_key_is_kept(&host).await;
+    assert_eq!(host.execute_json(create_keyed_write(500)).await.unwrap(), 1);
+}
 
 #[tokio::test]
 async fn no_read_error_admits_a_retry_after_a_deletion() {
@@ -16,16 +45,15 @@ async fn no_read_error_admits_a_retry_after_a_deletion() {
         let request = with_key(create_call("add", json!([1])), "key");
         let deletion = Request::new(create_key("a"), Operation::Delete);
         host.runtime.execute(request.clone()).await.unwrap();
-        host.runtime.execute(deletion.clone()).await.unwrap();
-        host.fail_over();
+        delete_without_keys(&mut host);
         host.source.set_error(Some(error.clone()));
         let (result, deletion_result) =
             tokio::join!(host.runtime.execute(request.clone()), host.runtime.execute(deletion));
-        deletion_result.unwrap();
+        assert_eq!(deletion_result.is_err(), matches!(error, RestoreError::Unavailable(_)));
         if matches!(error, RestoreError::Unavailable(_)) {
             assert_error(result, ErrorCode::Unavailable, Outcome::NotApplied);
             host.source.set_error(None);
-            assert_error(host.runtime.execute(request).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+            assert_error(host.runtime.execute(request).await, ErrorCode::ResultErased, Outcome::Unknown);
         } else {
             assert_error(result, ErrorCode::Unavailable, Outcome::Unknown);
         }
@@ -55,7 +83,7 @@ async fn delete_entity(host: &TestHost) {
 
 async fn assert_oldest_key_is_kept(host: &TestHost) {
     let result = host.runtime.execute(create_keyed_write(0)).await;
-    assert_error(result, ErrorCode::CallInterrupted, Outcome::Unknown);
+    assert_error(result, ErrorCode::ResultErased, Outcome::Unknown);
 }
 
 #[tokio::test]
@@ -78,33 +106,51 @@ async fn a_slow_scan_keeps_the_keys_of_a_deleted_entity() {
 }
 
 #[tokio::test]
-async fn a_deletion_is_answered_while_its_key_read_is_blocked() {
-    let (host, release) = (start_host_with_remote_keys().await, Arc::new(OnceLock::new()));
-    let read_result = Arc::clone(&release);
-    host.source.set_page_read_hook(move || Result::clone(read_result.wait()));
-    let result = tokio::time::timeout(Duration::from_secs(20), delete_entity(&host)).await;
-    release.set(Ok(())).unwrap();
-    result.unwrap();
-    assert_oldest_key_is_kept(&host).await;
+async fn a_deletion_whose_key_read_fails_deletes_nothing() {
+    for operation in [Operation::Delete, Operation::DeleteDamaged] {
+        let host = start_host_with_remote_keys().await;
+        host.source.set_page_read_hook(|| Err(RestoreError::Unavailable("injected".into())));
+        assert_refused(
+            host.runtime.execute(Request::new(create_key("a"), operation)).await,
+            ErrorCode::Unavailable,
+        );
+        host.source.set_page_read_hook(|| Ok(()));
+        assert_eq!(host.execute_json(create_keyed_write(0)).await.unwrap(), 1);
+        delete_entity(&host).await;
+        assert_oldest_key_is_kept(&host).await;
+    }
 }
 
 #[tokio::test]
-async fn a_deletion_whose_key_read_fails_gets_the_keys_once_the_history_is_archived() {
-    let host = start_host_with_remote_keys().await;
-    host.source.set_page_read_hook(|| Err(RestoreError::Unavailable("injected".into())));
-    delete_entity(&host).await;
-    let result = host.runtime.execute(create_keyed_write(0)).await;
-    assert_error(result, ErrorCode::Unavailable, Outcome::NotApplied);
-    host.source.set_page_read_hook(|| Ok(()));
-    host.archive_log();
-    assert_oldest_key_is_kept(&host).await;
+async fn only_a_forced_deletion_removes_a_damaged_entity_and_it_admits_no_retry() {
+    for is_cached in [false, true] {
+        let (mut host, error) =
+            (start_host_with_remote_keys().await, RestoreError::Corrupt("injected".into()));
+        if is_cached {
+            host.source.set_page_read_hook(move || Err(error.clone()));
+        } else {
+            host.fail_over();
+            host.source.set_error(Some(error));
+        }
+        let result = host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await;
+        assert!(assert_refused(result, ErrorCode::Internal).contains("--force"));
+        let result = host.execute_json(Request::new(create_key("a"), Operation::DeleteDamaged)).await;
+        assert_eq!(result.unwrap(), json!({ "deleted": true }));
+        host.source.set_error(None);
+        host.source.set_page_read_hook(|| Ok(()));
+        for _ in 0..2 {
+            assert_retry_is_refused(&host).await;
+            assert_eq!(get_value(&host, "Counter", "a").await, 0);
+            host.fail_over();
+            host.source.delete_history();
+        }
+    }
 }
 
 /// Deletes an entity whose history is then damaged, and asserts that the retry of its write is refused.
 async fn lose_deleted_keys(host: &mut TestHost) {
     host.runtime.execute(create_keyed_write(0)).await.unwrap();
-    delete_entity(host).await;
-    host.fail_over();
+    delete_without_keys(host);
     host.source.set_error(Some(RestoreError::Corrupt("injected".into())));
     assert_retry_is_refused(host).await;
     host.source.set_error(None);
@@ -166,10 +212,8 @@ async fn a_restore_that_the_prefetch_has_overtaken_does_not_undo_a_deletion() {
     host.source.set_restore_delay(Duration::from_secs(2));
     host.fail_over();
     host.runtime.execute(create_call("get", json!([]))).await.unwrap();
-    host.source.set_page_read_hook(|| Err(RestoreError::Unavailable("injected".into())));
     delete_entity(&host).await;
-    tokio::time::sleep(Duration::from_millis(10)).await;
-    host.source.set_page_read_hook(|| Ok(()));
+    tokio::time::sleep(Duration::from_secs(3)).await;
     assert_oldest_key_is_kept(&host).await;
     assert_eq!(get_value(&host, "Counter", "a").await, 0);
 }

@@ -35,6 +35,7 @@ pub fn create_counter_class() -> NativeClass<u32> {
         })
         .with_method("addAndPanic", |_, turn, ()| add_amount(turn, 1).map(|value| assert_eq!(value, -1)))
         .with_method("deleteAll", |_, turn, ()| turn.delete_all())
+        .with_method("eraseResults", |_, turn, ()| turn.erase_results())
         .with_method("undoDeleteAll", |_, turn, ()| {
             turn.begin_savepoint().and_then(|()| turn.delete_all())?;
             turn.roll_back_savepoint().and_then(|()| add_amount(turn, 1))

@@ -180,7 +180,7 @@ async fn a_replacement_keeps_the_keys_of_the_old_database() {
         let options = ImportOptions { keeps_idempotency_keys, ..Default::default() };
         host.runtime.restore_database(&key, restored, options).await.unwrap();
         assert_eq!(add("earlier").await.is_ok(), keeps_idempotency_keys);
-        assert_error(add("later").await, ErrorCode::CallInterrupted, Outcome::Unknown);
+        assert_error(add("later").await, ErrorCode::ResultErased, Outcome::Unknown);
         assert_eq!(get_value(&host, "Counter", "a").await, 1);
     }
 }
@@ -196,7 +196,7 @@ async fn a_replacement_erases_the_result_null_of_a_call_that_it_undoes() {
         host.runtime.execute(request.clone()).await.unwrap();
         let options = ImportOptions { keeps_idempotency_keys, ..Default::default() };
         host.runtime.restore_database(&request.key, restored, options).await.unwrap();
-        assert_error(host.runtime.execute(request).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+        assert_error(host.runtime.execute(request).await, ErrorCode::ResultErased, Outcome::Unknown);
     }
 }
 
@@ -238,7 +238,7 @@ async fn a_deletion_keeps_the_keys_also_across_failovers() {
             if index > 0 {
                 assert_error(
                     host.runtime.execute(request.clone()).await,
-                    ErrorCode::CallInterrupted,
+                    ErrorCode::ResultErased,
                     Outcome::Unknown,
                 );
             }

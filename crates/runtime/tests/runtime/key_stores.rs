@@ -3,10 +3,7 @@
 use std::time::Duration;
 
 use pindb_executor::Environment;
-use pindb_protocol::{
-    AppendRefusal, LogRecord, PartitionHost, PartitionSource, ProtocolVersion, RestoredPages,
-    decode_versioned,
-};
+use pindb_protocol::{AppendRefusal, LogRecord, PartitionSource, RestoredPages, decode_versioned};
 
 use crate::fixtures::*;
 
@@ -166,160 +163,38 @@ async fn the_keys_of_a_deleted_entity_last_for_their_lifetime_with_any_retention
             }
             assert_error(
                 host.execute_json(create_write("old")).await,
-                ErrorCode::CallInterrupted,
+                ErrorCode::ResultErased,
                 Outcome::Unknown,
             );
             host.runtime.execute(create_keyed_read(age_ms as usize, 8)).await.unwrap();
         }
         assert_eq!(host.execute_json(create_write("new")).await.unwrap(), 1);
         host.fail_over();
-        assert_error(
-            host.execute_json(create_write("old")).await,
-            ErrorCode::CallInterrupted,
-            Outcome::Unknown,
-        );
+        assert_error(host.execute_json(create_write("old")).await, ErrorCode::ResultErased, Outcome::Unknown);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_key_store_is_not_written_before_a_deletion_is_confirmed() {
-    let host = start_simulated_host(create_lease_config());
-    call_counter(&host, "add", json!([1])).await.unwrap();
-    host.log.set_paused(true);
-    let _deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
-    run_until_idle().await;
-    let read = spawn_request(&host, create_keyed_read(0, 8));
-    run_until_idle().await;
-    assert_eq!(host.log.get_unconfirmed_count(), 1);
-    host.log.set_paused(false);
-    assert_eq!(read.await.unwrap().unwrap().sequence.0, 2);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_failover_right_after_a_deletion_keeps_the_keys_with_a_short_retention() {
-    let mut host = start_simulated_host(HostConfig::default());
-    let write = with_key(create_call("add", json!([1])), "write");
-    host.source.set_retention(Duration::from_secs(60));
-    host.runtime.execute(write.clone()).await.unwrap();
-    host.log.set_paused(true);
-    let deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
-    run_until_idle().await;
-    host.log.confirm_next();
-    deletion.await.unwrap().unwrap();
-    host.fail_over();
-    // The name gets no request, and less than a thousandth of the retention window passes.
-    run_until_idle().await;
-    host.source.delete_history();
-    for _ in 0..2 {
-        host.runtime.execute(create_keyed_read(0, 8)).await.unwrap();
-        assert_error(host.execute_json(write.clone()).await, ErrorCode::CallInterrupted, Outcome::Unknown);
-        host.fail_over();
-    }
-}
-
-/// An expected failure: the history is the only copy of the keys until an owner has committed them.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the retry was applied again")]
-async fn the_keys_of_a_deletion_outlast_an_outage_that_exceeds_the_retention() {
-    let mut host = start_simulated_host(HostConfig::default());
-    let write = with_key(create_call("add", json!([1])), "write");
-    host.source.set_retention(Duration::from_secs(60));
-    host.runtime.execute(write.clone()).await.unwrap();
-    host.log.set_paused(true);
-    let _deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
-    run_until_idle().await;
-    host.log.confirm_next();
-    host.fail_over();
-    host.source.delete_history();
-    host.environment.set_wall_clock_offset_ms(HOUR_MS);
-    assert!(host.execute_json(write).await.is_err(), "the retry was applied again");
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_keys_of_a_deletion_are_stored_without_a_request_once_that_is_possible() {
-    for obstacle in ["refusal", "upgrade", "outage"] {
-        let mut host = start_simulated_host(HostConfig::default());
-        let write = with_key(create_call("add", json!([1])), "write");
-        host.source.set_retention(Duration::from_secs(60));
-        host.runtime.execute(write.clone()).await.unwrap();
-        host.log.set_paused(true);
-        let _deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
-        run_until_idle().await;
-        host.log.confirm_next();
-        host.fail_over();
-        match obstacle {
-            "refusal" => host.log.set_refusal(Some(AppendRefusal::NoQuorum)),
-            "upgrade" => *host.cluster_version.lock() = ProtocolVersion::V2,
-            _ => host.source.set_error(Some(pindb_protocol::RestoreError::Unavailable("injected".into()))),
-        }
-        tokio::time::sleep(2 * SCAN_DURATION).await;
-        host.log.set_refusal(None);
-        *host.cluster_version.lock() = ProtocolVersion::V3;
-        host.source.set_error(None);
-        tokio::time::sleep(SCAN_DURATION).await;
-        host.fail_over();
-        host.source.delete_history();
-        assert_error(host.execute_json(write).await, ErrorCode::CallInterrupted, Outcome::Unknown);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_first_commit_that_is_confirmed_before_the_key_store_has_its_keys() {
-    // The unconfirmed commit takes the smaller store past the size that a first commit copies.
-    for confirmed_byte_count in [110_000, 5_000_000] {
-        let mut host = start_simulated_host(create_lease_config());
-        let confirmed_requests = [create_keyed_read(0, confirmed_byte_count)];
-        let expected = execute_all(&host, &confirmed_requests).await;
-        host.log.set_paused(true);
-        let request = create_keyed_read(1, 30_000);
-        let _first_attempt = spawn_request(&host, request.clone());
-        run_until_idle().await;
-        let _write = spawn_request(&host, create_call("add", json!([1])));
-        run_until_idle().await;
-        host.log.confirm_last();
-        host.fail_over();
-        assert_eq!(get_value(&host, "Counter", "a").await, 1);
-        // A second run would follow the write, and have a later sequence.
-        assert_eq!(host.runtime.execute(request).await.unwrap().sequence.0, 0);
-        assert!(execute_all(&host, &confirmed_requests).await == expected);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_first_write_waits_for_the_commit_of_a_large_result() {
-    let host = start_simulated_host(create_lease_config());
-    host.log.set_paused(true);
-    let _read = spawn_request(&host, create_keyed_read(0, 5_000_000));
-    run_until_idle().await;
-    let write = spawn_request(&host, create_call("add", json!([1])));
-    run_until_idle().await;
-    assert_eq!(host.log.get_unconfirmed_count(), 1);
-    host.log.set_paused(false);
-    assert_eq!(write.await.unwrap().unwrap().sequence.0, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn large_results_share_a_round_trip_as_far_as_the_first_commit_can_copy_them() {
-    for (max_database_mib, expected_commit_count) in [(1024, 21), (1, 4)] {
+async fn a_first_commit_follows_the_unconfirmed_commits_of_the_key_store_without_waiting() {
+    // The sizes leave the store below, across and above the size that a first commit copies.
+    for (byte_count, max_database_mib) in
+        [(8, 1024), (3000, 1024), (35_000, 1024), (35_000, 1), (500_000, 1024)]
+    {
         let mut host = start_simulated_host(HostConfig { max_database_mib, ..create_lease_config() });
-        let requests = Vec::from_iter((0..20).map(|index| create_keyed_read(index, 35_000)));
+        let requests = Vec::from_iter((0..20).map(|index| create_keyed_read(index, byte_count)));
+        execute_all(&host, &[create_keyed_read(20, 80_000)]).await;
         host.log.set_paused(true);
-        let _first_attempts =
-            Vec::from_iter(requests.iter().map(|request| spawn_request(&host, request.clone())));
+        let attempts = Vec::from_iter(requests.iter().map(|request| spawn_request(&host, request.clone())));
         run_until_idle().await;
         let write = spawn_request(&host, create_call("add", json!([1])));
         run_until_idle().await;
-        assert_eq!(host.log.get_unconfirmed_count(), expected_commit_count);
-        if expected_commit_count > requests.len() {
-            host.log.confirm_last();
-        } else {
-            host.log.set_paused(false);
-            write.await.unwrap().unwrap();
-        }
+        assert_eq!(host.log.get_unconfirmed_count(), requests.len() + 1);
+        host.log.set_paused(false);
+        write.await.unwrap().unwrap();
+        let expected = futures::future::try_join_all(attempts).await.unwrap();
         host.fail_over();
         assert_eq!(get_value(&host, "Counter", "a").await, 1);
-        // A second run would follow the write, and have a later sequence.
-        assert!(execute_all(&host, &requests).await.iter().all(|response| response.sequence.0 == 0));
+        assert!(execute_all(&host, &requests).await.into_iter().map(Ok).eq(expected));
     }
 }
 
@@ -334,33 +209,52 @@ async fn a_key_store_above_the_database_limit_does_not_fail_the_first_write() {
 
 /// Whether the archived entity or its key store has the result of `response`.
 async fn is_result_archived(host: &TestHost, response: &Response) -> bool {
-    host.archive_log();
     let result = serde_json::from_slice::<serde_json::Value>(&response.body).unwrap()[0]["rows"][0][0].take();
-    let prefix = &result.as_str().unwrap().as_bytes()[..16];
+    is_text_archived(host, &result.as_str().unwrap().as_bytes()[..16]).await
+}
+
+async fn is_text_archived(host: &TestHost, text: &[u8]) -> bool {
+    host.archive_log();
     let mut is_found = false;
     for key in [create_key("a"), create_key("a").to_key_store()] {
         let RestoredPages::Complete(image) = host.source.restore_entity(&key).await.unwrap().pages else {
             panic!("the pages of {key} are not complete");
         };
-        is_found |= image.windows(prefix.len()).any(|window| window == prefix);
+        is_found |= image.windows(text.len()).any(|window| window == text);
     }
     is_found
 }
 
 #[tokio::test(start_paused = true)]
 async fn the_operations_that_erase_results_include_those_in_the_key_store() {
-    for operation in ["deleteAll", "first deleteAll", "restore", "deletion", "uncached deletion"] {
+    for operation in [
+        "deleteAll",
+        "first deleteAll",
+        "eraseResults",
+        "first eraseResults",
+        "restore",
+        "deletion",
+        "uncached deletion",
+        "first deletion",
+        "erasure",
+        "uncached erasure",
+        "first erasure",
+    ] {
         for byte_count in [8, 50_000] {
             let mut host = start_simulated_host(HostConfig::default());
             let requests = Vec::from_iter((0..8).map(|index| create_keyed_read(index, byte_count)));
             let responses = execute_all(&host, &requests).await;
-            if operation != "first deleteAll" {
+            if !operation.starts_with("first") {
                 call_counter(&host, "add", json!([1])).await.unwrap();
             }
             assert!(is_result_archived(&host, &responses[0]).await);
-            match operation {
-                "deleteAll" | "first deleteAll" => {
-                    host.runtime.execute(with_key(create_call("deleteAll", json!([])), "key")).await.unwrap();
+            if operation.starts_with("uncached") {
+                host.source.set_prefetch_delay(Duration::from_secs(3600));
+                host.fail_over();
+            }
+            match operation.rsplit(' ').next().unwrap() {
+                method @ ("deleteAll" | "eraseResults") => {
+                    host.runtime.execute(with_key(create_call(method, json!([])), "key")).await.unwrap();
                 }
                 "restore" => {
                     host.call_method("Counter", "source", "add", json!([1])).await.unwrap();
@@ -371,23 +265,24 @@ async fn the_operations_that_erase_results_include_those_in_the_key_store() {
                         .await
                         .unwrap();
                 }
-                _ => {
-                    if operation == "uncached deletion" {
-                        host.source.set_prefetch_delay(Duration::from_secs(3600));
-                        host.fail_over();
-                    }
-                    host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+                "erasure" => {
+                    _ = host
+                        .runtime
+                        .execute(Request::new(create_key("a"), Operation::EraseResults))
+                        .await
+                        .unwrap()
                 }
+                _ => delete_entity(&host).await,
             }
-            host.log.set_refusal(Some(AppendRefusal::NoQuorum));
-            run_until_idle().await;
-            host.log.set_refusal(None);
+            for response in &responses {
+                assert!(!is_result_archived(&host, response).await, "{operation}, {byte_count}");
+            }
             let later_requests = [create_keyed_read(8, 8)];
             let later_responses = execute_all(&host, &later_requests).await;
             for _ in 0..2 {
                 for request in &requests {
                     let result = host.runtime.execute(request.clone()).await.map(drop);
-                    assert_error(result, ErrorCode::CallInterrupted, Outcome::Unknown);
+                    assert_error(result, ErrorCode::ResultErased, Outcome::Unknown);
                 }
                 host.archive_log();
                 tokio::time::sleep(SCAN_DURATION).await;
@@ -413,21 +308,116 @@ async fn a_delete_all_that_is_rolled_back_erases_no_result_in_the_key_store() {
     }
 }
 
-/// A known issue.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the result is still archived")]
-async fn a_failover_right_after_a_deletion_erases_the_results_in_the_key_store() {
+async fn no_failover_keeps_a_deletion_or_a_delete_all_without_its_keys_and_its_erasure() {
+    for request in [Request::new(create_key("a"), Operation::Delete), create_call("deleteAll", json!([]))] {
+        for confirmed_count in 0.. {
+            let mut host = start_simulated_host(create_lease_config());
+            host.source.set_retention(Duration::from_secs(60));
+            let reads = [0, 1, 2].map(|index| create_keyed_read(index, 100_000));
+            let writes = Vec::from_iter(
+                (0..1100).map(|index| with_key(create_call("add", json!([1])), &index.to_string())),
+            );
+            let responses = execute_all(&host, &reads).await;
+            execute_all(&host, &writes).await;
+            host.log.set_paused(true);
+            let _operation = spawn_request(&host, request.clone());
+            run_until_idle().await;
+            let is_complete = confirmed_count == host.log.get_unconfirmed_count();
+            (0..confirmed_count).for_each(|_| host.log.confirm_next());
+            host.fail_over();
+            host.source.delete_history();
+            host.environment.set_wall_clock_offset_ms(HOUR_MS);
+            for (index, write) in writes.iter().enumerate() {
+                let expected = if is_complete { Err(ErrorCode::ResultErased) } else { Ok(json!(index + 1)) };
+                assert_eq!(host.execute_json(write.clone()).await.map_err(|error| error.code), expected);
+            }
+            assert_eq!(get_value(&host, "Counter", "a").await, if is_complete { 0 } else { writes.len() });
+            for (read, response) in reads.iter().zip(&responses) {
+                match host.runtime.execute(read.clone()).await {
+                    Ok(retry) => assert!(!is_complete && retry == *response),
+                    Err(error) => {
+                        assert_eq!(error.code, ErrorCode::ResultErased);
+                        assert!(!is_result_archived(&host, response).await, "the result is still archived");
+                    }
+                }
+            }
+            if is_complete {
+                assert!(confirmed_count >= 4, "the operation has only {confirmed_count} commits");
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_waits_for_the_archive_and_fails_after_any_lasting_refusal() {
     let mut host = start_simulated_host(HostConfig::default());
-    let response = host.runtime.execute(create_keyed_read(0, 300_000)).await.unwrap();
-    call_counter(&host, "add", json!([1])).await.unwrap();
-    host.log.set_paused(true);
-    let deletion = spawn_request(&host, Request::new(create_key("a"), Operation::Delete));
-    run_until_idle().await;
-    host.log.confirm_next();
-    deletion.await.unwrap().unwrap();
+    let (write, deletion) =
+        (with_key(create_call("add", json!([1])), "write"), Request::new(create_key("a"), Operation::Delete));
+    let backlog = AppendRefusal::Backlog { retry_after: Duration::from_secs(1) };
+    host.runtime.execute(write.clone()).await.unwrap();
+    for (refusal, code) in
+        [(AppendRefusal::NoQuorum, ErrorCode::NoQuorum), (backlog.clone(), ErrorCode::ArchiveBacklog)]
+    {
+        host.log.set_refusal(Some(refusal));
+        assert_refused(host.runtime.execute(deletion.clone()).await, code);
+        assert_eq!(get_value(&host, "Counter", "a").await, 1);
+    }
+    let waiting_deletion = spawn_request(&host, deletion);
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    host.log.set_refusal(None);
+    waiting_deletion.await.unwrap().unwrap();
     host.fail_over();
-    tokio::time::sleep(SCAN_DURATION).await;
-    assert!(!is_result_archived(&host, &response).await, "the result is still archived");
+    host.source.delete_history();
+    assert_error(host.execute_json(write).await, ErrorCode::ResultErased, Outcome::Unknown);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_keys_are_deleted_and_erased_within_the_lowest_commit_limit() {
+    let host = start_simulated_host(HostConfig { max_log_commit_bytes: 512 << 10, ..Default::default() });
+    let writes =
+        Vec::from_iter((0..30_000).map(|index| with_key(create_call("add", json!([1])), &index.to_string())));
+    execute_all(&host, &writes).await;
+    host.archive_log();
+    host.runtime.execute(Request::new(create_key("a"), Operation::EraseResults)).await.unwrap();
+    delete_entity(&host).await;
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);
+    let record_bytes = host.log.take_confirmed_records().iter().map(|record| record.deltas.len()).max();
+    assert!(record_bytes < Some(300 << 10), "{record_bytes:?}");
+    for write in writes.into_iter().step_by(97) {
+        assert_error(host.execute_json(write).await, ErrorCode::ResultErased, Outcome::Unknown);
+    }
+}
+
+/// The results are of mixed sizes, so that their erasure rebalances pages and frees overflow pages.
+#[tokio::test(start_paused = true)]
+async fn erased_results_leave_no_bytes_in_the_database_and_the_data_stays() {
+    let requests =
+        [Request::new(create_key("a"), Operation::EraseResults), create_call("eraseResults", json!([]))];
+    for (request, value) in requests.iter().flat_map(|request| [0, 7].map(|value| (request.clone(), value))) {
+        let mut host = start_simulated_host(HostConfig::default());
+        // Without a database, the results are in the key store.
+        if value > 0 {
+            call_counter(&host, "add", json!([value])).await.unwrap();
+        }
+        let reads = Vec::from_iter((0..3000).map(|index: usize| {
+            let sql = format!(
+                "SELECT replace(hex(zeroblob({})), '00', 'ada@' || 'example.com')",
+                1 + index * index % 31 + index % 97 / 96 * 900
+            );
+            with_key(create_sql_request("Counter", "a", &json!([{ "sql": sql }])), &index.to_string())
+        }));
+        execute_all(&host, &reads).await;
+        assert!(is_text_archived(&host, b"ada@example").await);
+        host.runtime.execute(request).await.unwrap();
+        assert!(!is_text_archived(&host, b"ada@example").await);
+        host.fail_over();
+        for read in reads {
+            assert_error(host.execute_json(read).await, ErrorCode::ResultErased, Outcome::Unknown);
+        }
+        assert_eq!(get_value(&host, "Counter", "a").await, value);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -440,38 +430,7 @@ async fn a_deletion_stores_its_keys_in_an_uncached_key_store() {
     delete_entity(&host).await;
     host.fail_over();
     host.source.delete_history();
-    assert_error(host.execute_json(write).await, ErrorCode::CallInterrupted, Outcome::Unknown);
-}
-
-#[tokio::test(start_paused = true)]
-async fn the_results_of_reads_during_an_upgrade_go_to_the_key_store_after_it() {
-    for is_planned_move in [false, true] {
-        let mut host = start_simulated_host(HostConfig::default());
-        let requests = [0, 1].map(|index| create_keyed_read(index, 8));
-        *host.cluster_version.lock() = ProtocolVersion::V2;
-        let expected = execute_all(&host, &requests).await;
-        tokio::time::sleep(SCAN_DURATION).await;
-        assert!(host.log.take_confirmed_records().is_empty());
-        *host.cluster_version.lock() = ProtocolVersion::V3;
-        if is_planned_move {
-            host.runtime.close_partition(TEST_PARTITION).await.unwrap();
-        } else {
-            tokio::time::sleep(SCAN_DURATION).await;
-        }
-        host.fail_over();
-        assert_eq!(execute_all(&host, &requests).await, expected);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the retry has run again")]
-async fn a_move_during_an_upgrade_keeps_the_results_of_reads() {
-    let (mut host, requests) = (start_simulated_host(HostConfig::default()), [create_keyed_read(0, 8)]);
-    *host.cluster_version.lock() = ProtocolVersion::V2;
-    let expected = execute_all(&host, &requests).await;
-    host.runtime.close_partition(TEST_PARTITION).await.unwrap();
-    host.fail_over();
-    assert_eq!(execute_all(&host, &requests).await, expected, "the retry has run again");
+    assert_error(host.execute_json(write).await, ErrorCode::ResultErased, Outcome::Unknown);
 }
 
 #[tokio::test(start_paused = true)]
@@ -517,5 +476,5 @@ async fn retries_find_their_keys_in_a_key_store_of_version_0_4_0() {
     let response = host.runtime.execute(create_keyed_read(0, 8)).await.unwrap();
     assert!(String::from_utf8_lossy(&response.body).contains("E48B62FF94873C07"), "{response:?}");
     let write = with_key(create_call("add", json!([1])), "write");
-    assert_error(host.execute_json(write).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+    assert_error(host.execute_json(write).await, ErrorCode::ResultErased, Outcome::Unknown);
 }

@@ -11,6 +11,7 @@ mod idempotency;
 mod idle_entities;
 mod imported_files;
 mod isolation;
+mod key_lifetime;
 mod key_stores;
 mod memory_limits;
 mod migrations;

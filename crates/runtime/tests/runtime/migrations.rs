@@ -122,8 +122,8 @@ async fn delete_all_drops_every_table_and_keeps_idempotency_keys() {
         host.run_sql("Counter", "a", "SELECT name FROM sqlite_schema WHERE name NOT GLOB '_pindb*'").await;
     assert_eq!(tables.unwrap(), json!([["counter"]]));
     let error = host.execute_json(request).await.unwrap_err();
-    assert_eq!((error.code, error.outcome), (ErrorCode::CallInterrupted, Outcome::Unknown));
-    assert!(error.message.contains("deleteAll() has since erased its result"), "{error}");
+    assert_eq!((error.code, error.outcome), (ErrorCode::ResultErased, Outcome::Unknown));
+    assert!(error.message.contains("its result has since been erased"), "{error}");
     assert_eq!(get_value(&host, "Counter", "a").await, 0);
 }
 

@@ -13,6 +13,6 @@ pub use replication::{ReplicationChecker, RequiredBatches};
 /// Describes a broken promise or rule.
 pub type Violation = String;
 
-fn ensure(condition: bool, describe: impl FnOnce() -> Violation) -> Result<(), Violation> {
+pub(crate) fn ensure(condition: bool, describe: impl FnOnce() -> Violation) -> Result<(), Violation> {
     if condition { Ok(()) } else { Err(describe()) }
 }

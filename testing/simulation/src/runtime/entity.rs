@@ -29,7 +29,9 @@ pub(super) fn create_application(observer: &Arc<HostObserver>) -> Arc<dyn Applic
         ..ClassDefinition::default()
     };
     let observer = observer.clone();
-    Arc::new(NativeApplication::default().with_entity_factory(definition, move |_| {
+    let application =
+        NativeApplication::default().with_class(super::deletions::create_class(&observer.simulator));
+    Arc::new(application.with_entity_factory(definition, move |_| {
         Box::new(LedgerEntity { observer: observer.clone(), waiting_calls: BTreeMap::new() })
     }))
 }

@@ -92,7 +92,7 @@ impl RuntimeHost {
         self.observer.fail_pending_callbacks();
     }
 
-    fn get_runtime(&self) -> Option<Arc<Runtime>> {
+    pub(super) fn get_runtime(&self) -> Option<Arc<Runtime>> {
         self.runtime.lock().as_ref().map(|(runtime, _)| runtime.clone())
     }
 

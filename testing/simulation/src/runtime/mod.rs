@@ -2,6 +2,7 @@
 
 mod audit;
 mod clients;
+mod deletions;
 mod entity;
 mod host;
 mod observer;
@@ -11,6 +12,7 @@ use fastrand::Rng;
 use pindb_runtime::HostConfig;
 
 pub(crate) use self::clients::inject_runtime_faults;
+pub(crate) use self::deletions::run_deletion_clients;
 pub(crate) use self::host::RuntimeHost;
 use crate::settings::choose;
 

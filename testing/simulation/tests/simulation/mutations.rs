@@ -1,7 +1,7 @@
 //! Breaks each rule, and expects a scenario or a random seed to report a violation.
 
 use pindb_protocol::Mutation;
-use pindb_simulation::{run_runtime_seed, run_seed};
+use pindb_simulation::{run_deletion_seed, run_runtime_seed, run_seed};
 
 use crate::failovers::*;
 use crate::known_bugs::*;
@@ -89,6 +89,17 @@ fn each_broken_rule_of_the_runtime_is_caught_by_a_random_seed() {
         let violation = violations.find(|(_, violation)| violation.contains(&format!("{expected}: ")));
         println!("{mutation:?}: {violation:?}");
         assert!(violation.is_some(), "no seed catches {mutation:?}");
+    }
+}
+
+#[test]
+fn a_deletion_that_loses_keys_or_keeps_results_is_caught_by_a_random_seed() {
+    for (mutation, expected) in
+        [(Mutation::ForgetDeletedKeys, "idempotency: "), (Mutation::KeepKeyStoreResults, "erasure: ")]
+    {
+        Mutation::set_active(Some(mutation));
+        let mut violations = (0..20).filter_map(|seed| run_deletion_seed(seed).violation);
+        assert!(violations.any(|violation| violation.contains(expected)), "no seed catches {mutation:?}");
     }
 }
 

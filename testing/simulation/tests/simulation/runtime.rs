@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use pindb_simulation::{Operation, RuntimeSettings, Settings, run_runtime_seed};
+use pindb_simulation::{Operation, RuntimeSettings, Settings, run_deletion_seed, run_runtime_seed};
 
 use crate::support::*;
 
@@ -70,6 +70,22 @@ fn check_random_calls_and_faults(is_upgrading: bool) {
         "unavailable",
     ];
     for name in mechanisms.into_iter().chain(error_codes) {
+        assert!(counter_names.contains(name), "no seed has {name}");
+    }
+}
+
+#[test]
+fn no_deletion_under_backpressure_and_faults_admits_a_retry_or_keeps_a_result() {
+    let mut counter_names = BTreeSet::new();
+    for seed in 0..20 {
+        let report = run_deletion_seed(seed);
+        assert_eq!(
+            report.violation, None,
+            "replay with `pindb-simulation --deletions --seed {seed} --trace info`"
+        );
+        counter_names.extend(report.counters.into_keys());
+    }
+    for name in ["acknowledged_erasures", "erased_results", "deletions_without_owner"] {
         assert!(counter_names.contains(name), "no seed has {name}");
     }
 }

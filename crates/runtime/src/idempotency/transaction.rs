@@ -1,0 +1,177 @@
+//! The lookups and inserts of keys in an entity's transaction, and what the transaction's commit does for them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+
+use super::key_index::Bucket;
+use super::row::ResultRow;
+use super::unknown_keys::MissingKeys;
+use super::{Fingerprint, Progress, erasure, expiry, table};
+use crate::CallError;
+use crate::responder::CallResult;
+use crate::slot::Slot;
+use crate::store::{Store, StoredEntity};
+
+/// The part of one transaction's work on keys that is not in its SQLite transaction.
+#[derive(Default)]
+pub(crate) struct KeyChanges {
+    /// The bucket of the latest lookup, until the next insert.
+    bucket: Option<Bucket>,
+    /// Results that go to the key store, unless the transaction creates the entity for another reason.
+    read_rows: Vec<ResultRow>,
+}
+
+impl KeyChanges {
+    /// Precedes a commit of the entity. Adds the rows that it must hold, if it creates the entity or follows a loss of keys.
+    pub fn add_to_commit(&mut self, store: &mut Store<'_>, creates_entity: bool) -> Result<(), CallError> {
+        let (mut keys, mut rows) = (store.slot.keys.lock(), Vec::new());
+        if creates_entity {
+            (rows, keys.is_erasure_finished) = (keys.read_merged_rows(store.slot)?, true);
+        }
+        if store.transaction.has_erased_results {
+            rows.iter_mut().for_each(ResultRow::erase_result);
+        }
+        rows.extend(keys.list_loss_rows());
+        drop(keys);
+        // The responses to the calls of this transaction have the sequence of its commit.
+        let sequence = store.get_sequence().next().0 as i64;
+        for mut row in self.read_rows.drain(..) {
+            row.sequence = sequence;
+            rows.push(row);
+        }
+        rows.iter().try_for_each(|row| Ok(table::upsert_row(store.begin()?, row)?))
+    }
+
+    /// Follows a transaction that has ended without an error. `claim` runs before a commit of the key store.
+    pub fn finish(
+        self,
+        store: &Store<'_>,
+        claim: impl Fn() -> Result<(), CallError>,
+    ) -> Result<(), CallError> {
+        if store.has_committed {
+            store.slot.keys.lock().unstored_loss_time_ms = None;
+        }
+        if self.read_rows.is_empty() {
+            return Ok(());
+        }
+        claim().and_then(|()| store.slot.keys.lock().write_key_store(store.slot, &self.read_rows))
+    }
+}
+
+/// Returns the times of the key's rows in the database and in the key store.
+pub(super) fn find_row_times_ms(
+    slot: &Slot,
+    store: Option<&mut Store<'_>>,
+    fingerprint: &Fingerprint,
+) -> Result<[Option<u64>; 2], CallError> {
+    let key_store_row = slot.keys.lock().find_key_store_row(slot, fingerprint, store.is_some())?;
+    let database_row = match store {
+        Some(store) => table::find_row(store.begin()?, fingerprint)?,
+        None => None,
+    };
+    Ok([database_row, key_store_row].map(|row| row?.get_time_ms()))
+}
+
+impl Fingerprint {
+    pub(super) fn find_row_id(&self, store: &mut Store<'_>) -> Result<Option<i64>, CallError> {
+        let (row_id, bucket) = table::find_row_id(store.begin()?, self)?;
+        store.transaction.keys.bucket = Some(bucket);
+        Ok(row_id)
+    }
+
+    /// `store` is `None` for a name without a database.
+    fn find_row(&self, slot: &Slot, store: Option<&mut Store<'_>>) -> Result<Option<ResultRow>, CallError> {
+        let find_key_store_row =
+            |entity_exists| slot.keys.lock().find_key_store_row(slot, self, entity_exists);
+        let Some(store) = store else { return find_key_store_row(false) };
+        let Some(row_id) = self.find_row_id(store)? else { return find_key_store_row(true) };
+        let mut row = ResultRow::read(&store.session, row_id)?;
+        // A first commit of version 0.4.0 may have copied a key without its result.
+        if row.is_started()
+            && let Some(key_store_row) = find_key_store_row(true)?.filter(|row| !row.body.is_empty())
+        {
+            row = key_store_row;
+        }
+        if erasure::is_erasure_pending(store, row_id)? {
+            row.erase_result();
+        }
+        Ok(Some(row))
+    }
+
+    fn answer_retry(&self, slot: &Slot, row: ResultRow) -> Result<CallResult, CallError> {
+        slot.get_host().metrics.replayed_requests.increment(1);
+        self.check_same_request(&row.fingerprint).map(|()| row.into_result(slot.get_host()))
+    }
+
+    /// Returns the answer for a request that is or may be a retry, or `None` if the key is new.
+    pub(crate) fn find_result(&self, store: &mut Store<'_>) -> Result<Option<CallResult>, CallError> {
+        let (slot, mut store) = (store.slot, Some(store).filter(|store| store.stored.exists()));
+        if let Some(row) = self.find_row(slot, store.as_deref_mut())? {
+            return self.answer_retry(slot, row).map(Some);
+        }
+        let (missing_keys, host) = (MissingKeys::read(slot, store)?, slot.get_host());
+        Ok(missing_keys
+            .check_loss(host)
+            .and_then(|()| missing_keys.check_key_time(host, self))
+            .err()
+            .map(Err))
+    }
+
+    /// Like [`Self::find_result`], without running migrations. It admits a new key after a loss of keys, so that an import
+    /// or a restore can repair that.
+    pub(crate) fn read_result(
+        &self,
+        slot: &Arc<Slot>,
+        stored: &mut StoredEntity,
+    ) -> Result<Option<CallResult>, CallError> {
+        let find_result = |mut store: Option<&mut Store<'_>>| match self
+            .find_row(slot, store.as_deref_mut())?
+        {
+            Some(row) => self.answer_retry(slot, row).map(Some),
+            None => Ok(MissingKeys::read(slot, store)?.check_key_time(slot.get_host(), self).err().map(Err)),
+        };
+        if !stored.read_existence(slot)? {
+            return find_result(None);
+        }
+        let class = slot.get_host().find_class(slot.key.class())?;
+        let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
+        find_result(Some(&mut store)).map_err(|error| store.abort(error))
+    }
+
+    /// Adds the key's row to the open transaction.
+    pub(crate) fn insert_row(&self, store: &mut Store<'_>, progress: Progress) -> Result<(), CallError> {
+        let host = store.slot.get_host();
+        let now_ms = host.environment.get_wall_time_ms();
+        let row = ResultRow::new(*self, progress, store.get_sequence().next(), now_ms);
+        let mut bucket = store.transaction.keys.bucket.take();
+        let session = store.begin()?;
+        if self.triggers_expiry() && expiry::delete_expired_rows(session, &host.config, now_ms, row.sequence)?
+        {
+            (bucket, store.slot.keys.lock().missing_keys) = (None, None);
+        }
+        Ok(row.insert_into(&store.session, bucket)?)
+    }
+
+    /// Records the result of a request that has only read a name without a database, and does not create the entity.
+    pub(crate) fn insert_read_result(&self, store: &mut Store<'_>, body: &Bytes) {
+        let now_ms = store.slot.get_host().environment.get_wall_time_ms();
+        let row = ResultRow::new(*self, Progress::Succeeded(body.clone()), store.get_sequence(), now_ms);
+        store.transaction.keys.read_rows.push(row);
+    }
+
+    pub(crate) fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
+        let row_id = self.find_row_id(store)?;
+        Ok(row_id.map_or(Ok(()), |row_id| ResultRow::delete(&store.session, row_id))?)
+    }
+
+    /// Commits `error` as the result of a call that a reset has failed after an effect. If that commit is refused, the row
+    /// of the effect's commit stays, and a retry gets `call_interrupted`, as it does after a failover.
+    pub(crate) fn commit_failure(&self, store: &mut Store<'_>, error: &CallError) -> Result<(), CallError> {
+        self.delete_row(store)
+            .and_then(|()| self.insert_row(store, Progress::Failed(error.clone())))
+            .map_err(|error| store.abort(error))?;
+        store.commit(|| Ok(()))
+    }
+}

@@ -1,0 +1,126 @@
+//! Timed idempotency keys, whose retries are refused once their first request may have been forgotten.
+
+use std::time::Duration;
+
+use pindb_executor::Environment;
+use pindb_protocol::{PartitionSource, ProtocolVersion};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::fixtures::*;
+
+const MINUTE_MS: i64 = 60_000;
+
+/// `skew_ms` is how far the client's clock is ahead. Each run of the request has another result.
+fn create_timed_request(host: &TestHost, skew_ms: i64, id: u64, is_write: bool) -> Request {
+    let time_ms = host.environment.get_wall_time_ms().saturating_add_signed(skew_ms);
+    let write = if is_write { "UPDATE counter SET value = value + 1" } else { "SELECT 1" };
+    let statements = json!([{ "sql": write }, { "sql": "SELECT hex(randomblob(8))" }]);
+    with_key(create_sql_request("Counter", "a", &statements), &format!("pindb:{time_ms}:{id}"))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_key_is_admitted_from_its_lifetime_ago_until_ten_seconds_ahead() {
+    let host = start_simulated_host(HostConfig::default());
+    for (skew_ms, expected) in [
+        (-1441 * MINUTE_MS, Err(ErrorCode::KeyExpired)),
+        (-1439 * MINUTE_MS, Ok(())),
+        (9000, Ok(())),
+        (15_000, Err(ErrorCode::ClockSkew)),
+    ] {
+        match (host.runtime.execute(create_timed_request(&host, skew_ms, 0, true)).await, expected) {
+            (result, Err(code)) => _ = assert_refused(result, code),
+            (result, Ok(())) => _ = result.unwrap(),
+        }
+    }
+    assert_eq!(get_value(&host, "Counter", "a").await, 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_with_an_older_node_gets_no_new_error_code() {
+    let host = start_simulated_host(HostConfig::default());
+    *host.cluster_version.lock() = ProtocolVersion::V3;
+    let request = create_timed_request(&host, MINUTE_MS, 0, true);
+    host.runtime.execute(request.clone()).await.unwrap();
+    host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+    assert_error(host.runtime.execute(request).await, ErrorCode::CallInterrupted, Outcome::Unknown);
+}
+
+/// Runs random requests from clients with wrong clocks, between deletions, restores, erasures, failovers and jumps of time.
+/// Returns how many retries got `key_expired` within the keys' full lifetime, and after it.
+async fn check_random_history(seed: u64) -> [usize; 2] {
+    let config = HostConfig {
+        idempotency_lifetime_seconds: 600,
+        idempotency_min_lifetime_seconds: 20,
+        idempotency_max_commits: 10,
+        ..Default::default()
+    };
+    let (mut host, mut draw_count, mut offset_ms) = (start_simulated_host(config), 0_u64, 0);
+    let mut draw = |limit: u64| {
+        draw_count += 1;
+        xxh3_64(&(seed << 32 | draw_count).to_le_bytes()) % limit
+    };
+    host.call_method("Counter", "source", "add", json!([1])).await.unwrap();
+    host.archive_log();
+    let (mut answered_requests, mut expired_counts) = (Vec::new(), [0; 2]);
+    for id in 0..3000 {
+        match draw(400) {
+            0 => _ = host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap(),
+            1 => {
+                _ = host
+                    .runtime
+                    .execute(Request::new(create_key("a"), Operation::EraseResults))
+                    .await
+                    .unwrap()
+            }
+            2 => {
+                let restored = host.source.restore_entity(&create_key("source")).await.unwrap();
+                host.runtime.restore_database(&create_key("a"), restored, Default::default()).await.unwrap();
+            }
+            3..6 => host.fail_over(),
+            6 => {
+                offset_ms += draw(700_000) as i64;
+                host.environment.set_wall_clock_offset_ms(offset_ms);
+                host.archive_log();
+                tokio::time::sleep(Duration::from_secs(10)).await;
+            }
+            7..100 => {
+                offset_ms += draw(1000) as i64;
+                host.environment.set_wall_clock_offset_ms(offset_ms);
+            }
+            100..250 => {
+                // Even seeds rarely create the entity, so that their keys expire in the key store.
+                let is_write = draw(if seed.is_multiple_of(2) { 500 } else { 2 }) == 0;
+                let request = create_timed_request(&host, draw(28_000) as i64 - 19_000, id, is_write);
+                let response = host.runtime.execute(request.clone()).await.unwrap();
+                answered_requests.push((request, response, offset_ms));
+            }
+            _ if answered_requests.is_empty() => {}
+            _ => {
+                let index =
+                    answered_requests.len() - 1 - draw(answered_requests.len().min(300) as u64) as usize;
+                let (request, expected, first_offset_ms) = &answered_requests[index];
+                let age_ms = offset_ms - first_offset_ms;
+                match host.runtime.execute(request.clone()).await {
+                    Ok(response) => {
+                        assert_eq!(response.body, expected.body, "seed {seed} runs a request twice")
+                    }
+                    Err(error) if error.code == ErrorCode::KeyExpired => {
+                        assert!(age_ms >= 20_000, "seed {seed} expires a key after {age_ms} ms");
+                        expired_counts[usize::from(age_ms > 9 * MINUTE_MS)] += 1;
+                    }
+                    Err(error) => assert_eq!(error.code, ErrorCode::ResultErased, "seed {seed}"),
+                }
+            }
+        }
+    }
+    expired_counts
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_timed_key_runs_twice_in_a_random_history() {
+    let mut expired_counts = Vec::new();
+    for seed in 0..12 {
+        expired_counts.push(check_random_history(seed).await);
+    }
+    assert!((0..2).all(|index| expired_counts.iter().any(|counts| counts[index] > 0)), "{expired_counts:?}");
+}

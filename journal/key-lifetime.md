@@ -1,0 +1,46 @@
+# A retry after its key's lifetime
+
+## The problem
+
+Keys expire, and 0.4.0 ran a later retry as a new request, without an error. On a busy entity that took 10 minutes.
+
+## Opaque keys: a node cannot know
+
+Claim: with finite storage, no node can both run every request whose key is new and refuse every repeated one, if keys are arbitrary strings.
+
+Let everything that the cluster stores for an entity have at most *b* bits, and fix a time *T*. Take *n* > *b* different keys. For each subset *S* of them, consider
+the history in which exactly the keys of *S* were sent before *T*, each with the same request, which changes no data. There are 2^*n* subsets and at most 2^*b* states, so two
+subsets *S* ≠ *S′* leave the same state at *T*. Let *k* be in *S* and not in *S′*. A request with *k* at *T* is a retry in one history and new in the other. The node sees the same
+request, state and clock in both, so it acts the same, and is wrong in one. Randomness does not help: both histories have the same distribution of answers.
+
+Keys have up to 1,024 bytes, so *n* can exceed any real *b*. The three ways out each give up a premise:
+
+| Way out | Result |
+|---|---|
+| Keep every key | 16 bytes of hash at 3,300 holds/s are 4.6 GB a day, so a hot flight passes its limit of 10 GiB within three days. |
+| A filter of expired keys, which errs towards refusing | Its false positives rise towards 1 as it fills, so eventually it refuses every new request. |
+| **Keys that are ordered, so that one number describes all forgotten ones** | It needs the client's cooperation, so it covers generated keys, and chosen keys that adopt the form. |
+
+## Timed keys
+
+A timed key is `pindb:<13 digits of Unix milliseconds>:<unique text>`. UUIDv7 was rejected: programs already use an old order's UUIDv7 as a key, and would be refused.
+
+Let *t* be a key's time, and *r* the cluster time of its row.
+
+1. An unknown key is admitted only if *t* < now + 10 s. The row is written later, so *t* < *r* + 10 s.
+2. A row is removed only 10 s after its lifetime. So after the full lifetime *L*, *t* < now − *L*, which needs no stored state. That matters, since an expired key store leaves nothing of its name.
+3. A removal before *L*, on a busy entity or through damage, stores the latest such *r* in a *watermark* row, in the same transaction. Deletions, replacements and first commits carry it like a key.
+4. An unknown key with *t* below now − *L*, or below the watermark plus 10 s, gets `key_expired`.
+
+No step trusts the client's clock. A wrong one causes refusals, never a second run. Both refusals carry `cluster_time_ms`, from which a client corrects its later keys. If it knows that
+no attempt ran, it repeats the request at once with a new key. The outcome of `key_expired` is `unknown`, unless the request asked for that of itself alone.
+
+The argument assumes that cluster time does not go back, and that *L* is not raised: a key that expired under a shorter lifetime is within the longer one until that has passed.
+Nodes of 0.4.0 remove rows without a watermark, so the guarantee covers keys from after the upgrade.
+
+## Wrong guesses
+
+- *The watermark can be the highest time among the removed keys, with no bound on the future.* One client whose clock is a year ahead then either blocks all others, or needs its rows kept for a year.
+- *The oldest remaining row implies the watermark.* Copies renumber the rows, and a new entity would refuse every key older than 10 minutes.
+- *Add the 10 s to the watermark instead of the lifetime.* With a lifetime below 10 s, every fresh key is refused.
+- *The `Date` header can correct the clients.* It has whole seconds, and is the clock of a proxy or of one host, not cluster time.
