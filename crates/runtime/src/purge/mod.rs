@@ -22,6 +22,8 @@ use crate::store::StoredEntity;
 use crate::{CallError, ErrorCode, QuarantineLevel, Response};
 
 pub(crate) const MAX_CONCURRENT_PURGES: usize = 4;
+/// During an upgrade, each purge schedules the next, which without a retention window would be a busy loop.
+const MIN_INTERVAL: Duration = Duration::from_millis(100);
 /// Keeps the sum with an `Instant` in range for any `archive.retention_seconds`.
 const MAX_INTERVAL: Duration = Duration::from_secs(365 * 86_400);
 /// A new owner cannot know when a flag was set, so it waits only for the purge interval divided by this.
@@ -34,7 +36,8 @@ const MAX_LOG_BYTES_PER_SECOND: f64 = 4e6;
 impl Partition {
     /// The longest time from a deletion to the start of the purge that removes its remnants.
     fn get_purge_interval(&self) -> Duration {
-        (self.owned.source.get_retention() / pindb_protocol::PURGES_PER_RETENTION_WINDOW).min(MAX_INTERVAL)
+        (self.owned.source.get_retention() / pindb_protocol::PURGES_PER_RETENTION_WINDOW)
+            .clamp(MIN_INTERVAL, MAX_INTERVAL)
     }
 
     /// Schedules the purge for a commit of `key` that has set `flags`.
