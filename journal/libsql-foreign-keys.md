@@ -26,6 +26,7 @@ The flag rows of 0.4.0 are keys that nothing looks up any more, and they expire 
 
 `an_accepted_request_leaves_foreign_keys_on` generates 3,000 requests from spellings, conditions and failing statements. `EXPLAIN PRAGMA` also
 takes effect, `==` is an assignment, and SQLite skips a vertical tab after a space. The function that this replaced missed those.
+The test catches the mutation that accepts a conditional `ON`, or one in a script.
 
 drizzle-kit 0.31.11 rebuilt a parent table that had one child row:
 
@@ -38,4 +39,5 @@ drizzle-kit 0.31.11 rebuilt a parent table that had one child row:
 
 `Connection.executescript` of the Python package `libsql` 0.1.11 discards every error, so it hides this refusal, as it hides a 503.
 Its `execute` and `Cursor.executescript` raise it. A program that sends only the `OFF` that way, and a `DROP TABLE` in a later call, deletes child
-rows; the flag of 0.4.0 refused that `DROP TABLE`. The later request equals that of any other connection, so only a flag that blocks all of them could refuse it.
+rows; the flag of 0.4.0 refused that `DROP TABLE`. A refusal in a 200 response would make that library keep a baton, which could block the connection until
+an `ON`. That was not built: it would also block every connection that has seen the error and handled it.

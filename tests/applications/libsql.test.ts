@@ -110,6 +110,16 @@ test("a table rebuild keeps child rows, and an infinite REAL arrives", async () 
   assert.equal((await client.execute("SELECT id FROM children")).rows[0].id, Infinity);
 });
 
+test("ALTER COLUMN is refused with an alternative, and its migration is rolled back", async () => {
+  const client = await connectClient("Account/alter-column");
+  for (const table of ["`items`", "main.items"]) {
+    const sql = `ALTER TABLE ${table} ALTER COLUMN "value" TO "value" text DEFAULT 'held'`;
+    await assert.rejects(client.migrate(["INSERT INTO items VALUES (1)", sql]), /dialect sqlite/);
+    await assert.rejects(client.executeMultiple(sql), /dialect sqlite/);
+  }
+  assert.deepEqual(await readItems(client), []);
+});
+
 /** Opens a connection of libSQL's Rust client. */
 function openDatabase(path: string): Database.Database {
   const options = { authToken: cluster.getToken() } as Database.Options;

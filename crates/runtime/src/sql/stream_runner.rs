@@ -2,11 +2,12 @@
 
 use std::cell::RefCell;
 
-use pindb_storage::{Session, SqlPermissions, split_first_statement};
+use pindb_storage::{Session, SqlPermissions, split_first_statement, tokenize_sql};
 use rusqlite::types::ValueRef;
 use rusqlite::{Statement, ffi};
 use tokio::time::Instant;
 
+use super::statement::create_sql_error;
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
 use super::{SqlStatement, SqlValue};
@@ -71,6 +72,22 @@ fn describe_statement(
         is_read_only: prepared.readonly(),
         is_explain: prepared.is_explain() != 0,
         ..Default::default()
+    })
+}
+
+/// Prepares a client's statement, and explains the syntax error of libSQL's `ALTER COLUMN … TO`.
+fn prepare_statement<'a>(session: &'a Session, sql: &str) -> Result<pindb_storage::Statement<'a>, StepError> {
+    session.prepare(sql).map_err(|error| {
+        let tokens: Vec<_> = tokenize_sql(sql).take(9).map(str::to_ascii_lowercase).collect();
+        match &tokens.iter().map(String::as_str).collect::<Vec<_>>()[..] {
+            ["alter", "table", _, "alter", "column", _, "to", ..]
+            | ["alter", "table", _, ".", _, "alter", "column", _, "to"] => create_sql_error(
+                "ALTER COLUMN ... TO is an extension of libSQL that pindb does not support; rebuild the table with \
+                 client.migrate(), or use drizzle-kit's dialect sqlite with the entity's foreign-keys-off/ URL",
+            )
+            .into(),
+            _ => error.into(),
+        }
     })
 }
 
@@ -150,7 +167,7 @@ impl StreamRunner<'_, '_> {
                 return self.run_in_transaction(|session, _| {
                     // A pragma takes effect when it is prepared, but a description must have no effect.
                     let connection_state = session.get_connection_state();
-                    let prepared = session.prepare(sql);
+                    let prepared = prepare_statement(session, sql);
                     session.set_connection_state(connection_state);
                     let (prepared, size) = (prepared?, &mut *size.borrow_mut());
                     size.reserve_bytes(prepared.parameter_count() * size_of::<Option<String>>())?;
@@ -250,7 +267,7 @@ impl StreamRunner<'_, '_> {
         let (size, initial_bytes) = (self.response_size, self.response_size.borrow().byte_count);
         let result = self.run_in_transaction(|session, _| {
             let size = &mut *size.borrow_mut();
-            let (mut prepared, mut rows) = (session.prepare(&statement.sql)?, Vec::new());
+            let (mut prepared, mut rows) = (prepare_statement(session, &statement.sql)?, Vec::new());
             let changed_row_count = statement.execute::<StepError>(session, &mut prepared, |row| {
                 if returns_rows {
                     let column_count = row.as_ref().column_count();
@@ -280,7 +297,7 @@ impl StreamRunner<'_, '_> {
                 Some(control) => self.control_transaction(control, sql)?,
                 None => self.run_in_transaction(|session, _| {
                     SqlStatement::default()
-                        .execute(session, &mut *session.prepare(sql)?, |_| Ok(()))
+                        .execute(session, &mut *prepare_statement(session, sql)?, |_| Ok(()))
                         .map(drop)
                 })?,
             }
