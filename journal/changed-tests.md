@@ -259,3 +259,4 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | The clients' expected paths, the console's and the example's tests of the name `.`, and the case `libsql_name_with_slash_reaches_other_entity` | Such names were percent-encoded or refused, and are now in base64url. The case's URL is a documented limit. | Unchecked |
 | The tests of literal_values.rs | A `Value` kept a reserved key, or misread it. `a_result_is_exact_or_refused_for_a_reserved_key` requires the exact value or the error. | Unchecked |
 | `comment_in_a_script_with_cr_line_endings_is_rejected` | Moved with its check to the reader's `text_that_would_be_misread_is_refused`. | Unchecked |
+| The case `drizzle_cannot_change_column` | It expected `ALTER COLUMN … TO` to work, and failed. A test in libsql.test.ts requires a refusal that names the alternative. | Unchecked |
