@@ -39,6 +39,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [script-line-endings](script-line-endings.md) | One reader for scripts and dumps |
 | | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
 | | [key-stores](key-stores.md) | Durable idempotency keys for a name that has no database |
+| | [key-order](key-order.md) | Storing keys and erasing results before a deletion |
+| | [key-lifetime](key-lifetime.md) | Timed keys, and why an expired opaque key cannot be recognized |
 | Archive | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
 | | [archive-interference](archive-interference.md) | Uploads, checkpoints and compactions beside calls on a 2-core host, and their bytes |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |

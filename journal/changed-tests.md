@@ -260,3 +260,11 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | The tests of literal_values.rs | A `Value` kept a reserved key, or misread it. `a_result_is_exact_or_refused_for_a_reserved_key` requires the exact value or the error. | Unchecked |
 | `comment_in_a_script_with_cr_line_endings_is_rejected` | Moved with its check to the reader's `text_that_would_be_misread_is_refused`. | Unchecked |
 | The case `drizzle_cannot_change_column` | It expected `ALTER COLUMN … TO` to work, and failed. A test in libsql.test.ts requires a refusal that names the alternative. | Unchecked |
+| Retries after a deletion, a replacement or `deleteAll()`, in the runtime's, JavaScript's and end-to-end tests | They expect `result_erased` instead of `call_interrupted`. A call that never finished still gets the latter. | Unchecked |
+| key_stores.rs: `the_key_store_is_not_written_before_a_deletion_is_confirmed`, `a_failover_right_after_a_deletion_*` (two), `the_keys_of_a_deletion_*` (two) | Keys followed the deletion, and now [precede it](key-order.md). `no_failover_keeps_a_deletion_or_a_delete_all_without_its_keys_and_its_erasure` fails over after every commit and deletes the history; `a_deletion_waits_for_the_archive_and_fails_after_any_lasting_refusal` covers refusals. | Unchecked |
+| key_stores.rs: `a_first_commit_that_is_confirmed_before_the_key_store_has_its_keys`, `the_first_write_waits_for_the_commit_of_a_large_result`, `large_results_share_a_round_trip_*` | They confirmed a first commit before the key store's, which the log now excludes (`an_entity_and_its_key_store_are_confirmed_in_the_order_of_their_appends`). `a_first_commit_follows_the_unconfirmed_commits_of_the_key_store_without_waiting` replaces them. | Unchecked |
+| key_stores.rs: the two tests of reads during an upgrade from 0.3.0 | Deleted with that code. | Unchecked |
+| `the_operations_that_erase_results_include_those_in_the_key_store` | It no longer refuses commits after the response, since none follow. It requires the bytes to be gone at the response, for six more operations. | Unchecked |
+| deleted_keys.rs: `a_deletion_is_answered_while_its_key_read_is_blocked`, `a_deletion_whose_key_read_fails_gets_the_keys_*` | A deletion reads its keys first: `a_deletion_whose_key_read_fails_deletes_nothing`. The tests of the history now append a deletion as 0.4.0 wrote it, and the prefetch test injects no read error. | Unchecked |
+| administration.rs: `a_failed_restore_is_an_error_*`, `a_listing_needs_a_quorum_*` | The damaged entity's deletion is forced, and a deletion has one more record. | Unchecked |
+| The cases `retry_does_not_get_first_result` and `deletion_after_move_refuses_requests` | Deleted. key_lifetime.rs and `a_deletion_stores_its_keys_in_an_uncached_key_store` assert the right values. | Unchecked |

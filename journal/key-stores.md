@@ -1,5 +1,7 @@
 # Key stores
 
+This is the design of 0.4.0. [A later one](key-order.md) orders the commits of an entity and its key store, and makes every deletion write the store.
+
 A keyed call that only read a never-written name kept its result in its owner's memory. After a failover, its retry ran again, and
 [could delete an acknowledged row](bugs/failover_forgets_key_of_read.md). Release 0.3.0 promised both that a retry gets the first result after a failover
 and that such a read "stores nothing". [The two contradict each other](bugs/move_forgets_key_of_read.md). The first prevents a loss, so it wins. What users can
