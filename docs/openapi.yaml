@@ -1177,6 +1177,10 @@ components:
             properties:
               pending_nodes: { $ref: "#/components/schemas/NodeFailures" }
               deployment: { $ref: "#/components/schemas/Deployment" }
+              shared_classes:
+                description: The reason for each class whose calls share an instance
+                type: object
+                additionalProperties: { type: string }
     SharedChange:
       description: The nodes that have not applied the change yet
       content:
