@@ -62,12 +62,15 @@ async function rethrowFailure(promise) {
   }
 }
 
+// The latest shared turn of each Ledger, by name.
+const sharedTurns = new Map();
+
 // An append-only table. A row whose id ends in ".never" is always rolled back.
 export class Ledger extends Entity {
   static migrations = MIGRATIONS;
   static durableMethods = ["appendDurably"];
-
-  #sharedTurn = null;
+  // The rollbacks are so frequent that no durable call would finish on a shared instance.
+  static instancePerCall = true;
 
   read() {
     return createResult(selectLastRows(this.ctx));
@@ -263,11 +266,16 @@ export class Ledger extends Entity {
 
   // All calls that arrive within 60 ms resume in one turn, and get that turn's id.
   #joinSharedTurn() {
-    this.#sharedTurn ??= scheduler.wait(60).then(() => {
-      this.#sharedTurn = null;
-      return `turn-${crypto.randomUUID().replaceAll("-", "")}`;
-    });
-    return this.#sharedTurn;
+    const { name } = this.ctx.id;
+    // An entry expires by time, because a reset can cancel its timer.
+    if (!(sharedTurns.get(name)?.endTimeMs > performance.now())) {
+      const promise = scheduler.wait(60).then(() => {
+        if (sharedTurns.get(name)?.promise === promise) sharedTurns.delete(name);
+        return `turn-${crypto.randomUUID().replaceAll("-", "")}`;
+      });
+      sharedTurns.set(name, { promise, endTimeMs: performance.now() + 60 });
+    }
+    return sharedTurns.get(name).promise;
   }
 
   async appendInSharedTurn(id) {
