@@ -191,14 +191,13 @@ async fn rollback_after_a_step_undoes_only_the_later_writes() {
 
 #[tokio::test]
 async fn step_does_not_run_again_after_a_reset_that_follows_it_at_once() {
-    let body = "const value = await step('a', () => { this.env.Test.getByName('b').append(1); write(); return Math.random(); });
-        if (this.readLog().length === 1 && !globalThis.hasRun) { globalThis.hasRun = true; this.ctx.abort(); }
-        return typeof value";
+    let body =
+        "await step('a', write); if (!this.readLog().includes('go')) this.ctx.abort(); this.append('done')";
     for kind in InstanceKind::ALL {
         let host = kind.start_host(&format_payment(body));
-        let request = create_call_request("Test", "a", "pay", &json!([]));
-        assert_contains(&host.execute_json(request).await.unwrap_err().message, "will be resumed");
-        assert_eq!(read_log(&host).await, json!(["paid"]), "{kind:?}");
+        assert_contains(&call_method(&host, "a", "pay").await.unwrap_err().message, "will be resumed");
+        host.run_sql("Test", "a", "INSERT INTO log VALUES ('go')").await.unwrap();
+        assert_eq!(wait_for_log(&host, 3).await, ["paid", "go", "done"], "{kind:?}");
     }
 }
 

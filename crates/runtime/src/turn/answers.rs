@@ -57,9 +57,6 @@ impl ActiveTurn<'_> {
         }
         let PendingCall { kind, fingerprint, .. } = **call;
         let is_durable = call.durable_run.is_some();
-        if is_durable && self.refusal.is_none() {
-            self.store_cancelled_call(answer.call_id, has_changes, effect == CallEffect::Pending)?;
-        }
         if is_durable && self.end_durable_run(answer.call_id)? {
             return Ok(());
         }
