@@ -61,7 +61,7 @@ def record_archive(cluster: LocalCluster, recorder: Recorder) -> None:
         ("Table", "table_export", "table_archive_export"),
     ]:
         export_directory = cluster.directory / f"export-{class_name}"
-        run_command("archive_verify", "export-all", str(export_directory), f"--class={class_name}")
+        run_command("archive_verify", "export-all", str(export_directory), f"--class={class_name}", "--archived-only")
         catalog = export_directory / "entities.jsonl"
         files = {
             f"{class_name}/{item['name']}": item["file"]
