@@ -9,6 +9,14 @@ import { host } from "./host.ts";
 import type { Session } from "./session.ts";
 import { undoChanges } from "./undo-log.ts";
 
+/**
+ * Whether a call that fails after a wait, as at a timeout, may have left its job in a module-level limiter that another
+ * entity holds. The job would outlive the call's instance.
+ */
+function mayHaveQueuedJob(handler: Handler): boolean {
+  return handler !== newHandler && host.hasBusyNeighbors();
+}
+
 /** A handler may have changed a shared field for a write that has then thrown. */
 function hasFailedAfterFailedWrite(handler: Handler, { responses }: TurnFailures): boolean {
   const { failedWriteTurnId } = handler;
@@ -30,15 +38,15 @@ function needsRollback(session: Session, failures: TurnFailures, hasRunConstruct
 }
 
 /** Follows an implicit rollback, which no instance that has run in the turn outlives. */
-export function endRolledBackTurn(session: Session, failures: TurnFailures): void {
+export function endRolledBackTurn(session: Session, failures: TurnFailures, isRefused: boolean): void {
   undoChanges(0, false);
   failCausingCalls(failures);
-  for (const handler of failures.responses.keys()) queueFailure(handler, failures, true);
-  takeSpareInstance(session, newHandler);
-  if (!session.entityClass.hasInstancePerCall || !endCallInstances(session, turnHandlers))
-    return host.resetAfterRollback();
+  for (const handler of failures.responses.keys())
+    queueFailure(handler, failures, isRefused || !mayHaveQueuedJob(handler));
   for (const handler of turnHandlers) if (!failures.responses.has(handler)) cancelCall(handler);
-  host.keepInstance();
+  takeSpareInstance(session, newHandler);
+  if (session.entityClass.hasInstancePerCall && endCallInstances(session, turnHandlers)) host.keepInstance();
+  else host.resetAfterRollback();
 }
 
 /** Ends each failed call's own instance, unless that has other work. */
@@ -49,7 +57,8 @@ function endIdleCallInstances(session: Session, failures: TurnFailures): void {
   for (const { handler } of [...runningSections, ...waitingSections]) idleHandlers.delete(handler);
   takeSpareInstance(session, newHandler);
   endCallInstances(session, idleHandlers);
-  for (const handler of failures.responses.keys()) queueFailure(handler, failures, idleHandlers.has(handler));
+  for (const handler of failures.responses.keys())
+    queueFailure(handler, failures, idleHandlers.has(handler) && !mayHaveQueuedJob(handler));
 }
 
 /** Follows failures that roll nothing back. An `Entity` instance without other work ends, for the outcome `not_applied`. */
@@ -67,7 +76,8 @@ function endFailedTurn(session: Session, failures: TurnFailures): void {
   const isIdle = unansweredCallCount === 0 && !operations?.size && gate === undefined;
   const endsInstance = isIdle && !entityClass.isDurableObject;
   if (endsInstance) host.endInstance();
-  for (const handler of failures.responses.keys()) queueFailure(handler, failures, endsInstance);
+  for (const handler of failures.responses.keys())
+    queueFailure(handler, failures, endsInstance && !mayHaveQueuedJob(handler));
 }
 
 /** Queues the error responses, and returns whether the turn is rolled back. */
@@ -77,6 +87,6 @@ export function applyFailures(session: Session, failures: TurnFailures, hasRunCo
     return false;
   }
   host.rollBack();
-  endRolledBackTurn(session, failures);
+  endRolledBackTurn(session, failures, false);
   return true;
 }

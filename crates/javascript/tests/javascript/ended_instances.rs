@@ -1,6 +1,6 @@
 //! What the end of a call's own instance revokes, and which failed writes end a shared one.
 
-use pindb_runtime::{ErrorCode, Outcome};
+use pindb_runtime::{ErrorCode, Outcome, ROLLBACK_RESET_MESSAGE};
 use serde_json::json;
 
 use crate::support::*;
@@ -59,4 +59,45 @@ async fn failure_in_a_later_turn_than_its_failed_write_ends_a_shared_instance() 
             "{write}"
         );
     }
+}
+
+/// More entities than isolates use a limiter, in which their calls time out. The limiter then runs their jobs.
+#[tokio::test]
+async fn timeout_in_a_module_level_limiter_is_not_reported_as_not_applied() {
+    const ENTITY_COUNT: usize = 80;
+    let members = "async charge() { while (this.readLog().length === 0) await scheduler.wait(5); this.append('charged'); }
+        async pay() {
+          const [queue, bank] = [(globalThis.queue ??= []), this.env.Test.getByName('a')];
+          const runJob = () => bank.charge().finally(() => { queue.shift(); queue[0]?.(); });
+          if (queue.push(runJob) === 1) runJob();
+          await scheduler.wait(50);
+          throw new Error('the charge timed out');
+        }";
+    for kind in [InstanceKind::Shared, InstanceKind::DeclaredPerCall] {
+        let host = kind.start_host(members);
+        let names: Vec<_> = (0..ENTITY_COUNT).map(|index| index.to_string()).collect();
+        let results =
+            futures::future::join_all(names.iter().map(|name| call_method(&host, name, "pay"))).await;
+        host.call_method("Test", "a", "append", json!(["opened"])).await.unwrap();
+        wait_for_log(&host, 1 + ENTITY_COUNT).await;
+        for result in &results {
+            assert_eq!(
+                get_failure(result),
+                Some((ErrorCode::ApplicationError, Outcome::Unknown)),
+                "{kind:?}"
+            );
+        }
+    }
+}
+
+/// A new attempt would wait for a wake-up that was rolled back.
+#[tokio::test]
+async fn call_that_has_run_in_a_rolled_back_turn_is_not_marked_for_a_restart() {
+    let members = "async resume() { await new Promise((resolve) => (this.wake = resolve)); }
+        async wait() { await new Promise(() => {}); }
+        fail() { this.wake(); this.append(1); throw new Error('declined'); }";
+    let [resumed, waiting, _] = run_methods(&start_shared_class(members), ["resume", "wait", "fail"]).await;
+    let errors = [resumed, waiting].map(Result::unwrap_err);
+    assert_eq!(errors.each_ref().map(|error| error.code), [ErrorCode::Unavailable; 2]);
+    assert_eq!(errors.map(|error| error.message == ROLLBACK_RESET_MESSAGE), [false, true]);
 }
