@@ -268,3 +268,4 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | deleted_keys.rs: `a_deletion_is_answered_while_its_key_read_is_blocked`, `a_deletion_whose_key_read_fails_gets_the_keys_*` | A deletion reads its keys first: `a_deletion_whose_key_read_fails_deletes_nothing`. The tests of the history now append a deletion as 0.4.0 wrote it, and the prefetch test injects no read error. | Unchecked |
 | administration.rs: `a_failed_restore_is_an_error_*`, `a_listing_needs_a_quorum_*` | The damaged entity's deletion is forced, and a deletion has one more record. | Unchecked |
 | The cases `retry_does_not_get_first_result` and `deletion_after_move_refuses_requests` | Deleted. key_lifetime.rs and `a_deletion_stores_its_keys_in_an_uncached_key_store` assert the right values. | Unchecked |
+| `a_path_that_a_proxy_has_decoded_is_refused` | It spells out the percent-encoded path, which `format_entity_path` no longer returns. The assertions remain, and two are new. | Unchecked |

@@ -333,7 +333,9 @@ async fn a_path_that_a_proxy_has_decoded_is_refused() {
     let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
     let (victim, client) = (cluster.get_entity("Notebook", "victim"), &cluster.client);
     victim.call::<u64>("addNote", ["kept"]).await.unwrap();
-    let path = format_entity_path("Notebook", "x/../victim").unwrap();
+    let safe_path = format_entity_path("Notebook", "x/../victim").unwrap();
+    assert_eq!(safe_path, "/v1/entities/Notebook~base64url/eC8uLi92aWN0aW0");
+    let path = "/v1/entities/Notebook/x%2F..%2Fvictim";
     for (method, suffix) in [(Method::POST, "/call/addNote"), (Method::DELETE, "")] {
         let request = client.build_request(method, &format!("{path}{suffix}")).json(&["added"]);
         assert_eq!(send_request(request.try_clone().unwrap()).await.0, 200);
@@ -342,5 +344,8 @@ async fn a_path_that_a_proxy_has_decoded_is_refused() {
         request.url_mut().set_path(&format!("/v1/entities/Notebook/victim{suffix}"));
         assert_eq!(http.execute(request).await.unwrap().status(), 400);
     }
+    let (status, body) =
+        send_request(client.build_request(Method::GET, "/v1/entities/Notebook/a/b/v2")).await;
+    assert!(status == 404 && body.to_string().contains("~base64url"), "{body}");
     assert_eq!(victim.read::<u64>("countNotes", ()).await.unwrap(), 1);
 }
