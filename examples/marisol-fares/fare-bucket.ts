@@ -13,6 +13,8 @@ export function formatFareBucketName(flight: string, fareClass: string): string 
 
 /** The tickets that one flight sells at one price. Its name is `<flight>:<fare class>`. */
 export class FareBucket extends Entity {
+  static instancePerCall = true;
+
   static migrations = [
     `CREATE TABLE fare (price_cents INTEGER NOT NULL, capacity INTEGER NOT NULL, reserved_count INTEGER NOT NULL,
                         CHECK (reserved_count BETWEEN 0 AND capacity));

@@ -38,6 +38,8 @@ const SEAT_STATUS = "CASE WHEN hold_id IS NULL THEN 'free' WHEN is_sold THEN 'so
 
 /** One departure's seats. A seat is free, held until a hold expires, or sold. */
 export class Flight extends Entity {
+  static instancePerCall = true;
+
   static migrations = [
     `CREATE TABLE flight (
        id INTEGER PRIMARY KEY,

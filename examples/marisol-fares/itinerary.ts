@@ -52,6 +52,8 @@ function isInvalidNameError(error: unknown): boolean {
  *        └────────────┴──▶ cancelling ──▶ cancelled
  */
 export class Itinerary extends Entity<Env> {
+  static instancePerCall = true;
+
   static migrations = [
     `CREATE TABLE booking (status TEXT NOT NULL, reason TEXT, passenger TEXT NOT NULL, hold_ttl_ms INTEGER NOT NULL);
      CREATE TABLE legs (hold_id TEXT NOT NULL, flight TEXT NOT NULL, fare_class TEXT NOT NULL,

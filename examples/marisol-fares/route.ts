@@ -22,6 +22,8 @@ export interface Offer {
 
 /** The timetable between two airports. Its name is `<origin>-<destination>`. */
 export class Route extends Entity<Env> {
+  static instancePerCall = true;
+
   static migrations = [
     `CREATE TABLE fares (flight TEXT, fare_class TEXT, departure TEXT NOT NULL, PRIMARY KEY (flight, fare_class));
      CREATE INDEX fares_by_date ON fares (substr(departure, 1, 10));`,

@@ -9,6 +9,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use pindb_archive::Archive;
 use pindb_javascript::{Bundle, JavaScriptConfig, load_application};
+use pindb_protocol::ProtocolVersion;
 use pindb_runtime::{Application, CallError, ErrorCode, Runtime, validate_migrations};
 use pindb_transport::NodeContext;
 use serde::{Deserialize, Serialize};
@@ -120,6 +121,14 @@ fn check_steps(application: &dyn Application) -> Result<(), CallError> {
     Ok(())
 }
 
+fn check_features(application: &dyn Application, cluster_version: ProtocolVersion) -> Result<(), CallError> {
+    application.find_new_feature(cluster_version).map_or(Ok(()), |feature| {
+        Err(reject_request(format!(
+            "the application uses {feature}, which the cluster's oldest nodes lack; deploy it once every node is upgraded"
+        )))
+    })
+}
+
 impl Deployments {
     pub fn new(
         context: NodeContext,
@@ -222,7 +231,11 @@ impl Deployments {
                 .collect();
             let class_migrations = hash_classes(&*application);
             let scratch_directory = self.scratch_directory.clone();
-            let validate = move || validate_migrations(&*application, &scratch_directory);
+            let cluster_version = self.context.network.accepted_peers().get_cluster_version();
+            let validate = move || {
+                check_features(&*application, cluster_version)?;
+                validate_migrations(&*application, &scratch_directory)
+            };
             self.context.tasks.run_blocking(validate).await?;
             let history = self.check_compatibility(node, &manifest, &class_migrations, is_forced).await?;
             let deployment = Deployment {

@@ -4,11 +4,13 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, ProtocolVersion};
 use pindb_runtime::{Application, ClassDefinition, Entity, EntityError};
 
 use crate::isolate::{Isolate, Program};
+use crate::module_table::ModuleTable;
 use crate::nesting::run_on_parser_stack;
+use crate::new_features::find_new_feature;
 use crate::pool::{Instance, IsolatePool};
 use crate::statelessness::{ClassDescription, Classification, classify_classes};
 use crate::{Bundle, JavaScriptConfig};
@@ -24,6 +26,9 @@ pub enum LoadError {
 struct JavaScriptApplication {
     classes: Vec<ClassDefinition>,
     pool: Arc<IsolatePool>,
+    modules: ModuleTable,
+    /// A class that declares `instancePerCall` and is not stateless, so that its calls must not share an instance.
+    stateful_per_call_class: Option<String>,
 }
 
 impl Application for JavaScriptApplication {
@@ -34,6 +39,16 @@ impl Application for JavaScriptApplication {
     /// The instances of an isolate share its module-level variables.
     fn has_shared_state(&self) -> bool {
         true
+    }
+
+    fn find_new_feature(&self, version: ProtocolVersion) -> Option<String> {
+        match &self.stateful_per_call_class {
+            Some(class) if version < ProtocolVersion::V4 => {
+                Some(format!("instancePerCall in {class}, which is not stateless"))
+            }
+            _ => run_on_parser_stack(|| find_new_feature(&self.modules, version))
+                .unwrap_or_else(|error| Some(format!("modules that could not be checked ({error})"))),
+        }
     }
 
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError> {
@@ -67,6 +82,8 @@ fn evaluate_program(mut program: Program) -> Result<JavaScriptApplication, Entit
     let descriptions: Vec<ClassDescription> = serde_json::from_str(&descriptions_json)?;
     let Classification { per_call_classes, mut shared_classes } =
         classify_classes(&descriptions, &program.modules);
+    let stateful_per_call_class =
+        per_call_classes.iter().find(|(_, is_stateless)| !**is_stateless).map(|(name, _)| name.clone());
     program.per_call_classes = per_call_classes;
     let start_time = Instant::now();
     let (isolate, classes_json) = Isolate::create(&program)?;
@@ -87,5 +104,7 @@ fn evaluate_program(mut program: Program) -> Result<JavaScriptApplication, Entit
             plain_step_location,
         });
     }
-    Ok(JavaScriptApplication { classes, pool: IsolatePool::new(program, isolate, startup_duration) })
+    let modules = program.modules.clone();
+    let pool = IsolatePool::new(program, isolate, startup_duration);
+    Ok(JavaScriptApplication { classes, pool, modules, stateful_per_call_class })
 }

@@ -17,6 +17,7 @@ mod host;
 mod isolate;
 mod module_table;
 mod nesting;
+mod new_features;
 mod plain_json;
 mod pool;
 mod raw;

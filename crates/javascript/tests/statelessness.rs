@@ -1,15 +1,21 @@
 //! Which classes get an instance per call.
 
-use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use pindb_javascript::{JavaScriptConfig, bundle_application, bundle_example, load_application};
-use pindb_runtime::ClassDefinition;
+use pindb_protocol::ProtocolVersion;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{Application, ClassDefinition};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, RngExt, SeedableRng};
+use serde_json::json;
 
 const IMPORTS: &str =
     r#"import { Entity } from "pindb:runtime"; import { DurableObject } from "cloudflare:workers";"#;
 
 /// The first of `files` is the main module. `IMPORTS` is added to the first line of each ES module.
-fn try_load_classes(files: &[(&str, &str)]) -> Result<BTreeMap<String, ClassDefinition>, String> {
+fn try_load_application(files: &[(&str, &str)]) -> Result<Arc<dyn Application>, String> {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("pindb.toml"), format!("main = {:?}", files[0].0)).unwrap();
     for (name, text) in files {
@@ -17,14 +23,13 @@ fn try_load_classes(files: &[(&str, &str)]) -> Result<BTreeMap<String, ClassDefi
         std::fs::write(directory.path().join(name), format!("{imports}{text}")).unwrap();
     }
     let bundle = bundle_application(directory.path()).map_err(|error| error.to_string())?;
-    let application =
-        load_application(&bundle, &JavaScriptConfig::default()).map_err(|error| error.to_string())?;
-    Ok(application.list_classes().iter().map(|class| (class.name.clone(), class.clone())).collect())
+    load_application(&bundle, &JavaScriptConfig::default()).map_err(|error| error.to_string())
 }
 
 #[track_caller]
 fn load_test_class(files: &[(&str, &str)]) -> ClassDefinition {
-    try_load_classes(files).unwrap_or_else(|error| panic!("{files:?}: {error}")).remove("Test").unwrap()
+    let application = try_load_application(files).unwrap_or_else(|error| panic!("{files:?}: {error}"));
+    application.list_classes().iter().find(|class| class.name == "Test").unwrap().clone()
 }
 
 fn format_class(members: &str) -> String {
@@ -240,9 +245,28 @@ fn plain_steps_of_a_shared_class_are_located() {
 
 #[test]
 fn declaration_that_is_not_a_boolean_is_refused() {
-    let error =
-        try_load_classes(&[("index.js", &format_class("static instancePerCall = 'true';"))]).unwrap_err();
+    let error = try_load_application(&[("index.js", &format_class("static instancePerCall = 'true';"))])
+        .map(drop)
+        .unwrap_err();
     assert!(error.contains("Test.instancePerCall must be a boolean, but its type is string"), "{error}");
+}
+
+#[test]
+fn features_that_older_nodes_lack_are_found() {
+    for (source, expected) in [
+        (format_class("static instancePerCall = true; #sql = this.ctx.storage.sql;"), None),
+        (format_class("static instancePerCall = true; count = 0;"), Some("instancePerCall in Test")),
+        (format_class("run() {\nthis.ctx.getCall(); }"), Some("getCall (index.js:2:1)")),
+        (format_class("run() { this.ctx.withStorage(f); }"), Some("withStorage")),
+        (format_class("") + "import { storage as s } from 'pindb:runtime';", Some("storage")),
+        (format_class("") + "export { storage } from 'pindb:runtime';", Some("storage")),
+    ] {
+        let application = try_load_application(&[("index.js", &source)]).unwrap();
+        assert_eq!(application.find_new_feature(ProtocolVersion::V4), None);
+        let feature = application.find_new_feature(ProtocolVersion::V3);
+        assert_eq!(feature.is_some(), expected.is_some(), "{source}");
+        assert!(feature.unwrap_or_default().starts_with(expected.unwrap_or_default()), "{source}");
+    }
 }
 
 #[test]
@@ -250,4 +274,68 @@ fn example_has_no_shared_class() {
     let application = load_application(&bundle_example().unwrap(), &JavaScriptConfig::default()).unwrap();
     let reasons: Vec<_> = application.list_classes().iter().map(|class| &class.sharing_reason).collect();
     assert_eq!(reasons, [&None; 4]);
+}
+
+/// Returns an expression, and whether its value counts the calls on the instance.
+fn generate_expression(random: &mut impl Rng) -> (String, bool) {
+    const STATELESS: [&str; 3] = ["this.ctx.id.name", "this.getSelf.length", "typeof this.env"];
+    const STATEFUL: [&str; 9] = [
+        "this.count = (this.count ?? 0) + 1",
+        "this['co' + 'unt'] = (this['co' + 'unt'] ?? 0) + 1",
+        "count(this)",
+        "count(this.valueOf())",
+        "count(eval('this'))",
+        "count([this][0])",
+        "count((this.getSelf)())",
+        "count(this.getSelf`text`)",
+        "count(this.getSelf.call(this))",
+    ];
+    const WRAPPERS: [&str; 7] = [
+        "(() => (VALUE))()",
+        "((value = (VALUE)) => value)()",
+        "Object.keys({ [(VALUE)]() {} })[0]",
+        "Object.keys(new class { [(VALUE)] = 0; })[0]",
+        "`${VALUE}`",
+        "(() => { const { value = (VALUE) } = {}; return value; })()",
+        "this?.ctx && (VALUE)",
+    ];
+    let is_stateful = random.random_bool(0.5);
+    let mut expression =
+        (*if is_stateful { &STATEFUL[..] } else { &STATELESS }.choose(random).unwrap()).to_owned();
+    for _ in 0..random.random_range(0..3) {
+        expression = WRAPPERS.choose(random).unwrap().replace("VALUE", &expression);
+    }
+    (expression, is_stateful)
+}
+
+/// The oracle is the class's behaviour on a shared instance.
+#[tokio::test]
+async fn random_class_shares_exactly_if_its_calls_can_observe_each_other() {
+    const BASES: [&str; 7] = [
+        "class Base extends Entity { read() { return VALUE; } }",
+        "class Base extends Entity { #read() { return VALUE; } read() { return this.#read(); } }",
+        "class Base extends Entity { get value() { return VALUE; } read() { return this.value; } }",
+        "class Root extends Entity { read() { return VALUE; } } class Base extends Root { read() { return super.read(); } }",
+        "const Base = ((Parent) => class extends Parent { async read() { await 0; return VALUE; } })(Entity);",
+        "class Base extends Entity {} Base.prototype.read = function () { return VALUE; };",
+        "class Base extends Entity {} Object.assign(Base.prototype, { read(value = (VALUE)) { return value; } });",
+    ];
+    for seed in 0..150 {
+        let random = &mut StdRng::seed_from_u64(seed);
+        let (expression, is_stateful) = generate_expression(random);
+        let source = format!(
+            "const counts = new WeakMap(), count = (key) => counts.set(key, (counts.get(key) ?? 0) + 1).get(key);
+             function getThis() {{ return this; }}
+             {}
+             export class Test extends Base {{ get getSelf() {{ return getThis; }} run() {{ return this.read(); }} }}
+             export class Shared extends Test {{ static instancePerCall = false; run() {{ return this.read(); }} }}",
+            BASES.choose(random).unwrap().replace("VALUE", &expression)
+        );
+        let application = try_load_application(&[("index.js", &source)]).unwrap();
+        let is_shared = application.list_classes().iter().all(|class| class.sharing_reason.is_some());
+        let host = TestHost::start(application);
+        let run = async || host.call_method("Shared", "a", "run", json!([])).await.unwrap();
+        let has_state = run().await != run().await;
+        assert_eq!((is_shared, has_state), (is_stateful, is_stateful), "seed {seed}: {source}");
+    }
 }

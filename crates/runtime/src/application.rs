@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, ProtocolVersion};
 
 use crate::initial_database::InitialImage;
 use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
@@ -33,6 +33,11 @@ pub trait Application: Send + Sync + 'static {
 
     /// Whether instances share memory that an aborted turn can leave inconsistent. If so, a former owner runs no call.
     fn has_shared_state(&self) -> bool;
+
+    /// Describes something that the application uses and that nodes of the given version lack. It may block.
+    fn find_new_feature(&self, _version: ProtocolVersion) -> Option<String> {
+        None
+    }
 }
 
 /// How deployments have changed the existing migrations of a class.

@@ -1,6 +1,7 @@
 //! `pindb deploy`, `deployments`, `rollback` and `secret`.
 
 mod faults;
+mod instances;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -1,0 +1,69 @@
+//! Finds uses of the parts of the JavaScript API that the nodes of an older protocol version lack.
+
+use oxc::allocator::Allocator;
+use oxc::ast::AstKind;
+use oxc::ast::ast::ImportDeclarationSpecifier;
+use oxc::ast_visit::Visit;
+use oxc::span::{SourceType, Span};
+use pindb_protocol::ProtocolVersion;
+
+use crate::bundler::parse_script;
+use crate::module_table::ModuleTable;
+
+/// The methods of `ctx`, with the version that introduced each.
+const METHODS: [(&str, ProtocolVersion); 2] =
+    [("getCall", ProtocolVersion::V4), ("withStorage", ProtocolVersion::V4)];
+/// The exports of "pindb:runtime", likewise.
+const EXPORTS: [(&str, ProtocolVersion); 1] = [("storage", ProtocolVersion::V4)];
+
+/// Describes the first use of something that nodes of `version` lack. It must run on the parser's stack.
+pub(crate) fn find_new_feature(modules: &ModuleTable, version: ProtocolVersion) -> Option<String> {
+    if version >= ProtocolVersion::CURRENT {
+        return None;
+    }
+    modules.list_application_modules().into_iter().filter(|name| modules.is_compilable(name)).find_map(
+        |name| {
+            let (allocator, mut finder) = (Allocator::default(), FeatureFinder { version, first_use: None });
+            finder.visit_program(
+                &parse_script(&allocator, name, modules.get_source(name)?, SourceType::mjs()).ok()?.program,
+            );
+            let (feature, span) = finder.first_use?;
+            Some(format!("{feature} ({})", modules.map_offset(name, span.start as usize)))
+        },
+    )
+}
+
+struct FeatureFinder {
+    version: ProtocolVersion,
+    first_use: Option<(&'static str, Span)>,
+}
+
+impl FeatureFinder {
+    fn check_name(&mut self, features: &[(&'static str, ProtocolVersion)], name: &str, span: Span) {
+        let feature = features.iter().find(|(feature, version)| *feature == name && *version > self.version);
+        self.first_use = self.first_use.or(feature.map(|(feature, _)| (*feature, span)));
+    }
+}
+
+impl<'a> Visit<'a> for FeatureFinder {
+    fn enter_node(&mut self, node: AstKind<'a>) {
+        match node {
+            AstKind::StaticMemberExpression(member) => {
+                self.check_name(&METHODS, &member.property.name, member.span)
+            }
+            AstKind::ImportDeclaration(import) if import.source.value == "pindb:runtime" => {
+                for specifier in import.specifiers.iter().flatten() {
+                    if let ImportDeclarationSpecifier::ImportSpecifier(specifier) = specifier {
+                        self.check_name(&EXPORTS, &specifier.imported.name(), specifier.span);
+                    }
+                }
+            }
+            AstKind::ExportFromDeclaration(export) if export.source.value == "pindb:runtime" => {
+                for specifier in &export.specifiers {
+                    self.check_name(&EXPORTS, &specifier.local.name(), specifier.span);
+                }
+            }
+            _ => {}
+        }
+    }
+}

@@ -1,0 +1,33 @@
+# Finding stateless classes
+
+**Problem.** A rollback ends the instance. On a shared instance that fails every waiting call, which 0.4.0 did not do. Most classes keep nothing in
+memory, so they can have an instance per call without a declaration. A wrong "stateless" would silently drop a lock or a cache.
+
+| Option | Result |
+|---|---|
+| Analyse modules in the bundler, and store a flag in the bundle | Not built. Existing deployments would have no flag. It must resolve imports, re-exports, CommonJS and mixins statically, and cannot see `Object.assign(A.prototype, …)`. |
+| Observe at run time: freeze the instance, or look for fields after each call | Not built. The first write has already happened by then, and a `WeakMap` keyed by `this` is invisible. |
+| Analyse the evaluated prototype chain when a node loads the bundle | **Chosen.** |
+
+The first isolate of a load was already compiled from source and thrown away, so `Function.prototype.toString` gives the text of each class and
+function there. oxc parses those texts. Inheritance, mixins and decorators have already run, and need no code. The bundle's format stays, so 0.4.0 nodes
+load new deployments, and new nodes classify old ones.
+
+The analysis is a list of allowed uses of `this`. Everything else shares. Three cases that a list of forbidden uses would have missed:
+
+- `this.getter()` passes the instance to whatever function the getter returns.
+- `super.valueOf()` returns the instance.
+- `ctx.storage.sql.databaseSize` is a path from `ctx`, but not a constant.
+
+**What it does not prove.** `ctx` may be passed to helpers, since `drizzle(this.ctx.storage)` is the common case. A helper could attach state to it.
+Only direct assignments and uses as a map's key are found. `accept()` and `ctx.step` are found by name in all modules, not by data flow, so a
+helper whose parameter has another name than `ctx` escapes the deploy's refusal of `ctx.step`.
+
+**Wrong guess.** I expected no deploy to need a refusal during an upgrade, since the format stays. But an old node ignores `instancePerCall`, and lacks
+`getCall` and `storage`. A deploy now names such a use while the cluster's protocol version is below 4.
+
+## `storage` at module level
+
+`storage` could have been the entity's own object, behind a proxy. Then `const sql = storage.sql` inside one callback would keep that entity's
+handle. Instead `storage`, `storage.sql` and `storage.kv` are constants that look the entity up on each operation. The async context was not used
+either: a job that one entity queued can run in another's turn.
