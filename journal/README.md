@@ -62,6 +62,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | JavaScript | [javascript-isolates](javascript-isolates.md) | Shared isolates, the bundler and instruction counts |
 | | [javascript-transactions](javascript-transactions.md) | Why a turn is one transaction, and the earlier rule |
 | | [javascript-limits](javascript-limits.md) | Enforcing CPU and memory limits in QuickJS |
+| | [statelessness](statelessness.md) | Finding the classes that get an instance per call, and `storage` at module level |
+| | [decorators](decorators.md) | Compiling decorators, and where oxc and esbuild are wrong |
 | | [date-libraries](date-libraries.md) | What date libraries need from `Intl`, and why refusing it was unsafe |
 | | [workerd-compatibility](workerd-compatibility.md) | Comparing the API with workerd by reflection, locale data, and how exceptions travel |
 | | [call-order](call-order.md) | Delivering the calls between two entities in order |
