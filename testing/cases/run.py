@@ -1,7 +1,8 @@
-"""Runs the cases of open bugs as expected failures. Exits with 1 only if most of those that ran are broken."""
+"""Runs the cases of open bugs as expected failures. Exits with 1 if one passes, or if most are broken."""
 
 import argparse
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -15,6 +16,8 @@ from harness import CASE_TIMEOUT_S, LABELS, PREPARED_DIRECTORY, SERIAL_MARKER, p
 
 CASE_DIRECTORY = Path(__file__).resolve().parent
 OUTCOMES = ["unexpected pass", "expected failure", "broken"]  # Indexed by exit code.
+# A case whose bug shows only if it wins a race. It runs alone, and only with --all.
+TIMING_MARKER = re.compile(r"^# run: timing: (.+)$", re.MULTILINE)
 interruption = threading.Event()
 
 
@@ -50,7 +53,7 @@ def run_file(path: Path) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="cases or groups (default: all)")
-    parser.add_argument("--all", action="store_true", help="include serial cases and those that need release 0.2.0")
+    parser.add_argument("--all", action="store_true", help="include the cases that are skipped by default")
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // 2))
     arguments = parser.parse_args()
     paths = sorted(CASE_DIRECTORY.glob("*/*.py"))
@@ -66,9 +69,10 @@ def main() -> None:
     parallel_paths: list[Path] = []
     for path in paths:
         source = path.read_text()
-        is_serial = SERIAL_MARKER in source.splitlines()
+        timing_match = TIMING_MARKER.search(source)
+        is_serial = timing_match or SERIAL_MARKER in source.splitlines()
         if not arguments.all and (is_serial or "PINDB_PREVIOUS_BINARY" in source):
-            print(f"skipped: {path.stem}: needs --all")
+            print(f"skipped: {path.stem}: needs --all" + (f", because {timing_match[1]}" if timing_match else ""))
             counts["skipped"] += 1
         else:
             (serial_paths if is_serial else parallel_paths).append(path)
@@ -76,7 +80,10 @@ def main() -> None:
         counts.update(executor.map(run_file, parallel_paths))
     counts.update(map(run_file, serial_paths))
     print(", ".join(f"{counts[outcome]} {outcome}" for outcome in [*OUTCOMES, "skipped"]))
-    sys.exit(130 if interruption.is_set() else int(2 * counts["broken"] > len(paths) - counts["skipped"]))
+    if counts["unexpected pass"]:
+        print("error: delete each case that passed and its known issue, and test the right behaviour instead")
+    has_failed = counts["unexpected pass"] > 0 or 2 * counts["broken"] > len(paths) - counts["skipped"]
+    sys.exit(130 if interruption.is_set() else int(has_failed))
 
 
 if __name__ == "__main__":

@@ -7,6 +7,8 @@ Got: 503 for the whole outage.
 Cause: no host can commit between the close of the partition and the end of its claim.
 """
 
+# run: timing: the outage must begin between the close of the partition and the end of its claim
+
 import contextlib
 import time
 

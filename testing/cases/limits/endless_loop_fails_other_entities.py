@@ -7,6 +7,8 @@ Got: the calls of the entities that share the isolate get 503 `unavailable`.
 Cause: an interrupt resets every busy instance of the isolate, and only a call without an effect can start again.
 """
 
+# run: timing: the loop must end while an entity of its isolate waits for a timer of 5 s
+
 import time
 from collections import Counter
 
