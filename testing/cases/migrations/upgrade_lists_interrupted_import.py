@@ -19,7 +19,7 @@ from harness import BINARY, Verdict, require_condition, retry_request, run_case,
 
 
 def check_case() -> Verdict:
-    harness.BINARY = str(Path(os.environ["PINDB_PREVIOUS_BINARY"]).resolve())
+    harness.BINARY = str(Path(os.environ["PINDB_0_2_0_BINARY"]).resolve())
     database = sqlite3.connect(":memory:")
     database.executescript("CREATE TABLE entries (value);" + "INSERT INTO entries VALUES (randomblob(1000000));" * 150)
     with start_cluster(options=["--site-rtt-ms", "40"]) as cluster, ThreadPoolExecutor(1) as pool:
