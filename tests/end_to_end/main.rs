@@ -11,6 +11,7 @@ mod data_tools;
 mod deadlines;
 mod deployments;
 mod entity_runtime;
+mod erasure;
 mod handover;
 mod http_api;
 mod local_cluster;
