@@ -131,6 +131,13 @@ groups:
           summary: "The {{ $labels.kind }} jobs of {{ $labels.instance }} keep failing."
           runbook: docs/runbooks.md#pindbarchivemaintenancefailing
 
+      - alert: PindbPurgeLagging
+        expr: pindb_host_purge_lag_seconds > 3600
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} is {{ $value | humanizeDuration }} late in erasing the remnants of deleted rows."
+          runbook: docs/runbooks.md#pindbpurgelagging
+
       - alert: PindbFailoversFrequent
         expr: increase(pindb_cluster_lost_logs_total[30m]) > 2
         labels: { severity: ticket }

@@ -47,6 +47,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
 | | [change-feed](change-feed.md) | Where events are stored, and what a cursor holds |
 | | [erasure](erasure.md) | Erasing deleted rows from exports and the bucket, and its cost in log bytes |
+| | [background-purge](background-purge.md) | Erasing full-text terms and other remnants in later commits, and what updates gain |
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
 | | [read-only-calls](read-only-calls.md) | Enforcing that a call without a key has no effect |
 | | [durable-methods](durable-methods.md) | How a new owner learns of an unfinished call |

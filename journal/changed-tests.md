@@ -269,3 +269,6 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | administration.rs: `a_failed_restore_is_an_error_*`, `a_listing_needs_a_quorum_*` | The damaged entity's deletion is forced, and a deletion has one more record. | Unchecked |
 | The cases `retry_does_not_get_first_result` and `deletion_after_move_refuses_requests` | Deleted. key_lifetime.rs and `a_deletion_stores_its_keys_in_an_uncached_key_store` assert the right values. | Unchecked |
 | `a_path_that_a_proxy_has_decoded_is_refused` | It spells out the percent-encoded path, which `format_entity_path` no longer returns. The assertions remain, and two are new. | Unchecked |
+| storage's full_text_erasure.rs; the case `large_fts4_index_keeps_deleted_terms` | Old rule: the deleting commit erases terms, within limits. New rule: a purge erases all. purge.rs compares results with plain SQLite as before, for 11 kinds of index, and searches whole pages instead of records. tests/end_to_end/erasure.rs searches the bucket. | Unchecked |
+| `an_export_has_no_deleted_terms_coordinates_or_index_samples`, `an_export_has_no_deleted_row_id` | Their controls expected terms to be gone at the commit, and dividers to stay. The first now expects no remnant after a purge. The second gets its dividers from plain SQLite, and also expects none from pindb's. | Unchecked |
+| storage's `open_image` | The reference connection of the differential tests gets pindb's `analysis_limit`, so its `ANALYZE` takes no samples either. | Unchecked |

@@ -24,3 +24,4 @@ machine, with a release build before the fix and a debug build after it, so the 
 | | Delete the rest | 0.86 s, 8.5 MB | 1.28 s, 0.14 MB |
 | FTS4, 50,000 rows | Delete 100 rows | 0.03 s, 0.12 MB | 0.31 s, 8.2 MB |
 | FTS4, 3,000 rows | Update 1 row (50 times) | 3.2 ms, 15 KB | 36 ms, 635 KB |
+- **Since 0.5.0:** [Background purges](../background-purge.md) replace this fix and its tests.

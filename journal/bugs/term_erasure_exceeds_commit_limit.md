@@ -15,3 +15,4 @@
   12 ms, and deleting 50 takes 540 to 660 ms instead of 180 to 240 ms (medians of three alternating runs of debug builds on a busy machine).
 - **Test:** `a_deletion_after_a_large_write_commits`, `a_large_write_after_a_deletion_commits`, `a_deletion_fits_the_commit_limit_of_the_log`
   and the tests of deferred erasure, in crates/storage/tests/storage/full_text_erasure.rs.
+- **Since 0.5.0:** [Background purges](../background-purge.md) replace this fix and its tests.

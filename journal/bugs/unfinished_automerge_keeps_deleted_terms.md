@@ -7,3 +7,4 @@
 - **Fix:** A flush that erases in place also deletes those leaves and keys. The first remaining leaf gets the empty key, since FTS5's
   integrity check needs its row. Doing this in the merge would have missed indexes that an import or an earlier version left in that state.
 - **Test:** `a_deletion_during_an_incremental_merge_erases_the_terms` in crates/storage/tests/storage/full_text_erasure.rs.
+- **Since 0.5.0:** [Background purges](../background-purge.md) replace this fix and its tests.
