@@ -272,3 +272,5 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | storage's full_text_erasure.rs; the case `large_fts4_index_keeps_deleted_terms` | Old rule: the deleting commit erases terms, within limits. New rule: a purge erases all. purge.rs compares results with plain SQLite as before, for 11 kinds of index, and searches whole pages instead of records. tests/end_to_end/erasure.rs searches the bucket. | Unchecked |
 | `an_export_has_no_deleted_terms_coordinates_or_index_samples`, `an_export_has_no_deleted_row_id` | Their controls expected terms to be gone at the commit, and dividers to stay. The first now expects no remnant after a purge. The second gets its dividers from plain SQLite, and also expects none from pindb's. | Unchecked |
 | storage's `open_image` | The reference connection of the differential tests gets pindb's `analysis_limit`, so its `ANALYZE` takes no samples either. | Unchecked |
+| The case `read_only_call_runs_writing_constructor` | It passes, and is deleted. `read_only_constructors` asserts the right value for random requests. | Unchecked |
+| `callers_are_forwarded_only_in_an_upgraded_cluster` | No node sends the list of callers any more. `request_with_the_callers_of_protocol_3_is_decoded` checks that it is still accepted. | Unchecked |

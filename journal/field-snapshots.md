@@ -1,5 +1,7 @@
 # Snapshots of an instance's fields
 
+[Ending the instance](rollbacks.md) has replaced this design.
+
 After a rollback, no later call may read the failed call's changes of fields, and calls that only waited must continue (X3). A reset meets only the first.
 The hash that decided on a reset was missing for idle instances, and each rule for that gap either kept a change or reset an instance without one.
 

@@ -11,7 +11,7 @@ only `not_applied` attempts. The options below were compared by reasoning; only 
 | Refuse each effect when it is attempted (chosen) | The transaction holds nothing of the call. It costs one comparison per effect. |
 
 - A caught refusal still fails the call. Otherwise `try { insert } catch { return "taken" }` answers wrongly with 200.
-- The constructor and migrations may write. The runtime runs them whenever it likes, so repeating a request adds nothing.
+- The constructor and migrations may write. The runtime runs them whenever it likes, so repeating a request adds nothing. (A constructor's writes [are now discarded](rollbacks.md#a-constructor-that-runs-for-a-read).)
 - GET and HEAD requests are allowed, since HTTP defines them as safe to repeat.
 
 ## A cluster with nodes of version 0.2.0
