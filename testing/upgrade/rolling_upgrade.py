@@ -5,7 +5,7 @@ import argparse
 from pathlib import Path
 
 from cluster import Cluster, Node, print_progress, require_condition, start_cluster, wait_until
-from workload import LEDGER_NAMES, SITE_PREFIXES, UnfinishedCall, Workload, format_path, generate_value
+from upgrade_workload import LEDGER_NAMES, SITE_PREFIXES, UnfinishedCall, Workload, format_path, generate_value
 
 PREVIOUS_VERSION, CURRENT_VERSION = 3, 4
 # Each release then also reads the other's layers, and compacts them.

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from cluster import Cluster, print_progress, require_condition, start_cluster, wait_until
 from rolling_upgrade import CURRENT_VERSION, PREVIOUS_VERSION
-from workload import LEDGER_NAMES, UnfinishedCall, Workload
+from upgrade_workload import LEDGER_NAMES, UnfinishedCall, Workload
 
 # No segment is due during the test, so a crash leaves all writes since a node's last shutdown only on the relays.
 SETTINGS = ["log.segment_interval_ms=120000"]
