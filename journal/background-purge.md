@@ -69,6 +69,15 @@ before, against 43.4, 42.1 and 51.8 µs.
 - FTS4's `automerge` works in proportion to the highest level. An output that stayed on level 1001 would have made it unbounded.
 - The first cluster test killed one of four nodes, and serving needs four. The archive went on compacting, but a purge needs an owner that can commit.
 
+## Mutations
+
+The tests fail without each of these: the second visit of changed pages, the restart of an FTS5 merge that has no output, the order of
+FTS3's segments, the lowered divider, the flags that were set during a purge, and a new owner's scan. Removing the check that keeps FTS3 from
+promoting segments out of a purge went unnoticed by the random test, and now has a test of its own.
+
+A cluster of 0.4.0 with a window of 16 s still had a deleted term of four FTS4 indexes after 40 s. Its nodes were then replaced one at a time,
+and a second term was deleted halfway. Both had left the bucket 40 s after that deletion.
+
 ## Limits
 
 Neither file format can hold a merge that has stopped inside a term, so a step takes all entries of one term. If those exceed the commit

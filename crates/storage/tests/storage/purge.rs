@@ -26,13 +26,14 @@ enum Content {
     Fts4External,
 }
 
+/// A row's unique term has 28 letters, so the longer prefix indexes have it too.
 const INDEXES: &[(&str, Content)] = &[
     ("fts3(body)", Content::Internal),
-    ("fts4(body, prefix='2,30')", Content::Internal),
+    ("fts4(body, prefix='2,28')", Content::Internal),
     ("fts4(body, order=desc, languageid=language)", Content::Internal),
     ("fts4(content=source)", Content::Fts4External),
     ("fts5(body)", Content::Internal),
-    ("fts5(body, prefix='2 30')", Content::Internal),
+    ("fts5(body, prefix='2 28')", Content::Internal),
     ("fts5(body, detail=none)", Content::Internal),
     ("fts5(body, detail=column, columnsize=0)", Content::Internal),
     ("fts5(body, content='', contentless_delete=1)", Content::Internal),
@@ -298,6 +299,24 @@ fn a_purged_fts4_index_has_low_levels() {
             [8, 1032, 2056].map(|level| [level.into()])
         );
     }
+}
+
+#[test]
+fn a_large_write_does_not_promote_segments_that_await_their_purge() {
+    let mut model = IndexModel::new(&create_storage(64 << 20), 2);
+    (0..25).for_each(|_| model.write_rows(400, 0.0));
+    let insert_row = |row_id: i64, body: &str| {
+        let insert = format!("INSERT INTO notes (rowid, body, language) VALUES ({row_id}, '{body}', 9)");
+        commit_sql(&model.entity, &insert)
+    };
+    insert_row(-1, MARKER);
+    commit_sql(&model.entity, "DELETE FROM notes WHERE rowid = -1");
+    let mut purge = Purge::new(CommitFlags::NEEDS_PURGE);
+    assert!(!run_step(&model.entity, &mut purge));
+    // FTS3 moves older segments down to the level of a new one that is as large as each of them.
+    insert_row(-2, &"long".repeat(100));
+    while !run_step(&model.entity, &mut purge) {}
+    assert_eq!(count_matches(&model.entity.export(), MARKER), 0);
 }
 
 #[test]
