@@ -48,3 +48,6 @@ fields that have no initializer.
 Silently wrong before, and now refused with a line: an import attribute that contradicts the file's type, an enum that merges across blocks of a
 namespace, and a field's initializer that names a variable which the constructor also declares. `verbatimModuleSyntax` was ignored, which dropped the
 effects of unused imports, and is now followed. `using`, other enums and namespaces, import aliases and parameter properties gave esbuild's results.
+
+The random programs also found that QuickJS answered `#name in object` with false for a setter without a getter. Patch 49 fixes that.
+Swapping the order of static and instance decorators in the helper makes the test fail.

@@ -31,3 +31,10 @@ helper whose parameter has another name than `ctx` escapes the deploy's refusal 
 `storage` could have been the entity's own object, behind a proxy. Then `const sql = storage.sql` inside one callback would keep that entity's
 handle. Instead `storage`, `storage.sql` and `storage.kv` are constants that look the entity up on each operation. The async context was not used
 either: a job that one entity queued can run in another's turn.
+
+## Mutations that the seeded tests catch
+
+| Mutation | Test |
+|---|---|
+| A tagged template may call a getter's result | `random_class_shares_exactly_if_its_calls_can_observe_each_other` |
+| `withStorage` restores the outer storage in a promise job | `random_programs_write_only_their_own_database` |

@@ -6,6 +6,8 @@ export const SUPPORT_FILES = {
   "colors.ts": "export const enum Color { Red = 1, Green = Red << 1 } export type Shape = string;",
   "effect.ts":
     "export const unused = 1; (globalThis as any).effectCount = ((globalThis as any).effectCount ?? 0) + 1;",
+  "experimental-default.ts":
+    "const tag = (value: any, key?: string) => { (key ? value.constructor : value)[key ?? 'tag'] = 1; }; @tag export default class { @tag x = 1; }",
   "default-class.js": "const tag = (value, { name }) => { value.tag = name; }; export default @tag class {}",
   "named-default-class.js":
     "const tag = (value, { name }) => { value.tag = name; }; @tag export default class A { static self = A; }",
@@ -59,6 +61,11 @@ export const STANDARD_PROGRAMS = {
       () => (class { @((_, context) => { addLater = context.addInitializer; }) x; }, addLater(() => {})),
     ];
     export default attempts.map((attempt) => { try { attempt(); } catch (error) { return error.name; } });`,
+  "private-setter": `
+    class A { set #a(value) {} static set #b(value) {} static check(object) { return [#a in object, #b in object]; } }
+    export default [A.check(new A()), A.check(A), A.check({})];`,
+  "line-endings":
+    "#!/usr/bin/env node\r\nconst double = () => (value) => value * 2;\r\nclass A {\r\n@double // é\r\nx = 1\r\n}\r\nexport default new A() // end",
   "import-attributes": `
     import values from "./values.json" with { type: "json" };
     import text from "./text.txt" with { type: "text" };
@@ -158,6 +165,14 @@ export const EXPERIMENTAL_PROGRAMS = {
     function define() { class B { @record x = 1; } return B; }
     define();
     export default [log, A.create(), new (A as any)(1)];`,
+  positions: `
+    import Anonymous from "./experimental-default.ts";
+    const log: unknown[] = [];
+    const record = (_: unknown, key?: string): any => void log.push(key ?? "class");
+    namespace Space { @record export class A { @record static s = 1; @record x = 2; } export const a = new A(); }
+    switch (1) { case 1: class B { @record static s() {} @record x() {} } }
+    class C { @record static s = C.name.length > 0; @record x = new (class { y = 1; })(); create() { @record class D { @record z = 3; } return new D(); } }
+    export default [Object.keys(Anonymous), Space.a, Space.A.s, C.s, new C().create(), log];`,
   "import-for-decorator": `
     import Named from "./named-default-class.js";
     const log: unknown[] = [];

@@ -267,14 +267,8 @@ impl<'a> Rewriter<'a, '_> {
                 key_text = format!("[{record}.key]");
             }
             None if key.is_private_identifier() => {
-                // In QuickJS, `#name in object` is false for a setter without a getter.
-                let has_element = match (kind, is_static) {
-                    ("setter", true) => format!("object === {}.result", state.variable),
-                    ("setter", false) => "#__decoratedMethods in object".to_owned(),
-                    _ => format!("{key_text} in object"),
-                };
                 self.output += &format!(
-                    "\"{key_text}\", {{ has: (object) => {has_element}, get: (object) => object.{key_text}, \
+                    "\"{key_text}\", {{ has: (object) => {key_text} in object, get: (object) => object.{key_text}, \
                      set: (object, value) => object.{key_text} = value }}"
                 );
             }
