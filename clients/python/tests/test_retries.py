@@ -341,3 +341,21 @@ print(asyncio.run(asyncio.sleep(0, 7)))
 """
     with start_node(Reply()) as node:
         assert subprocess.check_output([sys.executable, "-c", program, node.url], timeout=90) == b"7\n"
+
+
+@pytest.mark.parametrize("first_outcome", ["not_applied", "unknown"])
+def test_a_refused_time_corrects_later_keys_and_replaces_a_key_that_has_not_run(
+    first_outcome: Outcome,
+) -> None:
+    error = {"code": "clock_skew", "message": "", "outcome": "not_applied", "cluster_time_ms": 10**12}
+    with start_node(fail_with(503, first_outcome), Reply(400, json.dumps({"error": error})), Reply()) as node:
+        if first_outcome == "not_applied":
+            assert node.entity.call("hold") == 7
+        else:
+            with pytest.raises(PindbError, match="clock_skew, outcome: unknown"):
+                node.entity.call("hold")
+        node.entity.call("hold")
+    corrections = [
+        request.headers["idempotency-key"].startswith("pindb:10000000") for request in node.requests
+    ]
+    assert corrections == [False, False, True, True][: 4 if first_outcome == "not_applied" else 3]

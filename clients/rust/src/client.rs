@@ -8,6 +8,7 @@ use reqwest::{Method, RequestBuilder, Response};
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
+use crate::key_clock::KeyClock;
 use crate::network::Network;
 use crate::node::{format_url, parse_url, uses_tls};
 use crate::request::Request;
@@ -90,6 +91,7 @@ pub(crate) struct Shared {
     pub network: Arc<Network>,
     pub routes: RwLock<Routes>,
     pub retry_budget: RetryBudget,
+    pub key_clock: KeyClock,
 }
 
 /// The connections, routes and retry budget for one cluster. Clones share them.
@@ -106,7 +108,15 @@ impl Client {
         let urls = config.urls.iter().map(|url| parse_url(url)).collect::<Result<Vec<_>, _>>()?;
         let network = Arc::new(Network::new(&config, urls.iter().any(uses_tls))?);
         let routes = RwLock::new(Routes::new(urls, network.clone()));
-        Ok(Self { shared: Arc::new(Shared { config, network, routes, retry_budget: RetryBudget::new() }) })
+        Ok(Self {
+            shared: Arc::new(Shared {
+                config,
+                network,
+                routes,
+                retry_budget: RetryBudget::new(),
+                key_clock: KeyClock::default(),
+            }),
+        })
     }
 
     pub fn get_config(&self) -> &ClientConfig {

@@ -8,12 +8,13 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use reqwest::Method;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::non_finite_floats::encode_json;
 use crate::request::Request;
 use crate::reserved_keys::Checked;
 use crate::routes::RouteKey;
-use crate::{Client, Error, Idempotency, RequestOptions, SqlResponse, Statement, StatementResult};
+use crate::{Client, Error, Idempotency, Outcome, RequestOptions, SqlResponse, Statement, StatementResult};
 
 const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b':');
 
@@ -164,6 +165,21 @@ impl Entity {
         request.is_quorum_read = options.is_quorum_read;
         request.body = body.unwrap_or_default().into();
         let timeout = options.timeout.unwrap_or(self.client.get_config().timeout);
-        self.client.send_with_retries(&request, Some(self), timeout).await
+        let (clock, start_time) = (&self.client.shared.key_clock, Instant::now());
+        let has_generated_key = options.idempotency == Idempotency::GeneratedKey;
+        let (mut remaining_time, mut is_key_replaced) = (timeout, false);
+        loop {
+            if has_generated_key {
+                request.generate_key(clock)?;
+            }
+            let result = self.client.send_with_retries(&request, Some(self), remaining_time).await;
+            let Err(Error { cluster_time_ms: Some(time_ms), outcome, .. }) = result else { return result };
+            clock.set_cluster_time(time_ms.get());
+            // A new key is safe only if no attempt with the old one has run.
+            if !has_generated_key || outcome != Outcome::NotApplied || is_key_replaced {
+                return result;
+            }
+            (remaining_time, is_key_replaced) = (timeout.saturating_sub(start_time.elapsed()), true);
+        }
     }
 }

@@ -1,6 +1,7 @@
 //! Errors, and what they say about a request's effect.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use http::header::RETRY_AFTER;
@@ -71,6 +72,8 @@ pub struct Error {
     pub retry_after: Option<Duration>,
     /// The key that the request carried. Sending the request again with it applies it at most once.
     pub idempotency_key: Option<String>,
+    /// The cluster's Unix time, if it has refused the time in the request's key.
+    pub(crate) cluster_time_ms: Option<NonZeroU64>,
 }
 
 #[derive(Deserialize)]
@@ -85,6 +88,7 @@ struct ErrorBody {
     outcome: Outcome,
     exception: Option<RawJson>,
     retry_after_ms: Option<u64>,
+    cluster_time_ms: Option<NonZeroU64>,
 }
 
 fn decode_exception(json: &RawJson) -> Option<Value> {
@@ -105,6 +109,7 @@ impl Error {
             raw_exception: None,
             retry_after: None,
             idempotency_key: None,
+            cluster_time_ms: None,
         }
     }
 
@@ -126,6 +131,7 @@ impl Error {
                 exception: error.exception.as_ref().and_then(decode_exception).map(Box::new),
                 raw_exception: error.exception.map(Box::new),
                 retry_after: error.retry_after_ms.map(Duration::from_millis),
+                cluster_time_ms: error.cluster_time_ms,
                 ..Self::new(kind, &error.code, error.message, error.outcome)
             },
             Err(_) => {

@@ -19,6 +19,7 @@ mod connection;
 mod delivery;
 mod entity;
 mod error;
+mod key_clock;
 mod name_resolver;
 mod network;
 mod node;

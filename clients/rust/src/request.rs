@@ -6,6 +6,7 @@ use bytes::Bytes;
 use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
 use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
 
+use crate::key_clock::KeyClock;
 use crate::network::Network;
 use crate::{Error, Idempotency};
 
@@ -61,14 +62,14 @@ fn encode_idempotency_key(key: String) -> Result<HeaderValue, Error> {
 }
 
 impl Request {
+    /// For `Idempotency::GeneratedKey`, [`Self::generate_key`] must follow.
     pub fn new(method: Method, path: String, idempotency: &Idempotency) -> Result<Self, Error> {
         let key = match idempotency {
-            Idempotency::GeneratedKey => Some(format!("{:032x}", rand::random::<u128>())),
             // HTTP/1.1 removes the white space around a value, and HTTP/2 forbids it.
             Idempotency::Key(key) | Idempotency::NewKey(key) => {
                 Some(key.trim_matches([' ', '\t']).to_owned())
             }
-            Idempotency::ReadOnly | Idempotency::None => None,
+            Idempotency::GeneratedKey | Idempotency::ReadOnly | Idempotency::None => None,
         };
         Ok(Self {
             method,
@@ -82,6 +83,11 @@ impl Request {
             is_read_only: false,
             is_quorum_read: false,
         })
+    }
+
+    pub fn generate_key(&mut self, clock: &KeyClock) -> Result<(), Error> {
+        self.idempotency_key = Some(encode_idempotency_key(clock.generate_key())?);
+        Ok(())
     }
 
     pub fn get_idempotency_key(&self) -> Option<String> {

@@ -44,6 +44,8 @@ export class PindbError extends Error {
   retryAfterMs?: number;
   /** The key that the request carried. Sending the request again with it resolves an unknown outcome. */
   idempotencyKey?: string;
+  /** The cluster's Unix time, if `code` is `key_expired` or `clock_skew`. */
+  clusterTimeMs?: number;
   /** What the method threw, if `code` is `application_error`. */
   exception?: Exception;
 

@@ -50,6 +50,8 @@ function checkHeaderValue(name: string, value: string): string {
 export class RequestFactory {
   readonly #commonHeaders: Header[];
   readonly #defaultTimeoutMs: number;
+  /** How far cluster time is ahead of this machine's clock, as of the latest refusal of a key's time. */
+  clockOffsetMs = 0;
 
   constructor(token: string, defaultTimeoutMs: number) {
     this.#commonHeaders = [
@@ -59,13 +61,18 @@ export class RequestFactory {
     this.#defaultTimeoutMs = defaultTimeoutMs;
   }
 
+  /** The key carries its time, so that the cluster can refuse it once it may have forgotten it. */
+  generateKey(): string {
+    return `pindb:${String(Date.now() + this.clockOffsetMs).padStart(13, "0")}:${generateUuid()}`;
+  }
+
   createRequest(target: Target, suffix: string, body: object | undefined, options: RequestOptions): Request {
     const { isReadOnly, isQuorumRead, timeoutMs = this.#defaultTimeoutMs } = options;
     if (Number.isNaN(timeoutMs)) throw createInvalidRequestError("timeoutMs must not be NaN");
     let idempotencyKey: string | undefined;
     if (options.idempotencyKey != null)
       idempotencyKey = checkHeaderValue("idempotencyKey", options.idempotencyKey);
-    else if (!isReadOnly) idempotencyKey = generateUuid();
+    else if (!isReadOnly) idempotencyKey = this.generateKey();
     let headers = this.#commonHeaders;
     if (isReadOnly) headers = [...headers, ["pindb-read-only", "true"]];
     else if (options.idempotencyKey == null) headers = [...headers, ["pindb-outcome", "request"]];
@@ -108,6 +115,7 @@ export function decodeError({ status, headers, body }: Response): PindbError {
     if (typeof code !== "string" || typeof message !== "string") throw new TypeError("not a pindb error");
     error = new PindbError(kind, code, message, outcome === "not_applied" ? outcome : "unknown");
     error.exception = fields.exception as Exception | undefined;
+    if (typeof fields.cluster_time_ms === "number") error.clusterTimeMs = fields.cluster_time_ms;
     if (typeof fields.retry_after_ms === "number") error.retryAfterMs = fields.retry_after_ms;
   } catch {
     error = new PindbError(kind, "invalid_response", `status ${status}: ${body.slice(0, 200)}`, "unknown");

@@ -1,7 +1,7 @@
 import type { ClientConfig, RequestOptions } from "./config.ts";
 import type { Connector } from "./connection.ts";
 import { Delivery } from "./delivery.ts";
-import { createInvalidRequestError } from "./error.ts";
+import { createInvalidRequestError, PindbError } from "./error.ts";
 import { connectWithFetch } from "./fetch-connection.ts";
 import type { Network } from "./node.ts";
 import { decodeResult, type Request, RequestFactory, type Target } from "./request.ts";
@@ -54,7 +54,16 @@ export class Transport {
     options: RequestOptions,
   ): Promise<unknown> {
     const request = this.requestFactory.createRequest(target, suffix, body, options);
-    return decodeResult(request, await this.deliverRequest(request, false));
+    try {
+      return decodeResult(request, await this.deliverRequest(request, false));
+    } catch (error) {
+      if (!(error instanceof PindbError) || error.clusterTimeMs === undefined) throw error;
+      this.requestFactory.clockOffsetMs = error.clusterTimeMs - Date.now();
+      // A new key is safe only if no attempt with the old one has run. That is never known of a caller's key.
+      if (error.outcome !== "not_applied") throw error;
+      const retry = { ...request, idempotencyKey: this.requestFactory.generateKey() };
+      return decodeResult(retry, await this.deliverRequest(retry, false));
+    }
   }
 
   /** Returns the body of a successful response. With `isBackground`, the process may exit before that. */

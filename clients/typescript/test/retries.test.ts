@@ -251,3 +251,18 @@ test("a probe through fetch has more time after a timeout", async () => {
   const client = new Client({ urls: "http://localhost", token: "token", fetch: fetchAfterLookup });
   assert.equal(await client.getEntity("Flight", "a").call("hold"), 7);
 });
+
+test("a refused time corrects later keys, and replaces a key that has not run", async (context) => {
+  const error = { code: "clock_skew", message: "", outcome: "not_applied", cluster_time_ms: 1e12 };
+  const refuseTime: Reply = (response) => response.writeHead(400).end(JSON.stringify({ error }));
+  for (const firstOutcome of ["not_applied", "unknown"]) {
+    const node = await startNode(context, failWith(503, firstOutcome), refuseTime, succeed);
+    if (firstOutcome === "not_applied") await node.entity.call("hold");
+    else await assert.rejects(node.entity.call("hold"), { code: "clock_skew", outcome: "unknown" });
+    await node.entity.call("hold");
+    assert.deepEqual(
+      node.requests.map(({ headers }) => /^pindb:10000000\d{5}:./.test(String(headers["idempotency-key"]))),
+      firstOutcome === "not_applied" ? [false, false, true, true] : [false, false, true],
+    );
+  }
+});

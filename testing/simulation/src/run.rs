@@ -7,6 +7,7 @@ use std::sync::{Arc, Once};
 use std::time::Duration;
 
 use futures::FutureExt;
+use tokio::time::sleep;
 
 use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
@@ -90,12 +91,19 @@ fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -
         let upgrade = world.settings.is_upgrading.then(|| tokio::spawn(upgrade_nodes(world.clone())));
         let deletions =
             world.settings.has_deletions.then(|| tokio::spawn(run_deletion_clients(world.clone())));
+        if deletions.is_some() {
+            // This outage fills the archive's backlog, and can outlast a deletion's wait for it.
+            sleep(Duration::from_secs(2)).await;
+            world.store_faults.lock().blocked_nodes.extend(world.list_nodes_except(&[]));
+            sleep(Duration::from_secs(random.u64(1..=9))).await;
+            world.store_faults.lock().blocked_nodes.clear();
+        }
         inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
         runtime_faults.iter().chain(&manifest_faults).chain(&upgrade).for_each(|task| task.abort());
         if let Some(deletions) = deletions {
             // The retries go on after the last fault, so that they meet what its recovery has left.
             world.heal_and_check().await;
-            tokio::time::sleep(Duration::from_secs(2)).await;
+            sleep(Duration::from_secs(2)).await;
             deletions.abort();
         }
         *world.traffic.lock() = sustainable_traffic;

@@ -43,9 +43,12 @@ class Transport:
         self.retry_budget = RetryBudget()
         # The requests that have not ended, in their order of arrival.
         self.deliveries: dict[Request[Any], _Delivery] = {}
+        # How far cluster time is ahead of this machine's clock, as of the latest refusal of a key's time.
+        self.clock_offset_ms = 0
         self._is_change_pending = False
 
     def start_delivery(self, request: Request[Any], handle_completion: CompletionHandler) -> None:
+        request.generate_key(self.clock_offset_ms)
         delivery = self.deliveries[request] = _Delivery(self, request, handle_completion)
         self.retry_budget.record_request()
         delivery.start()
@@ -114,6 +117,7 @@ class _Delivery:
         self._avoided_node: Node | None = None
         # Whether an attempt that has ended or was cancelled may have had an effect.
         self._is_outcome_unknown = False
+        self._is_key_replaced = False
 
     def start(self) -> None:
         target = self._request.target
@@ -145,7 +149,21 @@ class _Delivery:
         # An earlier request with the caller's key may still be in transit, whatever this one has found.
         if isinstance(result, PindbError) and (self._is_outcome_unknown or has_caller_key):
             result.outcome = "unknown"
+        if isinstance(result, PindbError) and result.cluster_time_ms is not None:
+            self._transport.clock_offset_ms = result.cluster_time_ms - time.time_ns() // 1_000_000
+            # A new key is safe only if no attempt with the old one has run.
+            if result.outcome == "not_applied" and not self._is_key_replaced:
+                self._restart_with_new_key()
+                return
         self._handle_completion(result)
+
+    def _restart_with_new_key(self) -> None:
+        self._request.generate_key(self._transport.clock_offset_ms)
+        delivery = _Delivery(self._transport, self._request, self._handle_completion)
+        delivery._deadline, delivery._send_deadline = self._deadline, self._send_deadline
+        delivery._is_key_replaced = True
+        self._transport.deliveries[self._request] = delivery
+        delivery.start()
 
     def _find_route(self) -> Route:
         return self._table.get_route(self._request.target.hash) if self._table else NO_ROUTE

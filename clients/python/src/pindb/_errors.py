@@ -42,6 +42,7 @@ class PindbError(Exception):
         outcome: ``not_applied`` if no attempt had or will have an effect, and otherwise ``unknown``.
         retry_after_seconds: The delay that the server asked for.
         idempotency_key: The request's key. Sending the request again with it applies it at most once.
+        cluster_time_ms: The cluster's Unix time, if ``code`` is ``key_expired`` or ``clock_skew``.
         exception: What the method threw, if ``code`` is ``application_error``: its ``name``, ``message``,
             ``cause`` and own fields, such as ``code``.
     """
@@ -54,6 +55,7 @@ class PindbError(Exception):
         self.outcome = outcome
         self.retry_after_seconds: float | None = None
         self.idempotency_key: str | None = None
+        self.cluster_time_ms: int | None = None
         self.exception: dict[str, Any] | None = None
 
     def __str__(self) -> str:

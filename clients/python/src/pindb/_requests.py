@@ -2,6 +2,7 @@
 
 import math
 import os
+import time
 from base64 import urlsafe_b64encode
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass
@@ -106,8 +107,12 @@ class Request(Generic[Result]):
         self._convert_response = convert_response
         if self.idempotency_key is not None:
             check_header_value("idempotency_key", self.idempotency_key)
-        elif not options.is_read_only:
-            self.idempotency_key = os.urandom(16).hex()
+
+    def generate_key(self, clock_offset_ms: int) -> None:
+        """Give a write without a caller's key a new one, which carries its time."""
+        if self.options.idempotency_key is None and not self.options.is_read_only:
+            time_ms = time.time_ns() // 1_000_000 + clock_offset_ms
+            self.idempotency_key = f"pindb:{time_ms:013}:{os.urandom(16).hex()}"
 
     def decode_result(self, result: bytes | PindbError) -> Result:
         """Decode the body of a successful response, or raise the request's final error."""
@@ -136,6 +141,7 @@ def decode_error(status: int, headers: Mapping[str, str], body: bytes) -> PindbE
         outcome: Outcome = "not_applied" if fields["outcome"] == "not_applied" else "unknown"
         error = PindbError(kind, fields["code"], fields["message"], outcome)
         error.exception = fields.get("exception")
+        error.cluster_time_ms = fields.get("cluster_time_ms")
         if (retry_after_ms := fields.get("retry_after_ms")) is not None:
             error.retry_after_seconds = retry_after_ms / 1000
     except (KeyError, RecursionError, TypeError, ValueError):

@@ -30,6 +30,27 @@ async fn every_attempt_of_a_call_has_the_same_key() {
 }
 
 #[tokio::test]
+async fn a_refused_time_corrects_later_keys_and_replaces_a_key_that_has_not_run() {
+    for (first_outcome, is_replaced) in [("not_applied", true), ("unknown", false)] {
+        let node = start_node(&[
+            Reply::Error(503, first_outcome),
+            Reply::ClockSkew(1_000_000_000_000),
+            Reply::Success,
+        ])
+        .await;
+        let entity = connect(&node.url);
+        assert_eq!(entity.call::<u32>("hold", ()).await.is_ok(), is_replaced);
+        entity.call::<u32>("hold", ()).await.unwrap();
+        let requests = node.requests.lock();
+        assert_eq!(requests.len(), 3 + usize::from(is_replaced));
+        for (index, request) in requests.iter().enumerate() {
+            let key = request.headers["idempotency-key"].to_str().unwrap();
+            assert_eq!((key.len(), key.starts_with("pindb:10000000")), (52, index >= 2), "{key}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn the_outcome_covers_all_attempts() {
     for (first_reply, expected) in [
         (Reply::Error(503, "not_applied"), Outcome::NotApplied),

@@ -37,6 +37,8 @@ pub enum Reply {
     },
     Error(u16, &'static str),
     ProxyError,
+    /// Refuses the time in the key, with this cluster time.
+    ClockSkew(u64),
     /// Succeeds with a body whose parts arrive 20 ms apart, for over 2 s.
     SlowBody,
     /// Succeeds once the node has received this many calls.
@@ -123,6 +125,10 @@ impl ScriptedNode {
                 let exception = json!({"name": "SoldOutError"});
                 let error = json!({"code": "application_error", "message": "", "outcome": outcome, "exception": exception});
                 (StatusCode::from_u16(status).unwrap(), Json(json!({"error": error}))).into_response()
+            }
+            Reply::ClockSkew(time_ms) => {
+                let error = json!({"code": "clock_skew", "message": "", "outcome": "not_applied", "cluster_time_ms": time_ms});
+                (StatusCode::BAD_REQUEST, Json(json!({"error": error}))).into_response()
             }
             Reply::ProxyError => (StatusCode::BAD_GATEWAY, "<html>").into_response(),
             Reply::SuccessAtCount(request_count) => {

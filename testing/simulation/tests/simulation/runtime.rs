@@ -85,7 +85,9 @@ fn no_deletion_under_backpressure_and_faults_admits_a_retry_or_keeps_a_result() 
         );
         counter_names.extend(report.counters.into_keys());
     }
-    for name in ["acknowledged_erasures", "erased_results", "deletions_without_owner"] {
+    for name in
+        ["acknowledged_erasures", "erased_results", "deletions_refused_by_backlog", "deletions_without_owner"]
+    {
         assert!(counter_names.contains(name), "no seed has {name}");
     }
 }
