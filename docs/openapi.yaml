@@ -124,6 +124,7 @@ paths:
       summary: Delete an entity
       security: [{ token: [sql] }]
       parameters:
+        - { name: force, in: query, schema: { type: boolean, default: false }, description: Deletes it even if damage keeps its idempotency keys from being read. }
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Forward"
       responses:
@@ -140,6 +141,30 @@ paths:
                     required: [deleted]
                     properties:
                       deleted: { type: boolean }
+                  sequence: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/results:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    delete:
+      operationId: eraseResults
+      summary: Erase the stored results of requests with idempotency keys, and keep the keys and the data
+      security: [{ token: [sql] }]
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Forward"
+      responses:
+        "200":
+          description: A retry of an earlier request now gets result_erased
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, sequence]
+                properties:
+                  result: { type: object }
                   sequence: { type: integer }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1195,11 +1220,12 @@ components:
       type: object
       required: [code, message, outcome]
       properties:
-        code: { type: string, enum: [bad_request, cursor_expired, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, transaction_closed, stream_expired, quarantined, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
+        code: { type: string, enum: [bad_request, clock_skew, cursor_expired, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, result_erased, key_expired, transaction_closed, stream_expired, quarantined, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
         message: { type: string }
         outcome: { type: string, enum: [not_applied, unknown] }
         reason: { type: string, enum: [damaged_data], description: "With internal, if the cause is a corrupt or missing object or page." }
         retry_after_ms: { type: integer }
+        cluster_time_ms: { type: integer, description: "The cluster's Unix time, if a call or SQL batch gets key_expired or clock_skew." }
         exception: { type: object, additionalProperties: true, description: "The name, message, own fields and cause of a JavaScript exception, with application_error." }
         owner: { type: string, description: "The owner's node id, with not_owner." }
         url: { type: string, description: "The owner's URL, with not_owner." }

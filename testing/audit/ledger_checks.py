@@ -125,7 +125,8 @@ def check_idempotency(history: History) -> Assertions:
         yield max(counts) <= 1, attempts[0], f"the request was applied {max(counts)} times"
         first_success = None
         for event in attempts:
-            if first_success and (event.outcome == OK or event.code in ("application_error", "call_interrupted")):
+            is_final_error = event.code in ("application_error", "call_interrupted", "result_erased")
+            if first_success and (event.outcome == OK or is_final_error):
                 is_same = (event.rows, event.sequence, event.version) == (
                     first_success.rows,
                     first_success.sequence,

@@ -28,6 +28,7 @@ def check_durable_methods(history: History) -> Assertions:
         yield counts in ([0, 0, 0], [1, 1, 1]), event, f"the numbers of first rows, last rows and keys are {counts}"
         yield all(key_counts[key] == 1 for key in keys), event, "another call had the same step key"
         if event.has_key or event.node == PYTHON_CLIENT:
-            yield event.code not in ("call_interrupted", "application_error"), event, "the call failed for good"
+            is_final_error = event.code in ("application_error", "call_interrupted", "result_erased")
+            yield not is_final_error, event, "the call failed for good"
     for event in history.select_events("unfinished_calls"):
         yield event.result == [], event, "these entities did not finish their durable calls without a request"

@@ -29,8 +29,11 @@ async fn find_forwarding_node(cluster: &TestCluster) -> &str {
 }
 
 async fn add_email(cluster: &TestCluster, key: &str, outcome_scope: &str) -> (u16, Value) {
-    let request =
-        cluster.build_request(find_forwarding_node(cluster).await, Method::POST, &format!("{PATH}/call/addEmail"));
+    let request = cluster.build_request(
+        find_forwarding_node(cluster).await,
+        Method::POST,
+        &format!("{PATH}/call/addEmail"),
+    );
     let request = request.header("Idempotency-Key", key).header("Pindb-Outcome", outcome_scope);
     send_request(request.json(&json!(["ada@example.com"]))).await
 }
@@ -78,7 +81,11 @@ async fn one_request_deletes_many_keys_under_the_lowest_backlog_limit() {
     let entity = cluster.get_entity("Profile", "a");
     let send_call = async |index: usize| {
         let options = Idempotency::Key(index.to_string()).into();
-        entity.call_with_options::<Value>("addEmail", [""], &options).await.map(drop).map_err(|error| error.code)
+        entity
+            .call_with_options::<Value>("addEmail", [""], &options)
+            .await
+            .map(drop)
+            .map_err(|error| error.code)
     };
     let results: Vec<_> = stream::iter(0..KEY_COUNT).map(&send_call).buffer_unordered(200).collect().await;
     assert_eq!(results.into_iter().find(Result::is_err), None);

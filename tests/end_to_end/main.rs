@@ -14,6 +14,7 @@ mod entity_runtime;
 mod erasure;
 mod handover;
 mod http_api;
+mod idempotency_keys;
 mod local_cluster;
 mod main_job;
 mod node_process;
