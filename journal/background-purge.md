@@ -35,8 +35,8 @@ compacts an eighth of a window earlier than before, which keeps the promised tim
 - One purge for each window, just before the full compaction, would rewrite an index least often. But a busy partition is compacted by
   size, at no predictable time, and the compaction would have to wait for its slowest entity.
 - A fixed phase for each entity needs no purge after a move, but misses its turn if the phase falls into a failover.
-- In a mixed cluster no flag can be cleared. Waiting for the upgrade's end would have left deletions unerased for that long, so each
-  entity is purged in every interval instead.
+- In a mixed cluster no flag can be cleared. Waiting for the upgrade's end would have left deletions unerased for that long, so purges
+  run there too: after each takeover, after each commit that needs one, and once more after the upgrade ([protocol-4](protocol-4.md)).
 
 ## Measurements
 

@@ -41,4 +41,5 @@ An old process that the probe misses is refused and superseded, like one that st
 - **"A failed node's partitions go to the other node of its site."** That is only a preference. The test kills the only node of a release instead, so its successors must be of the other one.
 - **"Five of six nodes can start after a crash."** R7 waits for every relay once all have restarted. The late node is tested after a shutdown.
 - **"Every node of the old version blocks the raise."** A removed one does not. The simulation's first checker failed on that.
+- **"A flag that cannot be cleared only needs a later purge."** Each purge in a mixed cluster scheduled the next, so an idle cluster never became idle (runtime seed 1118 with `--upgrade`). They now wait for the raise.
 - The version took 25 s to rise after a late node had started, because a failed attempt waited 30 s. The delay now starts at 1 s and doubles.

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use pindb_simulation::{run_manifest_damage_seed, run_seed};
+use pindb_simulation::{run_manifest_damage_seed, run_runtime_seed, run_seed};
 
 #[test]
 fn random_faults_break_no_promise_and_reach_every_mechanism() {
@@ -10,6 +10,12 @@ fn random_faults_break_no_promise_and_reach_every_mechanism() {
 #[test]
 fn random_faults_break_no_promise_during_an_upgrade() {
     check_random_faults(true);
+}
+
+/// This cluster stays mixed, so no purge can clear its flags. That must not keep an idle host busy.
+#[test]
+fn an_idle_mixed_cluster_repeats_no_purge() {
+    assert_eq!(run_runtime_seed(1118, true).violation, None);
 }
 
 fn check_random_faults(is_upgrading: bool) {
