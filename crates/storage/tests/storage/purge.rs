@@ -177,6 +177,10 @@ impl IndexModel {
 
     fn run_application_merge(&mut self) {
         let commands: &[&str] = match self.definition.starts_with("fts5") {
+            // SQLite refuses `secure-delete` for such a table.
+            true if self.definition.contains("contentless_delete") => {
+                &["'merge', 9", "'merge', -9", "'automerge', 2"]
+            }
             true => {
                 &["'merge', 9", "'merge', -9", "'automerge', 2", "'secure-delete', 1", "'secure-delete', 0"]
             }
@@ -208,8 +212,9 @@ impl IndexModel {
 fn check_index_purges(seed: u64) {
     let mut model = IndexModel::new(&create_storage(64 << 20), seed);
     println!("seed {seed}: {}", model.definition);
-    (0..30).for_each(|_| model.write_rows(400, 0.0));
-    let mut max_step_count = 0;
+    while model.terms.len() < 7000 {
+        model.write_rows(400, 0.0);
+    }
     for round in 0..4 {
         (0..5).for_each(|_| model.write_rows(100, 0.5));
         if model.random.random_bool(0.5) {
@@ -234,7 +239,6 @@ fn check_index_purges(seed: u64) {
                 _ => (0..3).for_each(|_| model.write_rows(10, 0.5)),
             }
         }
-        max_step_count = max_step_count.max(step_count);
         assert_eq!(
             find_secrets(&model.entity, &model.deleted_secrets[..secret_count]).len(),
             0,
@@ -242,7 +246,9 @@ fn check_index_purges(seed: u64) {
         );
         model.assert_same_index();
     }
-    assert!(max_step_count > 3, "the index is too small to test a purge in steps");
+    // This is counted without writes, whose automatic merges can do most of a purge's work.
+    let step_count = run_purge(&model.entity, CommitFlags::NEEDS_PURGE);
+    assert!(step_count > 3, "the index is too small to test a purge in steps");
     // The control: the search finds the terms that the index still has.
     let live_secrets: Vec<_> =
         model.terms.values().map(|term| term[term.len() - SECRET_BYTES..].into()).collect();
