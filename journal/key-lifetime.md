@@ -38,6 +38,10 @@ no attempt ran, it repeats the request at once with a new key. The outcome of `k
 The argument assumes that cluster time does not go back, and that *L* is not raised: a key that expired under a shorter lifetime is within the longer one until that has passed.
 Nodes of 0.4.0 remove rows without a watermark, so the guarantee covers keys from after the upgrade.
 
+`no_timed_key_runs_twice_in_a_random_history` checks the argument with wrong clocks, deletions, restores and failovers. Its first seed fails if step 4 omits the 10 s.
+
+A client knows that no attempt ran only if no proxy can have repeated one. Behind another proxy, a client with a wrong clock therefore reports the first refusal to its caller.
+
 ## Wrong guesses
 
 - *The watermark can be the highest time among the removed keys, with no bound on the future.* One client whose clock is a year ahead then either blocks all others, or needs its rows kept for a year.

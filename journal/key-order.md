@@ -48,3 +48,19 @@ A refused operation can have erased some results in the key store. Their retries
 
 Every deletion now restores the entity and writes a key store of at least three pages, which lasts for the keys' lifetime. A damaged entity needs `--force`.
 The reader of the history stays, for deletions by 0.4.0 and for a forced one of an entity that cannot be restored.
+
+## Measurements
+
+`seat_hold_cost` ran alternately before and after the change, in the optimized development profile on a busy 32-core machine, with opaque keys.
+
+| µs of CPU per call | Before | After |
+|---|---|---|
+| Hot flight | 49.2, 47.1, 41.4 | 45.4, 45.6, 37.2 |
+| First call | 201.8, 173.8, 187.3 | 199.8, 190.9, 191.4 |
+
+The differences are within the spread of the runs, and the log bytes per call are equal. The estimate of 500 fewer lines was not met: `idempotency/` went from 1,947 to 1,932,
+since the same change added timed keys and erasure on request, and took over the restore of keys.
+
+`pindb-simulation --deletions --seed 100 --count 150` found no violation in 14,449 acknowledged erasures, with 22 deletions that the backlog refused. At first no seed had such a refusal, because
+the random outages were shorter than a deletion's wait, so each seed now starts with one of up to 9 s. The mutations `ForgetDeletedKeys` and `KeepKeyStoreResults` are caught.
+Separate queue accounts fail `an_entity_and_its_key_store_are_confirmed_in_the_order_of_their_appends`.
