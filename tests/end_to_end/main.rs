@@ -20,6 +20,7 @@ mod main_job;
 mod node_process;
 mod overload;
 mod partial_membership;
+mod partial_partition;
 mod placement;
 mod production_setup;
 mod quarantine;

@@ -23,6 +23,8 @@ use tokio::time::Instant;
 
 use self::cancellation::{CancellableRequests, CancellationGuard, take_request_id};
 use self::forwarding_credits::ForwardingCredits;
+use self::path_monitor::PathMonitor;
+use self::path_probes::ClusterPaths;
 use self::reply_window::ReplyWindows;
 use crate::deployments::Deployments;
 
@@ -30,6 +32,8 @@ mod cancellation;
 mod former_owner;
 mod forwarding_credits;
 mod owner_change;
+mod path_monitor;
+mod path_probes;
 mod reply_window;
 
 const MESSAGE_VERSION: u8 = 1;
@@ -85,6 +89,7 @@ pub(crate) struct CallRouter {
     forwarded_count: metrics::Counter,
     memory: Arc<MemoryBudget>,
     credits: ForwardingCredits,
+    paths: Arc<PathMonitor<ClusterPaths>>,
     refusal_pacer: Mutex<RefusalPacer>,
     reply_windows: ReplyWindows,
     cancellable_requests: Arc<CancellableRequests>,
@@ -101,7 +106,9 @@ impl CallRouter {
         default_timeout_ms: u64,
     ) -> Arc<Self> {
         let forwarded_count = metrics::counter!("pindb_forwarded_requests_total");
+        let network = ClusterPaths { context: context.clone(), cluster: cluster.clone() };
         let router = Arc::new(Self {
+            paths: PathMonitor::new(network, context.tasks.clone()),
             context,
             cluster,
             runtime,
@@ -173,7 +180,7 @@ impl CallRouter {
             let result = match &route {
                 Route::Local { .. } => self.execute_locally(&request).await,
                 Route::Remote { node_id, .. } if needs_probe => {
-                    let mut probe = Box::new(create_probe(&request));
+                    let mut probe = Box::new(create_probe(request.key.clone(), request.timeout_ms));
                     match Box::pin(self.forward_request(node_id, &route, &mut probe, arrival_time..deadline))
                         .await
                     {
@@ -322,20 +329,15 @@ impl CallRouter {
         // The request is kept beside its encoded form, for another attempt.
         let _charge =
             self.memory.try_charge_waiting_request(2 * payload.len()).ok_or_else(CallError::out_of_memory)?;
-        self.forwarded_count.increment(1);
-        let exchange = async {
-            let reply = self.send_payload(owner, payload.clone(), request.call_depth, deadline).await;
-            if reply != Err(RequestError::NotSent) {
-                return reply;
-            }
-            // A live owner is in contact with its relays, even if this node cannot reach it.
-            let mut relays = self.cluster.get_relays_of(owner);
-            relays.retain(|relay| *relay != self.context.instance.node_id);
-            match relays.get(self.context.environment.generate_random() as usize % relays.len().max(1)) {
-                Some(relay) => self.send_payload(relay, payload, request.call_depth, deadline).await,
-                None => reply,
-            }
+        let attempt = self.paths.begin_attempt(owner);
+        let Some(mut attempt) =
+            attempt.filter(|attempt| !matches!(route, Route::Remote { path, .. } if *path != attempt.path))
+        else {
+            return Err(convert_request_error(ErrorCode::NoOwner, owner, RequestError::NotSent));
         };
+        self.forwarded_count.increment(1);
+        let recipient = attempt.path.get_relay().unwrap_or(owner);
+        let exchange = self.send_payload(recipient, payload, request.call_depth, deadline);
         // A paused or isolated owner never replies, so the wait ends once it has been replaced.
         let replacement = async {
             if can_abandon_attempt(request) {
@@ -348,7 +350,12 @@ impl CallRouter {
             biased;
             reply = exchange => reply,
             () = replacement => Err(RequestError::NoReply),
+            () = attempt.wait_until_path_fails() => Err(RequestError::NoReply),
         };
+        // A relay also replies if it cannot reach the owner.
+        attempt.is_answered =
+            reply.as_ref().is_ok_and(|reply| attempt.path.get_relay().is_none() || is_owner_reply(reply));
+        drop(attempt);
         match &reply {
             Ok(_) => self.credits.handle_reply(owner, request, deadline),
             Err(RequestError::NoReply) if Instant::now() >= deadline + REPLY_GRACE_PERIOD => {
@@ -496,15 +503,21 @@ fn can_abandon_attempt(request: &Request) -> bool {
     request.idempotency_key.is_some() || request.operation.is_read_only()
 }
 
-/// Returns a read that tests an unreachable owner for `request`. An attempt of `request` itself could not be abandoned
+/// Whether `reply` comes from the owner, and not from a relay that could not reach it.
+fn is_owner_reply(reply: &[u8]) -> bool {
+    let result = decode_versioned::<CallResult>(MESSAGE_VERSION, reply);
+    !matches!(result, Ok(Err(error)) if error.code == ErrorCode::NoOwner)
+}
+
+/// Returns a read that tests an unreachable owner for a call to `key`. An attempt of the call itself could not be abandoned
 /// when the route changes, so later calls would overtake it.
 ///
 /// The owner refuses the empty `idempotency_key` at once, so the probe never waits for the entity or runs a migration.
-fn create_probe(request: &Request) -> Request {
+fn create_probe(key: EntityKey, timeout_ms: Option<u64>) -> Request {
     let operation = Operation::Sql { body: Bytes::from_static(br#"{"statements":[]}"#), read_only: true };
-    let mut probe = Request::new(request.key.clone(), operation);
+    let mut probe = Request::new(key, operation);
     probe.idempotency_key = Some(Default::default());
-    probe.timeout_ms = request.timeout_ms;
+    probe.timeout_ms = timeout_ms;
     probe
 }
 
@@ -568,7 +581,7 @@ mod tests {
     #[tokio::test]
     async fn probe_is_answered_without_a_job_of_the_entity() {
         let host = TestHost::start(Arc::new(NativeApplication::default()));
-        let probe = create_probe(&create_sql_request("Ledger", "a", &serde_json::json!([])));
+        let probe = create_probe(EntityKey::new("Ledger", "a").unwrap(), None);
         let result = host.runtime.execute(probe).now_or_never().expect("the probe must not wait");
         assert_eq!(result.unwrap_err().code, ErrorCode::BadRequest);
     }

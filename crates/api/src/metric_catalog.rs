@@ -107,6 +107,7 @@ define_catalog! {
     Gauge pindb_host_web_sockets: "Open WebSockets of this host's entities.";
 
     Counter pindb_forwarded_requests_total: "Requests that this node forwarded to an owner.";
+    Counter pindb_forwarding_path_failures_total: "Times that this node chose another path for its calls to an owner.";
     Counter pindb_http_errors_total{code}: "Error responses, by error code.";
     Counter pindb_http_refused_connections_total: "Connections, WebSockets and forwarded streams that were refused at http.max_connections.";
     Counter pindb_http_stalled_connections_total: "Client connections that were closed because they did not read their responses or finish a WebSocket message.";

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fact::{BUCKET_COUNT, Fact, FailoverEvent, PinList, RouteFact, StandbyList, compute_hash};
 use crate::node_record::{NodeRecord, NodeState};
+use crate::routing::CallPath;
 use crate::routing_table::{RouteEntry, RoutingTable};
 
 const MAX_FAILOVER_EVENTS: usize = 200;
@@ -82,6 +83,8 @@ pub(crate) struct Directory {
     site_view: Arc<SiteView>,
     site_view_hash: OnceLock<u64>,
     last_join_time: Duration,
+    /// The paths that are not direct. They are not replicated.
+    pub call_paths: BTreeMap<NodeId, CallPath>,
     available_hosts: OnceLock<BTreeMap<PlacementGroup, Vec<Arc<NodeRecord>>>>,
 }
 

@@ -50,7 +50,7 @@ pub use membership::registration::{
 pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};
 pub use ordered_call::run_ordered_call;
-pub use routing::{Route, RouteError};
+pub use routing::{CallPath, Route, RouteError};
 pub use standby::StandbyStatus;
 pub use status::{EntityLoad, HostLoad, NodeStatus};
 pub use versions::{IDENTITY_PATH, IdentityVersions};

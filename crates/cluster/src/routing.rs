@@ -33,8 +33,24 @@ const FORMER_OWNER_TIMEOUT: Duration = Duration::from_secs(5);
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Route {
     Local { epoch: Epoch },
-    Remote { node_id: NodeId, url: Arc<str>, epoch: Epoch },
+    Remote { node_id: NodeId, url: Arc<str>, epoch: Epoch, path: CallPath },
     Unknown,
+}
+
+/// How this node's calls reach another node.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub enum CallPath {
+    #[default]
+    Direct,
+    /// Calls wait until those on the previous path have arrived or failed.
+    Changing,
+    Relay(NodeId),
+}
+
+impl CallPath {
+    pub fn get_relay(&self) -> Option<&NodeId> {
+        if let Self::Relay(relay) = self { Some(relay) } else { None }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -56,6 +72,16 @@ impl Cluster {
     /// Answers from memory.
     pub fn get_route(&self, key: &EntityKey) -> Route {
         self.find_route(&self.membership.read_directory(), key)
+    }
+
+    /// Changes the route of every entity on `owner`.
+    pub fn set_call_path(&self, owner: &NodeId, path: CallPath) {
+        self.membership.set_call_path(owner, path);
+    }
+
+    /// The time within which a running node answers a request that needs no I/O.
+    pub fn get_reply_timeout(&self, node_id: &NodeId) -> Duration {
+        self.membership.get_reply_timeout(node_id)
     }
 
     /// The partition that contains `key`, from memory.
@@ -86,7 +112,8 @@ impl Cluster {
                 Route::Local { epoch }
             }
             Some((owner, epoch)) if owner.node_id() != self.membership.node_id() => {
-                Route::Remote { node_id: owner.node_id().clone(), url: owner.url.clone(), epoch }
+                let path = directory.call_paths.get(owner.node_id()).cloned().unwrap_or_default();
+                Route::Remote { node_id: owner.node_id().clone(), url: owner.url.clone(), epoch, path }
             }
             _ => Route::Unknown,
         }

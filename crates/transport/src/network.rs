@@ -106,6 +106,10 @@ pub trait Network: Send + Sync + 'static {
         timeout: Duration,
     ) -> BoxFuture<'static, Result<Bytes, RequestError>>;
 
+    /// Closes the outgoing connection of `lane`, if the network has connections. Its requests fail, with
+    /// [`RequestError::NotSent`] if it was still being opened.
+    fn close_connection(&self, _recipient: &NodeId, _lane: Lane) {}
+
     /// Replaces the handler of `service`. Messages for a service without a handler are dropped.
     fn register_handler(&self, service: Service, handler: Arc<dyn MessageHandler>);
 

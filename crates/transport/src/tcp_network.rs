@@ -13,7 +13,7 @@ use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use pindb_protocol::{NodeId, NodeInstance};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{broadcast, oneshot};
+use tokio::sync::{Notify, broadcast, oneshot};
 use tokio::time::Instant;
 use tokio_util::codec::FramedRead;
 
@@ -103,6 +103,8 @@ struct Link {
     pending_requests: Mutex<HashMap<u64, oneshot::Sender<Result<Bytes, RequestError>>>>,
     was_used: AtomicBool,
     has_dropped_frame: AtomicBool,
+    /// Ends the handshake or the exchange of frames, even while the socket blocks.
+    close_requested: Notify,
 }
 
 impl Link {
@@ -284,7 +286,12 @@ impl TcpNetwork {
         if connect_time > Instant::now() {
             tokio::time::sleep_until(connect_time).await;
         }
-        match Box::pin(self.handshaker.connect(&link.node_id, &link.address.address, lane)).await {
+        let result = tokio::select! {
+            biased;
+            () = link.close_requested.notified() => Err(io::ErrorKind::ConnectionAborted.into()),
+            result = Box::pin(self.handshaker.connect(&link.node_id, &link.address.address, lane)) => result,
+        };
+        match result {
             Ok(connection) => {
                 guard.request_error = RequestError::NoReply;
                 let tasks = connection.tasks.clone();
@@ -334,6 +341,7 @@ impl TcpNetwork {
         tokio::select! {
             biased;
             () = receive_frames => {}
+            () = link.close_requested.notified(), if direction == Direction::Outgoing => {}
             () = link.queue.write_until_failure(connection.writer) => {}
             () = link.clone().wait_until_idle(), if direction == Direction::Outgoing => {}
         }
@@ -389,6 +397,7 @@ impl TcpNetwork {
             pending_requests: Mutex::default(),
             was_used: AtomicBool::new(true),
             has_dropped_frame: AtomicBool::new(false),
+            close_requested: Notify::new(),
         })
     }
 
@@ -448,6 +457,13 @@ impl Network for TcpNetwork {
                 Ok(Err(_)) | Err(_) => Err(RequestError::NoReply),
             }
         })
+    }
+
+    fn close_connection(&self, recipient: &NodeId, lane: Lane) {
+        let link = self.peers.write().get_mut(recipient).and_then(|peer| peer.links[lane as usize].take());
+        if let Some(link) = link {
+            link.close_requested.notify_one();
+        }
     }
 
     fn register_handler(&self, service: Service, handler: Arc<dyn MessageHandler>) {

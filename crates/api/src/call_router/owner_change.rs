@@ -32,7 +32,12 @@ mod tests {
     use super::*;
 
     fn create_route(node_id: &str, epoch: u64) -> Route {
-        Route::Remote { node_id: node_id.into(), url: "".into(), epoch: Epoch(epoch) }
+        Route::Remote {
+            node_id: node_id.into(),
+            url: "".into(),
+            epoch: Epoch(epoch),
+            path: Default::default(),
+        }
     }
 
     #[tokio::test(start_paused = true)]

@@ -175,7 +175,9 @@ async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> Ap
         Route::Local { epoch } => {
             (node.cluster.get_relays(), node.context.instance.node_id.clone(), node.url.clone(), epoch)
         }
-        Route::Remote { node_id, url, epoch } => (node.cluster.get_relays_of(&node_id), node_id, url, epoch),
+        Route::Remote { node_id, url, epoch, .. } => {
+            (node.cluster.get_relays_of(&node_id), node_id, url, epoch)
+        }
         Route::Unknown => unreachable!("wait_for_route returns a known route"),
     };
     let partition = node.cluster.get_partition(&target.key).map(|partition| partition.to_string());

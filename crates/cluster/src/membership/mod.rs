@@ -28,6 +28,7 @@ use crate::directory::{Directory, SiteView};
 use crate::fact::Fact;
 use crate::messages::NotCoordinator;
 use crate::node_record::{NodeRecord, NodeState};
+use crate::routing::CallPath;
 
 /// Older facts are dropped from a full outbox. They are still in the directory, so the next synchronization
 /// delivers them.
@@ -252,6 +253,14 @@ impl Membership {
 
     fn set_site_view(&self, view: Arc<SiteView>) {
         self.directory.write().set_site_view(view, self.get_time());
+        self.directory_changes.notify_waiters();
+    }
+
+    pub fn set_call_path(&self, owner: &NodeId, path: CallPath) {
+        match path {
+            CallPath::Direct => self.directory.write().call_paths.remove(owner),
+            path => self.directory.write().call_paths.insert(owner.clone(), path),
+        };
         self.directory_changes.notify_waiters();
     }
 
