@@ -11,32 +11,32 @@ function sleep(delayMs: number): Promise<void> {
 
 /** The callee of the scenarios about the life of an instance and the order of callbacks. */
 export class Account extends DurableObject {
-  readonly #signal = Promise.withResolvers<void>();
+  readonly #signal = Promise.withResolvers<undefined>();
   #changeCount = 0;
 
   readonly actions = {
-    append: () => this.#append("plain"),
-    appendLater: async () => {
+    append: (): void => this.#append("plain"),
+    appendLater: async (): Promise<void> => {
       for (let index = 0; index < 5; index++) await Promise.resolve();
       this.#append("later");
     },
-    block: () =>
+    block: (): Promise<void> =>
       this.ctx.blockConcurrencyWhile(async () => {
         const rowCount = this.#readLog().length;
         await sleep(5);
         this.#append(`block after ${rowCount} rows`);
       }),
-    transaction: () => this.ctx.storage.transaction(async () => this.#append("transaction")),
-    timer: () => sleep(1).then(() => this.#append("timer")),
-    race: async () =>
+    transaction: (): Promise<void> => this.ctx.storage.transaction(async () => this.#append("transaction")),
+    timer: (): Promise<void> => sleep(1).then(() => this.#append("timer")),
+    race: async (): Promise<void> =>
       this.#append(
         await Promise.race([
           this.ctx.blockConcurrencyWhile(() => sleep(50).then(() => "block won")),
           sleep(1).then(() => "timer won"),
         ]),
       ),
-    deposit: () => this.#deposit(10),
-    depositInBlock: () => this.ctx.blockConcurrencyWhile(() => this.#deposit(100, 5)),
+    deposit: (): Promise<void> => this.#deposit(10),
+    depositInBlock: (): Promise<void> => this.ctx.blockConcurrencyWhile(() => this.#deposit(100, 5)),
   };
 
   constructor(ctx: DurableObjectState, env: unknown) {
@@ -50,7 +50,7 @@ export class Account extends DurableObject {
   }
 
   sendSignal(): void {
-    this.#signal.resolve();
+    this.#signal.resolve(undefined);
   }
 
   async runAfterSignal(action: Action): Promise<void> {
