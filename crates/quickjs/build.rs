@@ -8,9 +8,15 @@ use pindb_source_patch::{Result, create_patched_build};
 
 const SOURCE_PACKAGE: &str = "rquickjs-sys";
 
+/// The engine's other files. The workspace's profiles build `SOURCE_PACKAGE` without optimization, so that
+/// `quickjs.c` is optimized only once, and none of its object files may be linked.
+const UNPATCHED_FILES: [&str; 3] = ["dtoa.c", "libregexp.c", "libunicode.c"];
+
 fn main() -> Result<()> {
     let scratch_directory = PathBuf::from(env::var("OUT_DIR")?).join("locator");
-    create_patched_build(&locate_package(&scratch_directory)?.join("quickjs"), "quickjs.c")?
+    let source_directory = locate_package(&scratch_directory)?.join("quickjs");
+    create_patched_build(&source_directory, "quickjs.c")?
+        .files(UNPATCHED_FILES.map(|file_name| source_directory.join(file_name)))
         .define("_GNU_SOURCE", None)
         .define("NDEBUG", None)
         // Without this, GCC inlines no exported function, not even the one that drops a reference.
