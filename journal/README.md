@@ -82,6 +82,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [call-timings](call-timings.md) | Timing every call without an allocation |
 | | [token-checks](token-checks.md) | The cost of checking a token, and restrictions during an upgrade |
 | | [local-object-store](local-object-store.md) | An S3 stand-in with atomic conditional puts |
+| | [build-and-test-time](build-and-test-time.md) | Where the builds and the tests spend their time, and which options did not help |
 | Measurement | [baseline](baseline.md) | The first working version and its figures |
 | | [load-generator](load-generator.md) | The generator's own latency and biases |
 | | [release-0.2.0](release-0.2.0.md) | That version's targets, call matrix and comparison with peers |
