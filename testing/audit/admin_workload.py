@@ -23,15 +23,27 @@ COUNTER_PATTERN = (
 )
 
 
+def format_application(version: int, has_shared_instance: bool) -> str:
+    replacements = {"VERSION = 0;": f"VERSION = {version};"}
+    if has_shared_instance:
+        replacements["instancePerCall = true;"] = "instancePerCall = false;"
+        replacements["const call = this.ctx;"] = "const call = this.ctx.getCall();"
+    source = APPLICATION_SOURCE
+    for old_text, new_text in replacements.items():
+        if source.count(old_text) != 1:
+            raise ValueError(f"application.js must contain {old_text!r} once")
+        source = source.replace(old_text, new_text)
+    return source
+
+
 def deploy_application(client: Client, version: int) -> Event:
     """Runs `pindb deploy`, because only the binary can bundle an application."""
     event = create_event(client, "deploy")
     event.arguments, event.start = version, time.monotonic()
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "pindb.toml").write_text('main = "application.js"')
-        Path(directory, "application.js").write_text(
-            APPLICATION_SOURCE.replace("VERSION = 0;", f"VERSION = {version};")
-        )
+        has_shared_instance = version % 2 == 1 and client.target.supports_get_call
+        Path(directory, "application.js").write_text(format_application(version, has_shared_instance))
         environment = {"PINDB_URL": client.target.urls[event.node], "PINDB_TOKEN": client.target.token}
         process = subprocess.run(
             [client.target.binary, "deploy", directory], env=environment, capture_output=True, text=True, check=False

@@ -69,7 +69,7 @@ const sharedTurns = new Map();
 export class Ledger extends Entity {
   static migrations = MIGRATIONS;
   static durableMethods = ["appendDurably"];
-  // The rollbacks are so frequent that no durable call would finish on a shared instance.
+  // Every second deployment changes this and the handle of `appendDurably`. See `format_application`.
   static instancePerCall = true;
 
   read() {
@@ -291,11 +291,12 @@ export class Ledger extends Entity {
 
   // The last step can be rolled back by throwInSharedTurn, which must cause another run.
   async appendDurably(id, target, delayMs) {
-    const firstRow = await this.ctx.step("first", () => insertRow(this.ctx, `${id}.0`));
-    await this.ctx.step("wait", () => scheduler.wait(delayMs));
+    const call = this.ctx;
+    const firstRow = await call.step("first", () => insertRow(this.ctx, `${id}.0`));
+    await call.step("wait", () => scheduler.wait(delayMs));
     const storeKey = (key) => this.env.Ledger.getByName(target).storeNote(`${id}.step.${key}`, null);
-    await this.ctx.step("call", storeKey, { maxAttempts: 50 });
-    const lastRow = await this.ctx.step("last", async () => {
+    await call.step("call", storeKey, { maxAttempts: 50 });
+    const lastRow = await call.step("last", async () => {
       await this.#joinSharedTurn();
       return insertRow(this.ctx, `${id}.1`);
     });

@@ -19,6 +19,8 @@ class Target:
     urls: dict[str, str]
     token: str
     binary: Path
+    # False for a run that starts on a release without `ctx.getCall`.
+    supports_get_call: bool = True
 
 
 class Client:
