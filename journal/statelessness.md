@@ -20,7 +20,9 @@ The analysis is a list of allowed uses of `this`. Everything else shares. Three 
 - `ctx.storage.sql.databaseSize` is a path from `ctx`, but not a constant.
 
 **What it does not prove.** `ctx` may be passed to helpers, since `drizzle(this.ctx.storage)` is the common case. A helper could attach state to it.
-Only direct assignments and uses as a map's key are found. `accept()` and `ctx.step` are found by name in all modules, not by data flow, so a
+At first only the class's own assignments and map keys were found. Five concurrent increments under `withLock(this.ctx, …)`, whose helper kept a mutex in a
+`WeakMap` or in `ctx.mutex`, then all returned 1. Now any weak collection or assignment to a property of `ctx` in the application's own modules makes a class share. Packages are
+exempt, since zod and drizzle have weak collections of their own. One `ctx` for all calls would need no analysis, but could neither bind steps nor be revoked. `accept()` and `ctx.step` are found by name in all modules, not by data flow, so a
 helper whose parameter has another name than `ctx` escapes the deploy's refusal of `ctx.step`.
 
 **Wrong guess.** I expected no deploy to need a refusal during an upgrade, since the format stays. But an old node ignores `instancePerCall`, and lacks

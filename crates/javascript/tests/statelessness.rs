@@ -63,6 +63,7 @@ fn stateless_members_get_an_instance_per_call() {
         "fetch() { this.ctx.acceptWebSocket(new WebSocketPair()[1]); }",
         "run() { return createDatabase(this.ctx.storage); }",
         "static instancePerCall = true; cache = new Map();",
+        "run(state) { const { ctx } = this; state.name = ctx.id.name; }",
     ] {
         assert_reason(&[("index.js", &format_class(members))], None);
     }
@@ -94,6 +95,7 @@ fn state_or_doubt_shares_an_instance() {
         ("run() { this.ctx.count++; }", "changes a property count"),
         ("run() { const { ctx } = this; ctx.cache = 1; }", "changes a property cache"),
         ("run() { return locks.get(this.ctx); }", "attaches data to ctx"),
+        ("static locks = new WeakMap(); run() { const { ctx } = this; Test.locks.get(ctx); }", "attach data"),
         ("#sql = this.ctx.storage.sql; run() { this.#sql = null; }", "changes a property #sql"),
         ("run(name) { return this[name]; }", "computed name"),
         ("run() { const self = this; }", "`this` as a value"),
@@ -117,6 +119,40 @@ fn state_or_doubt_shares_an_instance() {
         ("static instancePerCall = false;", "instancePerCall = false"),
     ] {
         assert_reason(&[("index.js", &format_class(members))], Some(expected));
+    }
+}
+
+#[tokio::test]
+async fn lock_that_a_helper_keeps_under_ctx_excludes_other_calls() {
+    for (key, lock) in [
+        ("this.ctx", "locks.get(ctx) ?? locks.set(ctx, {}).get(ctx)"),
+        ("this.ctx.id", "locks.get(ctx) ?? locks.set(ctx, {}).get(ctx)"),
+        ("this.ctx.storage", "(ctx.lock ??= {})"),
+    ] {
+        let declaration = if lock.contains("locks") { "const locks = new WeakMap();" } else { "" };
+        let helper = format!(
+            "{declaration} export function runLocked(ctx, job) {{
+               const lock = {lock};
+               return (lock.tail = (lock.tail ?? Promise.resolve()).then(job));
+             }}"
+        );
+        let class = format_class(&format!(
+            "increment() {{
+               const {{ kv }} = this.ctx.storage;
+               return runLocked({key}, async () => {{
+                 const count = (kv.get('count') ?? 0) + 1;
+                 await scheduler.wait(20);
+                 kv.put('count', count);
+                 return count;
+               }});
+             }}"
+        ));
+        let main = format!("import {{ runLocked }} from './lock.js'; {class}");
+        let files = [("index.js", &*main), ("lock.js", &helper)];
+        let host = TestHost::start(try_load_application(&files).unwrap());
+        let calls = (0..3).map(|_| host.call_method("Test", "a", "increment", json!([])));
+        assert_eq!(futures::future::try_join_all(calls).await.unwrap(), [1, 2, 3], "{key}: {lock}");
+        assert_reason(&files, Some("attach data to its ctx (lock.js:"));
     }
 }
 
@@ -324,7 +360,7 @@ async fn random_class_shares_exactly_if_its_calls_can_observe_each_other() {
         let random = &mut StdRng::seed_from_u64(seed);
         let (expression, is_stateful) = generate_expression(random);
         let source = format!(
-            "const counts = new WeakMap(), count = (key) => counts.set(key, (counts.get(key) ?? 0) + 1).get(key);
+            "const counts = new Map(), count = (key) => counts.set(key, (counts.get(key) ?? 0) + 1).get(key);
              function getThis() {{ return this; }}
              {}
              export class Test extends Base {{ get getSelf() {{ return getThis; }} run() {{ return this.read(); }} }}

@@ -1,4 +1,4 @@
-//! Finds `accept()` and plain `ctx.step` in all modules, since a class can reach them through a helper.
+//! Finds `accept()`, plain `ctx.step` and data that is attached to `ctx` in all modules, since a class can reach them through a helper.
 
 use std::cell::OnceCell;
 use std::collections::HashSet;
@@ -22,42 +22,56 @@ pub(super) struct CallSite<'m> {
 
 impl CallSite<'_> {
     pub fn is_in_package(&self) -> bool {
-        self.module.contains("node_modules/")
+        is_package(self.module)
     }
 }
 
-/// Parses a module only when a class needs the result, and only if it has the method's name.
+fn is_package(module: &str) -> bool {
+    module.contains("node_modules/")
+}
+
+/// Parses a module only when a class needs the result, and only if it has a word that a site needs.
 pub(super) struct CallSites<'m> {
     modules: &'m ModuleTable,
     accept_calls: OnceCell<Vec<CallSite<'m>>>,
     plain_steps: OnceCell<Vec<CallSite<'m>>>,
+    attachments: OnceCell<Vec<CallSite<'m>>>,
 }
 
 impl<'m> CallSites<'m> {
     pub fn new(modules: &'m ModuleTable) -> Self {
-        Self { modules, accept_calls: OnceCell::new(), plain_steps: OnceCell::new() }
+        Self { modules, accept_calls: OnceCell::new(), plain_steps: OnceCell::new(), attachments: OnceCell::new() }
     }
 
     pub fn list_accept_calls(&self) -> &[CallSite<'m>] {
-        self.accept_calls.get_or_init(|| self.find_sites(Method::Accept))
+        self.accept_calls.get_or_init(|| self.find_sites(SiteKind::Accept))
     }
 
     pub fn list_plain_steps(&self) -> &[CallSite<'m>] {
-        self.plain_steps.get_or_init(|| self.find_sites(Method::Step))
+        self.plain_steps.get_or_init(|| self.find_sites(SiteKind::Step))
     }
 
-    fn find_sites(&self, method: Method) -> Vec<CallSite<'m>> {
+    /// The code outside packages that can keep state under `ctx`: a weak collection, or an assignment to a property.
+    pub fn list_attachments(&self) -> &[CallSite<'m>] {
+        self.attachments.get_or_init(|| self.find_sites(SiteKind::Attachment))
+    }
+
+    fn find_sites(&self, kind: SiteKind) -> Vec<CallSite<'m>> {
         let mut sites = Vec::new();
-        let method_name = if method == Method::Accept { "accept" } else { "step" };
         for module in self.modules.list_application_modules() {
             let source = self.modules.get_source(module).unwrap_or_default();
-            if !source.contains(method_name) || !self.modules.is_compilable(module) {
+            let may_have_site = match kind {
+                SiteKind::Accept => source.contains("accept"),
+                SiteKind::Step => source.contains("step"),
+                SiteKind::Attachment => !is_package(module) && (source.contains("Weak") || source.contains("ctx")),
+            };
+            if !may_have_site || !self.modules.is_compilable(module) {
                 continue;
             }
-            let (allocator, mut finder) = (Allocator::default(), SiteFinder::new(method));
+            let (allocator, mut finder) = (Allocator::default(), SiteFinder::new(kind));
             match parse_script(&allocator, module, source, SourceType::mjs()) {
                 Ok(parsed) => finder.visit_program(&parsed.program),
-                Err(_) if method == Method::Accept => finder.add_site(None, Span::default()),
+                Err(_) if kind == SiteKind::Accept => finder.add_site(None, Span::default()),
                 Err(_) => {}
             }
             for (receiver, offset, enclosing_spans) in finder.sites {
@@ -74,13 +88,14 @@ impl<'m> CallSites<'m> {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Method {
+enum SiteKind {
     Accept,
     Step,
+    Attachment,
 }
 
 struct SiteFinder {
-    method: Method,
+    kind: SiteKind,
     /// `ctx`, and the variables and fields of the module that are assigned from it.
     context_names: HashSet<String>,
     /// `None` stands for a static member.
@@ -90,9 +105,9 @@ struct SiteFinder {
 }
 
 impl SiteFinder {
-    fn new(method: Method) -> Self {
+    fn new(kind: SiteKind) -> Self {
         Self {
-            method,
+            kind,
             context_names: ["ctx".to_owned()].into(),
             enclosing_spans: Vec::new(),
             sites: Vec::new(),
@@ -121,7 +136,7 @@ impl SiteFinder {
             BindingPattern::ObjectPattern(pattern) => {
                 for property in &pattern.properties {
                     let name = property.key.static_name().map(String::from);
-                    if name.as_deref() == Some("step") && receiver.is_some() {
+                    if self.kind == SiteKind::Step && name.as_deref() == Some("step") && receiver.is_some() {
                         self.add_site(receiver.clone(), property.span);
                     }
                     self.visit_destructuring(&property.value, name);
@@ -134,13 +149,46 @@ impl SiteFinder {
     fn find_step(&mut self, node: AstKind<'_>) {
         match node {
             AstKind::StaticMemberExpression(member) if member.property.name == "step" => {
-                self.add_step(&member.object, member.span);
+                self.add_member_site(&member.object, member.span);
             }
             AstKind::ComputedMemberExpression(member)
                 if member.expression.is_specific_string_literal("step") =>
             {
-                self.add_step(&member.object, member.span);
+                self.add_member_site(&member.object, member.span);
             }
+            _ => {}
+        }
+    }
+
+    fn find_attachment(&mut self, node: AstKind<'_>) {
+        let target = match node {
+            AstKind::IdentifierReference(identifier) if matches!(&*identifier.name, "WeakMap" | "WeakSet") => {
+                return self.add_site(None, identifier.span);
+            }
+            AstKind::AssignmentExpression(assignment) => assignment.left.as_member_expression(),
+            AstKind::UpdateExpression(update) => update.argument.as_member_expression(),
+            _ => None,
+        };
+        if let Some(member) = target {
+            self.add_member_site(member.object(), member.span());
+        }
+    }
+
+    fn find_accept_call(&mut self, node: AstKind<'_>) {
+        if let AstKind::CallExpression(call) = node
+            && let Some(mut callee) = as_member(&call.callee)
+        {
+            if matches!(callee.static_property_name(), Some("apply" | "bind" | "call")) {
+                callee = as_member(callee.object()).unwrap_or(callee);
+            }
+            if callee.static_property_name() == Some("accept") && !is_instance_method_call(callee.object()) {
+                self.add_site(None, call.span);
+            }
+        }
+    }
+
+    fn find_context_alias(&mut self, node: AstKind<'_>) {
+        match node {
             AstKind::VariableDeclarator(declarator) => {
                 self.visit_destructuring(&declarator.id, declarator.init.as_ref().and_then(get_last_name));
             }
@@ -159,7 +207,7 @@ impl SiteFinder {
         }
     }
 
-    fn add_step(&mut self, receiver: &Expression<'_>, span: Span) {
+    fn add_member_site(&mut self, receiver: &Expression<'_>, span: Span) {
         if let Some(name) = get_last_name(receiver) {
             self.add_site(Some(name), span);
         }
@@ -188,18 +236,12 @@ fn get_definition_span(node: AstKind<'_>) -> Option<Option<Span>> {
 impl<'a> Visit<'a> for SiteFinder {
     fn enter_node(&mut self, node: AstKind<'a>) {
         self.enclosing_spans.extend(get_definition_span(node));
-        if self.method == Method::Step {
-            self.find_step(node);
-        } else if let AstKind::CallExpression(call) = node
-            && let Some(mut callee) = as_member(&call.callee)
-        {
-            if matches!(callee.static_property_name(), Some("apply" | "bind" | "call")) {
-                callee = as_member(callee.object()).unwrap_or(callee);
-            }
-            if callee.static_property_name() == Some("accept") && !is_instance_method_call(callee.object()) {
-                self.add_site(None, call.span);
-            }
+        match self.kind {
+            SiteKind::Accept => return self.find_accept_call(node),
+            SiteKind::Step => self.find_step(node),
+            SiteKind::Attachment => self.find_attachment(node),
         }
+        self.find_context_alias(node);
     }
 
     fn leave_node(&mut self, node: AstKind<'a>) {

@@ -95,11 +95,16 @@ pub(crate) fn classify_classes(classes: &[ClassDescription], modules: &ModuleTab
                 .find(|site| class.contains_site(site) || (has_fetch && !is_in_an_entity_class(site)))?;
             Some(format!("it can call accept() ({})", site.location))
         };
+        let find_attachment = || {
+            let site = (call_sites.list_attachments().iter())
+                .find(|site| class.contains_site(site) || !is_in_an_entity_class(site))?;
+            Some(format!("the application can attach data to its ctx ({})", site.location))
+        };
         let reason = match class.declared_setting {
             _ if class.is_durable_object => Some("it is a DurableObject".to_owned()),
             Some(true) => None,
             Some(false) => Some("it declares instancePerCall = false".to_owned()),
-            None => analysis.reason.or_else(find_accept_call),
+            None => analysis.reason.or_else(find_accept_call).or_else(find_attachment),
         };
         let Some(reason) = reason else {
             classification.per_call_classes.insert(class.name.clone(), is_stateless);
