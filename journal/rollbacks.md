@@ -52,8 +52,8 @@ A first plan also reused them on a busy entity. But the end of an instance revok
 - **An `UPDATE` that matched no row, an undone savepoint and a stored step exception counted as writes.** Each "sold out" then ended the instance.
 - **A rollback inside a block, or in a turn of two calls, ended all calls** of a class with an instance per call. It now ends those of the turn.
 - **Module-level limiters were left to rule 8 entirely.** 64 entities then called a bank through one, with a timeout: 32 calls got `not_applied`, and were charged later. A job can be queued in a limiter only
-  behind other work, so an exception after a wait is now `unknown` if another entity of the isolate is busy, and none of the 64 is wrong. This needs no analysis, and errs only toward `unknown`. It does not cover
-  a call that a reset or a failover ends, or a limiter that another call of the same entity holds.
+  behind other work, so an exception after a wait is now `unknown` if another entity of the isolate is busy, and none of the 64 is wrong. This needs no analysis, and errs only toward `unknown`. [A review](#attempts-to-refute-this)
+  found three more cases.
 - **Every call that a rollback had ended without an effect started again.** One that the rolled-back turn had woken then waited for that wake-up until its deadline. Only calls that did not run in the turn restart.
 
 ## Backpressure
@@ -99,6 +99,29 @@ A node could only treat every such program alike:
 
 So the rule defines ownership by the code that runs, as workerd does. What a node can know, it refuses: `ctx` throws in another entity's turn and after the end of its instance, and a refused job ends the
 instance, so that a writing call that awaits it gets `unavailable`. The limit remains for `fetch` and entity calls in a module-level queue, and for the jobs of a shared instance's queue.
+
+### Attempts to refute this
+
+Another model ran p-queue, p-limit and async-mutex on a cluster, against 0.4.0 and this design. Four cases that had been left to rule 8 needed no heap analysis.
+
+| Program | Before | Rule that ends it |
+|---|---|---|
+| A stateless call times out in a module-level limiter, behind a call of its own entity | `not_applied`, and p-queue then charged. p-limit and async-mutex lost the slot for ever, since the job was discarded. | The entity's other instances count like other entities, and such a failure keeps its instance. |
+| It queues a job, and fails its validation in the same turn | The same | A pending promise of the turn counts like a wait. QuickJS counts them, so an ordinary exception is still `not_applied`. |
+| A rollback ends a shared instance whose call waits in such a limiter | The node started the call again: 16 of 16 got 200, and were charged twice. | Beside a busy entity, the reset counts as an effect of the waiting calls, and stores their keys. |
+| A batch resolves its promises inside `transactionSync`, which then fails, and a call awaits its promise later | 200 without the row | Promises have serial numbers, so the savepoint knows that it has settled an older one. This replaced the inspection of queued jobs. |
+
+These attempts failed, so the limit stays:
+
+| Case | Attempt | Why it loses |
+|---|---|---|
+| A queued job after a move, a failover, `ctx.abort()` or a refused commit | Count each wait beside a busy entity as an effect, and commit the key then. | On a loaded host that is every wait. A keyed long poll would postpone moves, and no call could start again after its isolate's loss. The job can still precede that commit, or the log can refuse it. |
+| A job behind a read-only call, and the reverse | Refuse a read while a writing call waits, and the reverse. | That forbids long polls. An unawaited job also outlasts its call, so no rule about waiting calls covers it. |
+| A job's write and exception under the call that runs the loop: 49 such rows stayed in 38,753 requests, none of them `not_applied` | Roll back whenever any handler fails. | See the rejected options. Only the job's function knows its call. |
+| A flag or a timer reports a write of a rolled-back explicit transaction | End the instance at each explicit rollback. | `isSaved = true` and `attemptCount++` are the same kind of store. A shared class would then have no way to refuse a call without ending the others. |
+| A module-level lock whose holder a rollback ends | Retire the isolate. | Busy instances cannot leave it, and each such rollback would cost a new isolate. It is a known issue. |
+
+None of these five was built.
 
 ## Checks
 

@@ -10,11 +10,16 @@ import type { Session } from "./session.ts";
 import { undoChanges } from "./undo-log.ts";
 
 /**
- * Whether a call that fails after a wait, as at a timeout, may have left its job in a module-level limiter that another
- * entity holds. The job would outlive the call's instance.
+ * Whether a failed call may have left a job in a module-level limiter, behind another entity's work or that of another
+ * instance of `session`. The job would outlive the call's instance.
  */
-function mayHaveQueuedJob(handler: Handler): boolean {
-  return handler !== newHandler && host.hasBusyNeighbors();
+function mayHaveQueuedJob(session: Session, handler: Handler): boolean {
+  if (handler === newHandler && host.getPendingPromiseCount() === 0) return false;
+  if (host.hasBusyNeighbors()) return true;
+  if (!session.entityClass.hasInstancePerCall) return false;
+  if (session.unansweredCallCount > 0) return true;
+  for (const { context } of session.operations?.values() ?? []) if (context.handler !== handler) return true;
+  return false;
 }
 
 /** A handler may have changed a shared field for a write that has then thrown. */
@@ -41,24 +46,25 @@ function needsRollback(session: Session, failures: TurnFailures, hasRunConstruct
 export function endRolledBackTurn(session: Session, failures: TurnFailures, isRefused: boolean): void {
   undoChanges(0, false);
   failCausingCalls(failures);
-  for (const handler of failures.responses.keys())
-    queueFailure(handler, failures, isRefused || !mayHaveQueuedJob(handler));
   for (const handler of turnHandlers) if (!failures.responses.has(handler)) cancelCall(handler);
+  for (const handler of failures.responses.keys())
+    queueFailure(handler, failures, isRefused || !mayHaveQueuedJob(session, handler));
   takeSpareInstance(session, newHandler);
   if (session.entityClass.hasInstancePerCall && endCallInstances(session, turnHandlers)) host.keepInstance();
-  else host.resetAfterRollback();
+  else host.resetAfterRollback(host.hasBusyNeighbors());
 }
 
-/** Ends each failed call's own instance, unless that has other work. */
+/** Ends each failed call's own instance, unless that has other work. A limiter would never get a discarded job's slot back. */
 function endIdleCallInstances(session: Session, failures: TurnFailures): void {
-  const idleHandlers = new Set(failures.responses.keys());
+  const idleHandlers = new Set(
+    failures.responses.keys().filter((handler) => !mayHaveQueuedJob(session, handler)),
+  );
   for (const { context } of session.operations?.values() ?? []) idleHandlers.delete(context.handler);
   const { runningSections = [], waitingSections = [] } = session.gate ?? {};
   for (const { handler } of [...runningSections, ...waitingSections]) idleHandlers.delete(handler);
   takeSpareInstance(session, newHandler);
   endCallInstances(session, idleHandlers);
-  for (const handler of failures.responses.keys())
-    queueFailure(handler, failures, idleHandlers.has(handler) && !mayHaveQueuedJob(handler));
+  for (const handler of failures.responses.keys()) queueFailure(handler, failures, idleHandlers.has(handler));
 }
 
 /** Follows failures that roll nothing back. An `Entity` instance without other work ends, for the outcome `not_applied`. */
@@ -77,7 +83,7 @@ function endFailedTurn(session: Session, failures: TurnFailures): void {
   const endsInstance = isIdle && !entityClass.isDurableObject;
   if (endsInstance) host.endInstance();
   for (const handler of failures.responses.keys())
-    queueFailure(handler, failures, endsInstance && !mayHaveQueuedJob(handler));
+    queueFailure(handler, failures, endsInstance && !mayHaveQueuedJob(session, handler));
 }
 
 /** Queues the error responses, and returns whether the turn is rolled back. */

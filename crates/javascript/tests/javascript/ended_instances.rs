@@ -90,6 +90,59 @@ async fn timeout_in_a_module_level_limiter_is_not_reported_as_not_applied() {
     }
 }
 
+/// The first runs a job as code of its own call, as p-limit and async-mutex do. The second runs it as code of the
+/// previous job's call, as p-queue does.
+const LIMITERS: [&str; 2] = [
+    "if (queue.push(Promise.withResolvers()) > 1) await queue.at(-1).promise;
+     try { return await job(); } finally { queue.shift(); queue[0]?.resolve(); }",
+    "const { promise, resolve } = Promise.withResolvers();
+     const runJob = () => job().then(resolve).finally(() => { queue.shift(); queue[0]?.(); });
+     if (queue.push(runJob) === 1) runJob();
+     return promise;",
+];
+
+#[tokio::test]
+async fn call_that_fails_behind_another_call_in_a_module_level_limiter_is_unknown_and_frees_its_slot() {
+    for limiter in LIMITERS {
+        for wait in ["", "await scheduler.wait(1);"] {
+            for kind in InstanceKind::PER_CALL {
+                let host = kind.start_host(&format!(
+                    "{TRANSFER_MEMBERS} async limit(job) {{ const queue = (globalThis.queue ??= []); {limiter} }}
+                     hold() {{ return this.limit(() => this.waitForRelease()); }}
+                     async pay() {{ this.limit(async () => this.append('charged')); {wait} throw new Error(); }}
+                     write() {{ return this.limit(async () => this.append('written')); }}"
+                ));
+                let label = format!("{kind:?}: {wait} {limiter}");
+                let (held, ()) = tokio::join!(biased; call_method(&host, "a", "hold"), async {
+                    let result = call_method(&host, "a", "pay").await;
+                    assert_eq!(get_failure(&result), Some((ErrorCode::ApplicationError, Outcome::Unknown)), "{label}");
+                    // An idle entity could get another isolate, and so another limiter.
+                    let [written, _] = run_methods(&host, ["write", "release"]).await;
+                    written.expect(&label);
+                });
+                held.expect(&label);
+                assert_eq!(read_log(&host).await, json!(["charged", "written"]), "{label}");
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn promises_that_are_settled_or_freed_allow_not_applied_beside_other_calls() {
+    for statement in [
+        "await null",
+        "new Promise(() => {})",
+        "await Promise.all([this.ctx.storage.get('key'), Promise.resolve()])",
+        "await this.ctx.storage.transaction(async () => {})",
+    ] {
+        for kind in InstanceKind::PER_CALL {
+            let host = kind.start_host(&format!("{TRANSFER_MEMBERS} async run() {{ {statement}; throw new Error(); }}"));
+            let (_, result) = run_beside_transfer(&host, call_method(&host, "a", "run")).await;
+            assert_eq!(get_failure(&result), Some((ErrorCode::ApplicationError, Outcome::NotApplied)), "{statement}");
+        }
+    }
+}
+
 /// A new attempt would wait for a wake-up that was rolled back.
 #[tokio::test]
 async fn call_that_has_run_in_a_rolled_back_turn_is_not_marked_for_a_restart() {

@@ -21,7 +21,9 @@ const FAILED_WRITES: [&str; 4] = [
 async fn check_waiting_call(kind: InstanceKind, body: &str, ends_instance: bool) {
     let host = kind.start_host(&format!("{TRANSFER_MEMBERS} alarm() {{}} async run() {{ {body}; }}"));
     let (transfer, result) = run_beside_transfer(&host, call_method(&host, "a", "run")).await;
-    let outcome = if kind.is_shared() && !ends_instance { Unknown } else { NotApplied };
+    // Behind the surviving transfer, such a call could be queued in a module-level limiter.
+    let has_waited = ["scheduler.wait", "getByName"].iter().any(|operation| body.contains(operation));
+    let outcome = if !ends_instance && (kind.is_shared() || has_waited) { Unknown } else { NotApplied };
     let (transfer_failure, log) = match ends_instance {
         true => (Some((Unavailable, Unknown)), json!(["debit"])),
         false => (None, json!(["debit", "credit"])),
@@ -76,6 +78,7 @@ async fn failure_without_a_change_keeps_the_waiting_calls() {
         "this.sql.exec('UPDATE log SET value = 0 WHERE value = -1')",
         "this.sql.exec('CREATE TABLE IF NOT EXISTS log (value)')",
         "this.ctx.storage.kv.delete('key')",
+        "this.ctx.storage.kv.get('key')",
         "this.ctx.storage.transactionSync(() => { this.append(1); throw new Error(); })",
     ] {
         for kind in InstanceKind::ALL {
@@ -248,7 +251,7 @@ async fn transaction_that_is_rolled_back_after_resuming_a_call_ends_the_instance
             ));
             let (transfer, [waited, result]) =
                 run_beside_transfer(&host, run_methods(&host, ["wait", "run"])).await;
-            assert_contains(&result.as_ref().unwrap_err().message, "had resumed other code");
+            assert_contains(&result.as_ref().unwrap_err().message, "had settled a promise from outside it");
             assert_eq!(
                 [transfer, waited, result].each_ref().map(get_failure),
                 [(Unavailable, Unknown), (Unavailable, NotApplied), (ApplicationError, NotApplied)].map(Some),
@@ -256,6 +259,62 @@ async fn transaction_that_is_rolled_back_after_resuming_a_call_ends_the_instance
             );
             assert_eq!(read_log(&host).await, json!(["debit"]), "{kind:?}: {transaction}");
         }
+    }
+}
+
+/// Nothing awaits the promise at the rollback.
+#[tokio::test]
+async fn promise_that_is_settled_in_a_transaction_confirms_only_stored_writes() {
+    for transaction in [
+        "storage.transactionSync(() => { flush(); fail(); })",
+        "await storage.transaction(async () => { flush(); await null; fail(); })",
+        "storage.transactionSync(() => { storage.transactionSync(flush); storage.transactionSync(() => {}); fail(); })",
+        "storage.transactionSync(() => storage.transactionSync(() => { flush(); fail(); }))",
+    ] {
+        for value in ["", "Promise.resolve()"] {
+            for (failure, expected) in [("", (true, json!([1]))), ("throw new Error()", (false, json!([])))] {
+                for kind in InstanceKind::SHARED {
+                    let host = kind.start_host(&format!(
+                        "async add() {{
+                           const {{ promise }} = (this.batch = Promise.withResolvers());
+                           while (this.batch) await scheduler.wait(1);
+                           await promise;
+                         }}
+                         async run() {{
+                           const {{ batch, ctx: {{ storage }} }} = this;
+                           const [flush, fail] = [() => {{ this.append(1); batch.resolve({value}); }}, () => {{ {failure}; }}];
+                           try {{ {transaction}; }} catch {{}}
+                           delete this.batch;
+                         }}"
+                    ));
+                    let [result, _] = run_methods(&host, ["add", "run"]).await;
+                    let label = format!("{kind:?}: {transaction}; {value}; {failure}");
+                    assert_eq!((result.is_ok(), read_log(&host).await), expected, "{label}");
+                }
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn promise_that_is_created_in_a_transaction_or_settled_before_it_allows_its_rollback() {
+    for body in [
+        "Promise.withResolvers().resolve(); rollBack(() => {})",
+        "rollBack(() => Promise.withResolvers().resolve())",
+        "const { resolve } = Promise.withResolvers(); storage.transactionSync(() => { resolve(); rollBack(() => {}); })",
+        "rollBack(() => { const { resolve } = Promise.withResolvers(); storage.transactionSync(resolve); })",
+    ] {
+        let host = start_shared_class(&format!(
+            "run() {{
+               const {{ storage }} = this.ctx;
+               const rollBack = (callback) => {{
+                 try {{ storage.transactionSync(() => {{ this.append(1); callback(); throw new Error(); }}); }} catch {{}}
+               }};
+               {body}; this.append(2);
+             }}"
+        ));
+        call_method(&host, "a", "run").await.expect(body);
+        assert_eq!(read_log(&host).await, json!([2]), "{body}");
     }
 }
 

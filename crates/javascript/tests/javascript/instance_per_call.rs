@@ -50,9 +50,11 @@ async fn work_of_a_failed_call_ends_with_a_rollback_and_otherwise_makes_the_outc
         "scheduler.wait(1).then(() => this.append(1))",
         "this.ctx.waitUntil(scheduler.wait(1).finally(() => this.append(1)))",
     ] {
+        // A pending promise could be that of a job in a module-level limiter, which the transfer holds.
+        let rollback_outcome = if work.contains("scheduler.wait") { Unknown } else { NotApplied };
         for (write, outcome, expected_log) in [
             ("", Unknown, json!(["debit", 1, "credit"])),
-            ("this.append(2)", NotApplied, json!(["debit", "credit"])),
+            ("this.append(2)", rollback_outcome, json!(["debit", "credit"])),
         ] {
             for kind in InstanceKind::PER_CALL {
                 let host = kind.start_host(&format!(
@@ -98,9 +100,10 @@ async fn failure_inside_a_block_or_a_transaction_ends_only_its_call() {
         for kind in InstanceKind::PER_CALL {
             let host = kind.start_host(&format!("{TRANSFER_MEMBERS} async run() {{ {body}; }}"));
             let (transfer, result) = run_beside_transfer(&host, call_method(&host, "a", "run")).await;
+            let outcome = if body.contains("scheduler.wait") { Unknown } else { NotApplied };
             assert_eq!(
                 (get_failure(&result), get_failure(&transfer), read_log(&host).await),
-                (Some((ApplicationError, NotApplied)), None, json!(["debit", "credit"])),
+                (Some((ApplicationError, outcome)), None, json!(["debit", "credit"])),
                 "{kind:?}: {body}"
             );
         }

@@ -1,6 +1,6 @@
 //! Module-level variables are outside every guarantee. A function in one runs as the code of the call that calls it.
 
-use pindb_runtime::Outcome::NotApplied;
+use pindb_runtime::Outcome::{NotApplied, Unknown};
 use pindb_runtime::testing::TestHost;
 use pindb_runtime::{ErrorCode, HostConfig};
 use serde_json::json;
@@ -91,6 +91,83 @@ async fn function_of_a_rolled_back_call_stays_usable_for_other_entities() {
         assert_eq!(call_method(&host, "a", "run").await.unwrap_err().outcome, NotApplied);
         assert_eq!(call_method(&host, &neighbor, "write").await, Ok(json!([1])), "{kind:?}");
     }
+}
+
+/// A call waits with a job in a queue that the neighbor runs, so neither the node nor a retry may start it again.
+#[tokio::test]
+async fn waiting_call_that_a_rollback_ends_beside_a_busy_entity_is_not_repeated() {
+    for has_key in [false, true] {
+        let host = start_shared_class(&format!(
+            "{NEIGHBOR_MEMBERS}
+             pay() {{ (globalThis.jobs ??= []).push(() => 'charged'); return this.readLog().length || scheduler.wait(1e6); }}
+             waitForever() {{ return scheduler.wait(1e6); }}
+             fail() {{ this.append('lost'); throw new Error(); }}
+             runJobs() {{ return globalThis.jobs.map((job) => job()); }}"
+        ));
+        let neighbor = add_busy_neighbor(&host).await;
+        let mut request = create_keyed_request("pay");
+        request.idempotency_key.take_if(|_| !has_key);
+        let results = tokio::join!(
+            biased;
+            host.execute_json(request.clone()),
+            call_read_only(&host, "a", "waitForever"),
+            call_method(&host, "a", "fail"),
+        );
+        let expected = [
+            (ErrorCode::Unavailable, Unknown),
+            (ErrorCode::Unavailable, NotApplied),
+            (ErrorCode::ApplicationError, NotApplied),
+        ];
+        assert_eq!(<[_; 3]>::from(results).each_ref().map(get_failure), expected.map(Some), "has_key = {has_key}");
+        if has_key {
+            host.run_sql("Test", "a", "INSERT INTO log VALUES ('go')").await.unwrap();
+            assert_eq!(host.execute_json(request).await.unwrap_err().code, ErrorCode::CallInterrupted);
+        }
+        assert_eq!(call_method(&host, &neighbor, "runJobs").await, Ok(json!(["charged"])));
+    }
+}
+
+/// The rollback discards the job of `wait`, which rejects the promise that ends the chain.
+#[tokio::test]
+async fn module_level_promise_chain_goes_on_after_a_rollback() {
+    for kind in InstanceKind::PER_CALL {
+        let host = kind.start_host(&format!(
+            "{TRANSFER_MEMBERS}
+             enqueue(job) {{ return (globalThis.tail = (globalThis.tail ?? Promise.resolve()).then(job, job)); }}
+             fail() {{ return this.enqueue(async () => {{ await this.waitForRelease(); this.append('lost'); throw new Error(); }}); }}
+             wait() {{ return this.enqueue(() => scheduler.wait(1)); }}
+             write() {{ return this.enqueue(() => this.append(1)); }}"
+        ));
+        let (_, results) =
+            run_beside_transfer(&host, run_methods(&host, ["fail", "wait", "write", "release"])).await;
+        let codes = results.map(|result| result.err().map(|error| error.code));
+        assert_eq!(codes, [Some(ErrorCode::ApplicationError), Some(ErrorCode::Unavailable), None, None], "{kind:?}");
+        assert_eq!(read_log(&host).await, json!(["debit", 1, "credit"]), "{kind:?}");
+    }
+}
+
+/// A known issue: the rollback ends the waiter, which has just received the lock, before its `finally` block.
+#[tokio::test]
+#[should_panic(expected = "the lock is still held")]
+async fn module_level_lock_is_released_after_a_rollback() {
+    let host = start_class(&format!(
+        "{NEIGHBOR_MEMBERS}
+         async runLocked(job) {{
+           const queue = (globalThis.queue ??= []);
+           if (queue.push(Promise.withResolvers()) > 1) await queue.at(-1).promise;
+           try {{ await job(); }} finally {{ queue.shift(); queue[0]?.resolve(); }}
+         }}
+         async fail() {{
+           await this.runLocked(async () => {{ while (globalThis.queue.length < 2) await scheduler.wait(1); }});
+           this.append(1); throw new Error();
+         }}
+         wait() {{ return this.runLocked(() => scheduler.wait(1)); }}
+         countHolders() {{ return globalThis.queue.length; }}"
+    ));
+    let neighbor = add_busy_neighbor(&host).await;
+    let [result, _] = run_methods(&host, ["fail", "wait"]).await;
+    assert_eq!(result.unwrap_err().code, ErrorCode::ApplicationError);
+    assert_eq!(call_method(&host, &neighbor, "countHolders").await.unwrap(), 0, "the lock is still held");
 }
 
 /// The entry is an effect of the neighbor's call, which writes it.

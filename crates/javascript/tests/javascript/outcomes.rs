@@ -98,23 +98,23 @@ async fn a_constructor_whose_delete_matches_nothing_creates_no_entity() {
 
 #[tokio::test]
 async fn work_that_a_failed_call_leaves_in_a_field_runs_only_after_unknown() {
-    for statement in [
-        "this.value = 1",
-        "this.callback = () => this.append(1)",
-        "this.callback = this.append.bind(this, 1); await scheduler.wait(1)",
-        "this.generator = this.#appendLater()",
-        "this.signal.promise.then(() => this.append(1))",
+    for (statement, per_call_outcome) in [
+        ("this.value = 1", Outcome::NotApplied),
+        ("this.callback = () => this.append(1)", Outcome::NotApplied),
+        ("this.callback = this.append.bind(this, 1); await scheduler.wait(1)", Outcome::Unknown),
+        ("this.generator = this.#appendLater()", Outcome::NotApplied),
+        ("(this.signal = Promise.withResolvers()).promise.then(() => this.append(1))", Outcome::Unknown),
     ] {
         let members = format!(
-            "signal = Promise.withResolvers(); *#appendLater() {{ this.append(1); }}
+            "*#appendLater() {{ this.append(1); }}
              startTimer() {{ setTimeout(() => {{}}, 1e6); }}
              async run() {{ {statement}; throw new Error('failure'); }}
-             flush() {{ if (this.value) this.append(1); this.callback?.(); this.generator?.next(); this.signal.resolve(); }}"
+             flush() {{ if (this.value) this.append(1); this.callback?.(); this.generator?.next(); this.signal?.resolve(); }}"
         );
         for (kind, first_method, outcome) in [
             (InstanceKind::Shared, "readLog", Outcome::NotApplied),
             (InstanceKind::Shared, "startTimer", Outcome::Unknown),
-            (InstanceKind::DeclaredPerCall, "startTimer", Outcome::NotApplied),
+            (InstanceKind::DeclaredPerCall, "startTimer", per_call_outcome),
             (InstanceKind::DurableObject, "readLog", Outcome::Unknown),
         ] {
             let (host, label) = (kind.start_host(&members), format!("{kind:?}, {first_method}: {statement}"));
@@ -124,7 +124,7 @@ async fn work_that_a_failed_call_leaves_in_a_field_runs_only_after_unknown() {
                 assert_eq!((error.code, error.outcome), (ErrorCode::ApplicationError, outcome), "{label}");
             }
             call_method(&host, "a", "flush").await.unwrap();
-            let expected = if outcome == Outcome::Unknown { json!([1]) } else { json!([]) };
+            let expected = if outcome == Outcome::Unknown && kind.is_shared() { json!([1]) } else { json!([]) };
             assert_eq!(read_log(&host).await, expected, "{label}");
         }
     }

@@ -39,12 +39,14 @@ async fn refused_commit_ends_the_waiting_calls_of_a_shared_instance_only() {
             create_tables(&host).await;
             // An open transaction is no exception of the method, so it suspends a durable call.
             let methods = &["run", "runDurably"][..if code == ApplicationError { 1 } else { 2 }];
+            // It also leaves promises pending, and the transfer's instance survives.
+            let outcome = if code == ApplicationError && !kind.is_shared() { Unknown } else { NotApplied };
             let (transfer, ()) = run_beside_transfer(&host, async {
                 for method in methods {
                     let result = host.execute_json(create_keyed_request(method)).await;
                     assert_eq!(
                         get_failure(&result),
-                        Some((code, NotApplied)),
+                        Some((code, outcome)),
                         "{kind:?}, {method}: {statement}"
                     );
                 }

@@ -344,7 +344,7 @@ async fn transaction_that_is_rolled_back_after_resuming_its_own_call_fails_that_
       }";
     for host in [start_class(members), start_durable_object(members)] {
         let error = call_method(&host, "a", "run").await.unwrap_err();
-        assert_contains(&error.message, "had resumed other code");
+        assert_contains(&error.message, "had settled a promise from outside it");
         assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]));
     }
 }

@@ -131,7 +131,7 @@ async fn helper_that_is_not_awaited_fails_the_call_whose_transaction_it_shares()
         "async run() { const result = this.failNow(); await scheduler.wait(1); await result; }",
         "async run() { await this.ctx.storage.transaction(async () => { this.failNow(); }); }",
         "async run() { const result = this.failNow(); result.finally(() => {}); await result.catch(() => {}); }",
-        "run() { this.append(1); this.ctx.storage.transaction(() => this.failSoon()); }",
+        "run() { this.failed.resolve(); this.append(1); this.ctx.storage.transaction(() => this.failSoon()); }",
     ] {
         let mut host = start_class(&format!("{HELPERS} {method}"));
         let error = call_method(&host, "a", "run").await.unwrap_err();

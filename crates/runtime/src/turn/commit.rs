@@ -42,7 +42,7 @@ impl ActiveTurn<'_> {
             self.store_durable_call(call_id)?;
         }
         let has_started_calls =
-            !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls()?;
+            !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls(self.has_outputs())?;
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
         let has_hidden_alarm_change = self.update_resume_marker()?;
         let new_call =
@@ -110,10 +110,22 @@ impl ActiveTurn<'_> {
         self.store.has_committed = true;
     }
 
+    /// Counts the work that the unanswered calls may have left in memory as an output. The transaction must be empty.
+    pub(super) fn record_queued_work(&mut self) {
+        let result = self.record_started_calls(true).and_then(|has_started_calls| match has_started_calls {
+            true => self.store.commit(|| Ok(())).map(drop),
+            false => Ok(()),
+        });
+        match result {
+            Ok(()) => self.activity.effect_count += 1,
+            // `unknown` would promise that no retry with those keys runs.
+            Err(error) => drop(self.store.abort(error)),
+        }
+    }
+
     /// Records the idempotency keys of the unanswered calls for which this transaction is the first effect, so
     /// that a retry after a failover does not repeat it. Returns whether there were any.
-    fn record_started_calls(&mut self) -> Result<bool, CallError> {
-        let has_outputs = self.has_outputs();
+    fn record_started_calls(&mut self, has_outputs: bool) -> Result<bool, CallError> {
         let mut calls = (self.activity.calls.values_mut().rev())
             .take_while(|call| call.initial_effect_count == self.activity.effect_count)
             .filter(|call| call.has_other_effect.is_none() && call.durable_run.is_none())

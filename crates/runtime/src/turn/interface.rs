@@ -135,8 +135,8 @@ impl Turn for ActiveTurn<'_> {
         self.activity.is_stale = false;
     }
 
-    fn reset_after_rollback(&mut self) {
-        self.needs_reset = true;
+    fn reset_after_rollback(&mut self, may_have_queued_work: bool) {
+        (self.needs_reset, self.may_have_queued_work) = (true, may_have_queued_work);
     }
 
     fn roll_back(&mut self) {

@@ -45,6 +45,7 @@ pub(crate) struct ActiveTurn<'a> {
     refusal: Option<CallError>,
     /// See [`Turn::reset_after_rollback`].
     needs_reset: bool,
+    may_have_queued_work: bool,
     pub has_refused_effect: bool,
 }
 
@@ -70,6 +71,7 @@ impl<'a> ActiveTurn<'a> {
             failure: None,
             refusal: None,
             needs_reset: false,
+            may_have_queued_work: false,
             has_refused_effect: false,
         }
     }
@@ -97,6 +99,9 @@ impl<'a> ActiveTurn<'a> {
             return Err(failure);
         }
         if self.needs_reset && result.is_ok() {
+            if self.may_have_queued_work {
+                self.record_queued_work();
+            }
             return Err(CallError::not_applied(ErrorCode::Unavailable, ROLLBACK_RESET_MESSAGE));
         }
         result.and_then(|()| self.end_transaction()).map_err(|error| self.store.abort(error))?;
