@@ -244,14 +244,17 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | `archive_commands`: four tests with crashed or paused nodes | They expected a warning, or the search for running nodes. They expect a failure, and success with `--archived-only`. | Unchecked |
 | The tests of sampled lags in archive_wait.rs and archive_lag.rs | Deleted with that code, which served mixed clusters with 0.3.0. | Unchecked |
 | `a_database_without_hashes_needs_the_schema_of_an_unconfirmed_edit` | A repaired schema no longer admits the entity; only the confirmation does. It also covers an edit of rows. | Unchecked |
-| crates/javascript: stale_fields.rs, background_fields.rs, stale_callbacks.rs, and the object graphs of random_fields.rs | Old: a rollback restores fields, or keeps a stale instance for its calls. New: it ends the instance. instance_lifetime.rs asserts, for each kind of instance, which waiting calls end, and that no later call, timer or callback reads a changed field. | Unchecked |
-| reset_keys.rs, and three tests of module-level functions in outcomes.rs; the case `cached_function_interrupts_moved_calls` | Old: a function that outlives its call makes the outcome `unknown`, or is revoked. New: it is the code of the call that runs it. module_variables.rs asserts that retries run, that `ctx` throws in another entity's turn, and that neighbors keep working. The new rule promises less. | Unchecked |
-| concurrent_calls.rs and refused_commits.rs | Old: only calls that ran in a rolled-back turn fail, and promises are guarded. New: all calls of a shared instance end, and none with another instance. Codes, outcomes and rows are exact for each kind. An oversized result is an exception. A permanent refusal in a first turn is `not_applied`, and its retry runs. | Unchecked |
-| block_conflicts.rs, now block_order.rs; event_blocks.rs; `transaction_can_await_a_later_transaction` | Old: conflicts throw, a timer can race a block, and a callback can await outside work. New: one queue of callbacks. All 300 generated programs must now succeed with every update, and the three others assert the error or workerd's order. | Unchecked |
-| read_only.rs | Old: a constructor's writes commit, and a refusal spares other calls. New: nothing commits, and a refusal ends a shared `Entity`. The two expected failures of queues assert the right value with an instance per call, and the loop's permission on a shared one. | Unchecked |
-| queued_steps.rs, now steps.rs; durable_methods.rs | Steps come from `getCall()`, and outlive a later exception. Of the two tests of calls that cancel each other, one remains, with a delay that grows beyond a run; that scheduling is deleted. The alarm's backoff test starts its call with a step, since the refusal now resets it. | Unchecked |
-| web_sockets.rs, three tests; `instance_with_stale_fields_accepts_a_callback_from_another_node` | A rollback ends an unfinished handshake and a socket with listeners on a shared instance. The former assertions hold with an instance per call. | Unchecked |
-| `random_programs` | Its programs changed: they also have read-only and durable calls, refused commits, backpressure and cached values, on four kinds of instance. Every former check remains. | Unchecked |
+| crates/javascript: stale_fields.rs, background_fields.rs, stale_callbacks.rs, and the object graphs of random_fields.rs | Old: a rollback restores fields, or keeps a stale instance for its calls. New: it ends the instance. instance_lifetime.rs asserts, for each kind of instance, which waiting calls end, and that no later call, timer or callback reads a changed field. | As strict. The replacements cover each kind of failure, wait and background work; the deleted tests of restoration have no counterpart in the new rule. |
+| reset_keys.rs, and three tests of module-level functions in outcomes.rs; the case `cached_function_interrupts_moved_calls` | Old: a function that outlives its call makes the outcome `unknown`, or is revoked. New: it is the code of the call that runs it. module_variables.rs asserts that retries run, that `ctx` throws in another entity's turn, and that neighbors keep working. The new rule promises less. | Was weaker than the node can be: with the deleted tests went every check of a job in a module-level queue, and calls were charged twice or after `not_applied`. Two new tests cover an exception and a rollback. A failover, a move and a refused commit remain [a limit](rollbacks.md#attempts-to-refute-this). |
+| concurrent_calls.rs and refused_commits.rs | Old: only calls that ran in a rolled-back turn fail, and promises are guarded. New: all calls of a shared instance end, and none with another instance. Codes, outcomes and rows are exact for each kind. An oversized result is an exception. A permanent refusal in a first turn is `not_applied`, and its retry runs. | Was weaker, and is repaired. Nothing tested that a discarded job rejects its promise (`module_level_promise_chain_goes_on_after_a_rollback`), or a later await of a promise from a rolled-back transaction, which lost a write. |
+| block_conflicts.rs, now block_order.rs; event_blocks.rs; `transaction_can_await_a_later_transaction` | Old: conflicts throw, a timer can race a block, and a callback can await outside work. New: one queue of callbacks. All 300 generated programs must now succeed with every update, and the three others assert the error or workerd's order. | Stricter: four expected failures now assert the right value, and no generated program may fail. |
+| read_only.rs | Old: a constructor's writes commit, and a refusal spares other calls. New: nothing commits, and a refusal ends a shared `Entity`. The two expected failures of queues assert the right value with an instance per call, and the loop's permission on a shared one. | As strict, on more kinds of instance. The test of the loop's permission asserts a limit, not a right answer. |
+| queued_steps.rs, now steps.rs; durable_methods.rs | Steps come from `getCall()`, and outlive a later exception. Of the two tests of calls that cancel each other, one remains, with a delay that grows beyond a run; that scheduling is deleted. The alarm's backoff test starts its call with a step, since the refusal now resets it. | Was weaker: `retry_call` had lost its assertion of `unknown`, which is restored. Mutual rollbacks with a longest delay below one run are no longer tested, since the manual now says that they never finish. |
+| web_sockets.rs, three tests; `instance_with_stale_fields_accepts_a_callback_from_another_node` | A rollback ends an unfinished handshake and a socket with listeners on a shared instance. The former assertions hold with an instance per call. | As strict. Only a joining socket on a shared instance is gone, and its end is asserted. |
+| `random_programs` | Its programs changed: they also have read-only and durable calls, refused commits, backpressure and cached values, on four kinds of instance. Every former check remains. | Stricter. Every former assertion remains, and four are new. |
+| The audit's `Ledger` | It got an instance per call, since a deploy refuses its `ctx.step` otherwise. | Was weaker: no shared instance ran under faults. Deployments now alternate between both kinds. That repair is unchecked. |
+| `check_waiting_call`, two tests of instance_per_call.rs, and one each of outcomes.rs and refused_commits.rs | With an instance per call, an exception after a wait or with a pending promise was `not_applied` beside another call, and is now `unknown`. Rows and other calls' results are asserted as before. A new test keeps `not_applied` for settled and freed promises. | Unchecked |
+| `own_promise_that_a_rolled_back_transaction_fulfills_stays_usable`; one input of `helper_that_is_not_awaited_fails_the_call_whose_transaction_it_shares`; `random_class_shares_exactly_if_its_calls_can_observe_each_other` | The first let a call succeed without the write, and now expects the turn to fail. The second settles its signal before the transaction. The third counts in a `Map`, since a `WeakMap` makes every class share. | Unchecked |
 | Seven tests of lost pragmas in sql_differential.rs, six in libsql.test.ts, and the cases `other_connection_clears_lost_pragma` and `failed_script_ends_foreign_keys_pragma` | An accepted `OFF` blocked later cascades; now the request is refused. `an_accepted_request_leaves_foreign_keys_on` and three tests in libsql.test.ts replace them. | Unchecked |
 | "a table rebuild keeps child rows, and an infinite REAL arrives" | Its script and batch get the new refusal, and the script runs on `foreign-keys-off/`. The child row must still remain. | Unchecked |
 | `expired_stream_keeps_pragmas_and_reports_lost_counters` | A new stream starts with `PRAGMA foreign_keys = ON`, and the mock reports the expiry as a step's error. | Unchecked |
