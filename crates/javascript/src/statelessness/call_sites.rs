@@ -40,7 +40,12 @@ pub(super) struct CallSites<'m> {
 
 impl<'m> CallSites<'m> {
     pub fn new(modules: &'m ModuleTable) -> Self {
-        Self { modules, accept_calls: OnceCell::new(), plain_steps: OnceCell::new(), attachments: OnceCell::new() }
+        Self {
+            modules,
+            accept_calls: OnceCell::new(),
+            plain_steps: OnceCell::new(),
+            attachments: OnceCell::new(),
+        }
     }
 
     pub fn list_accept_calls(&self) -> &[CallSite<'m>] {
@@ -63,7 +68,9 @@ impl<'m> CallSites<'m> {
             let may_have_site = match kind {
                 SiteKind::Accept => source.contains("accept"),
                 SiteKind::Step => source.contains("step"),
-                SiteKind::Attachment => !is_package(module) && (source.contains("Weak") || source.contains("ctx")),
+                SiteKind::Attachment => {
+                    !is_package(module) && (source.contains("Weak") || source.contains("ctx"))
+                }
             };
             if !may_have_site || !self.modules.is_compilable(module) {
                 continue;
@@ -162,7 +169,9 @@ impl SiteFinder {
 
     fn find_attachment(&mut self, node: AstKind<'_>) {
         let target = match node {
-            AstKind::IdentifierReference(identifier) if matches!(&*identifier.name, "WeakMap" | "WeakSet") => {
+            AstKind::IdentifierReference(identifier)
+                if matches!(&*identifier.name, "WeakMap" | "WeakSet") =>
+            {
                 return self.add_site(None, identifier.span);
             }
             AstKind::AssignmentExpression(assignment) => assignment.left.as_member_expression(),

@@ -136,9 +136,14 @@ async fn promises_that_are_settled_or_freed_allow_not_applied_beside_other_calls
         "await this.ctx.storage.transaction(async () => {})",
     ] {
         for kind in InstanceKind::PER_CALL {
-            let host = kind.start_host(&format!("{TRANSFER_MEMBERS} async run() {{ {statement}; throw new Error(); }}"));
+            let host = kind
+                .start_host(&format!("{TRANSFER_MEMBERS} async run() {{ {statement}; throw new Error(); }}"));
             let (_, result) = run_beside_transfer(&host, call_method(&host, "a", "run")).await;
-            assert_eq!(get_failure(&result), Some((ErrorCode::ApplicationError, Outcome::NotApplied)), "{statement}");
+            assert_eq!(
+                get_failure(&result),
+                Some((ErrorCode::ApplicationError, Outcome::NotApplied)),
+                "{statement}"
+            );
         }
     }
 }

@@ -118,7 +118,11 @@ async fn waiting_call_that_a_rollback_ends_beside_a_busy_entity_is_not_repeated(
             (ErrorCode::Unavailable, NotApplied),
             (ErrorCode::ApplicationError, NotApplied),
         ];
-        assert_eq!(<[_; 3]>::from(results).each_ref().map(get_failure), expected.map(Some), "has_key = {has_key}");
+        assert_eq!(
+            <[_; 3]>::from(results).each_ref().map(get_failure),
+            expected.map(Some),
+            "has_key = {has_key}"
+        );
         if has_key {
             host.run_sql("Test", "a", "INSERT INTO log VALUES ('go')").await.unwrap();
             assert_eq!(host.execute_json(request).await.unwrap_err().code, ErrorCode::CallInterrupted);
@@ -141,7 +145,11 @@ async fn module_level_promise_chain_goes_on_after_a_rollback() {
         let (_, results) =
             run_beside_transfer(&host, run_methods(&host, ["fail", "wait", "write", "release"])).await;
         let codes = results.map(|result| result.err().map(|error| error.code));
-        assert_eq!(codes, [Some(ErrorCode::ApplicationError), Some(ErrorCode::Unavailable), None, None], "{kind:?}");
+        assert_eq!(
+            codes,
+            [Some(ErrorCode::ApplicationError), Some(ErrorCode::Unavailable), None, None],
+            "{kind:?}"
+        );
         assert_eq!(read_log(&host).await, json!(["debit", 1, "credit"]), "{kind:?}");
     }
 }

@@ -124,7 +124,8 @@ async fn work_that_a_failed_call_leaves_in_a_field_runs_only_after_unknown() {
                 assert_eq!((error.code, error.outcome), (ErrorCode::ApplicationError, outcome), "{label}");
             }
             call_method(&host, "a", "flush").await.unwrap();
-            let expected = if outcome == Outcome::Unknown && kind.is_shared() { json!([1]) } else { json!([]) };
+            let expected =
+                if outcome == Outcome::Unknown && kind.is_shared() { json!([1]) } else { json!([]) };
             assert_eq!(read_log(&host).await, expected, "{label}");
         }
     }

@@ -41,8 +41,8 @@ impl ActiveTurn<'_> {
         {
             self.store_durable_call(call_id)?;
         }
-        let has_started_calls =
-            !pindb_protocol::Mutation::ForgetStartedKeys.is_active() && self.record_started_calls(self.has_outputs())?;
+        let has_started_calls = !pindb_protocol::Mutation::ForgetStartedKeys.is_active()
+            && self.record_started_calls(self.has_outputs())?;
         let has_alarm_change = self.store.transaction.alarm_change.is_some();
         let has_hidden_alarm_change = self.update_resume_marker()?;
         let new_call =
