@@ -191,6 +191,7 @@ test("entity operations match the description", async () => {
   await checkOperation("restoreDatabase", { body: { sequence: 1 } });
   await checkOperation("forkDatabase", { path: { name: "copy" }, body: { from: "MF1" } });
   await checkOperation("listEntities", { query: { class: "Flight", limit: "2" } });
+  await checkOperation("eraseResults", { path: { name: "copy" } });
   await checkOperation("deleteEntity", { path: { name: "copy" } });
   await checkOperation("readChanges", { query: { class: "Flight", limit: "2" } });
   await checkOperation("queryChanges", { body: { start: "latest", shard: "0/2" } });
