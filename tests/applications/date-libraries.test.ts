@@ -56,12 +56,19 @@ for (const library of ["luxon", "date-fns", "cron-parser", "@js-temporal/polyfil
   test(library, () => compareLibrary(library, TIME_ZONES, [...RECENT_TIMES, ...DISTANT_TIMES]));
 
 // workerd has no name for London in winter, unlike Chromium and Node.js.
-test("zone names", () =>
+const NAMED_ZONES = TIME_ZONES.filter((name) => name !== "Europe/London");
+
+test("zone names", () => compareLibrary("zone names", NAMED_ZONES, RECENT_TIMES));
+
+test("zone names before 1970", () =>
   compareLibrary(
     "zone names",
-    TIME_ZONES.filter((name) => name !== "Europe/London"),
-    RECENT_TIMES,
+    [...NAMED_ZONES, "Africa/Casablanca"],
+    ["1900-01-15", "1960-01-15", "1960-07-15", "1969-12-31T23:59:59.999Z"].map(Date.parse),
   ));
+
+test("a tag that no locale has selects the next tag or the default locale", () =>
+  compareLibrary("unassigned languages", ["UTC"], RECENT_TIMES));
 
 test("every zone has V8's canonical name and offsets", async () => {
   const [expected, actual] = await callBoth<string[]>("listTimeZones");

@@ -103,20 +103,34 @@ export class Locale {
   }
 }
 
-export function getCanonicalLocales(locales: unknown = []): string[] {
-  const tags = (
+/** A language of 5 to 8 letters, such as `default` or `fullwide`, is well-formed, but no locale has one. */
+const UNASSIGNED_LANGUAGE = /^[a-z]{5,8}$/i;
+
+function listTags(locales: unknown = []): string[] {
+  return (
     typeof locales === "string" || locales instanceof Locale
       ? [locales]
       : Array.prototype.filter.call(locales, () => true)
   ).map((tag: unknown) => {
     if (typeof tag !== "string" && Object(tag) !== tag) throw new TypeError("a locale must be a string");
-    return localeHost.canonicalizeLocale(`${tag}`.toWellFormed());
+    return `${tag}`.toWellFormed();
   });
+}
+
+export function getCanonicalLocales(locales: unknown): string[] {
+  const tags = listTags(locales).map((tag) =>
+    UNASSIGNED_LANGUAGE.test(tag) ? tag.toLowerCase() : localeHost.canonicalizeLocale(tag),
+  );
   return [...new Set(tags)];
 }
 
+/** Omits the tags that V8 skips too, with which programs request the default locale. */
+export function listAssignedLocales(locales: unknown): string[] {
+  return getCanonicalLocales(locales).filter((tag) => !UNASSIGNED_LANGUAGE.test(tag));
+}
+
 export function listSupportedLocales(locales: unknown): string[] {
-  const tags = getCanonicalLocales(locales);
+  const tags = listAssignedLocales(locales);
   for (const tag of tags) getLocaleData(getBaseName(tag));
   return tags;
 }
@@ -124,8 +138,7 @@ export function listSupportedLocales(locales: unknown): string[] {
 /** Returns the requested tag, with its extensions. */
 export function selectTag(locales: unknown): string {
   if (locales === undefined) return DEFAULT_LOCALE;
-  // "default" is a well-formed tag that no locale has, and a common way to request the default.
-  const [tag = DEFAULT_LOCALE] = locales === "default" ? [] : getCanonicalLocales(locales);
+  const [tag = DEFAULT_LOCALE] = listAssignedLocales(locales);
   getLocaleData(getBaseName(tag));
   return tag;
 }

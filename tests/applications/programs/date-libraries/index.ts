@@ -17,6 +17,7 @@ function observeTemporal(Temporal: typeof ReferenceTemporal): Observer {
     return [
       [time, time.add({ days: 1 }), time.startOfDay(), ambiguousTime].map(String),
       time.hoursInDay,
+      String(time.until(time.add({ hours: 1000, milliseconds: 1 }), { largestUnit: "month" })),
       time.equals(time.withTimeZone("Asia/Kolkata")),
       time.toPlainDate().toLocaleString("de-DE", { dateStyle: "full" }),
       time.toInstant().toLocaleString("en-US", { timeZone }),
@@ -63,6 +64,14 @@ const OBSERVERS: Record<string, Observer> = {
     DateTime.fromMillis(timeMs, { zone: timeZone }).toFormat("ZZZZ, ZZZZZ"),
     tzName(timeZone, new Date(timeMs)),
   ],
+  "unassigned languages": (timeZone, timeMs) =>
+    ["default", "FullWide", ["default"], ["fullwide", "de"]].map((locales) => [
+      new Date(timeMs).toLocaleString(locales, { timeZone, month: "long" }),
+      (timeMs * 1e12).toLocaleString(locales, { useGrouping: false }),
+      "i".toLocaleUpperCase(locales),
+      Intl.getCanonicalLocales(locales),
+      Intl.NumberFormat.supportedLocalesOf(locales),
+    ]),
   Intl(timeZone, timeMs) {
     const zoneFormat = new Intl.DateTimeFormat("en-US", { timeZone, timeZoneName: "longOffset" });
     return [zoneFormat.resolvedOptions().timeZone, zoneFormat.format(timeMs)];

@@ -80,6 +80,8 @@ const RENAMED_ZONES: [(&str, &str); 5] = [
 fn is_unnamed_in_v8(zone: TimeZone, time_ms: i64, offset_seconds: i32) -> bool {
     let is_zone = |iana_id| zone == TimeZone::from_iana_id(iana_id);
     is_zone("Asia/Urumqi")
+        // CLDR assigns names to zones from 1970 on.
+        || (time_ms < 0 && !is_zone("UTC"))
         // These left Chile's time on 2016-12-03 and 2025-03-20.
         || (is_zone("America/Punta_Arenas") && time_ms >= 1_480_806_000_000)
         || (is_zone("America/Coyhaique") && time_ms >= 1_742_439_600_000)
