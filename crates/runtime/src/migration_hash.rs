@@ -3,7 +3,7 @@
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Stands for a migration that was applied by version 0.2.0, which stored no hashes.
-pub(crate) const UNKNOWN_HASH: u64 = 0;
+pub const UNKNOWN_HASH: u64 = 0;
 
 /// Removes comments, and all white space that does not separate two words or quoted strings.
 fn normalize_sql(mut sql: &str) -> String {

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pindb_runtime::MigrationEdits;
+use pindb_runtime::{MigrationEdits, UNKNOWN_HASH};
 use serde::{Deserialize, Serialize};
 
 const MAX_DISCARDED_HASHES: usize = 256;
@@ -10,11 +10,13 @@ const MAX_DISCARDED_HASHES: usize = 256;
 /// The migration hashes of each class of one bundle.
 pub(super) type ClassMigrations = BTreeMap<String, Vec<u64>>;
 
+/// A node of version 0.4.0 drops any further field whenever it writes the manifest.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct ClassHistory {
     /// The migration that was last deployed at each index. A rollback does not shorten the list.
     hashes: Vec<u64>,
-    /// The migrations that forced deployments have replaced.
+    /// The migrations that forced deployments have replaced. [`UNKNOWN_HASH`] stands for those of the entities that
+    /// store no hashes. Without it, the others may be edits of version 0.2.0, which version 0.3.0 stored here unaccepted.
     replaced_hashes: BTreeSet<u64>,
     /// The latest migrations that were replaced while the class seemed to have no entity.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -22,10 +24,6 @@ struct ClassHistory {
     /// Whether version 0.2.0 deployed an edit, and no forced deployment has accepted it since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_unconfirmed_edit: bool,
-    /// Whether a forced deployment is known to have accepted `replaced_hashes`. Version 0.3.0 also stored the edits of
-    /// version 0.2.0 there, without any acceptance.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    has_forced_deployment: bool,
 }
 
 /// It keeps a class that was removed by force, because its entities return with it.
@@ -34,16 +32,16 @@ pub(super) struct MigrationHistory(BTreeMap<String, ClassHistory>);
 
 impl MigrationHistory {
     pub fn get_edits(&self, class: &str) -> MigrationEdits {
-        let history = self.0.get(class).cloned().unwrap_or_default();
-        let has_unconfirmed_edit = history.has_unconfirmed_edit
-            || !history.replaced_hashes.is_empty() && !history.has_forced_deployment;
-        MigrationEdits { replaced_hashes: history.replaced_hashes, has_unconfirmed_edit }
+        let ClassHistory { mut replaced_hashes, has_unconfirmed_edit, .. } =
+            self.0.get(class).cloned().unwrap_or_default();
+        let is_accepted = replaced_hashes.remove(&UNKNOWN_HASH) || replaced_hashes.is_empty();
+        MigrationEdits { replaced_hashes, has_unconfirmed_edit: has_unconfirmed_edit || !is_accepted }
     }
 
     /// For a class that has no entity.
     pub fn discard_class(&mut self, class: &str) {
         let Some(history) = self.0.get_mut(class) else { return };
-        let ClassHistory { hashes, replaced_hashes, discarded_hashes, has_unconfirmed_edit, .. } = history;
+        let ClassHistory { hashes, replaced_hashes, discarded_hashes, has_unconfirmed_edit } = history;
         *has_unconfirmed_edit = false;
         discarded_hashes.extend(std::mem::take(replaced_hashes).into_iter().chain(hashes.drain(..)));
         discarded_hashes.drain(..discarded_hashes.len().saturating_sub(MAX_DISCARDED_HASHES));
@@ -52,8 +50,8 @@ impl MigrationHistory {
     /// For a forced deployment.
     pub fn accept_edits(&mut self) {
         for history in self.0.values_mut() {
-            (history.has_unconfirmed_edit, history.has_forced_deployment) = (false, true);
-            history.replaced_hashes.extend(history.discarded_hashes.drain(..));
+            history.has_unconfirmed_edit = false;
+            history.replaced_hashes.extend(history.discarded_hashes.drain(..).chain([UNKNOWN_HASH]));
         }
     }
 
@@ -139,6 +137,18 @@ mod tests {
         history.accept_edits();
         history.record_deployment(&[("Flight".into(), vec![5, 4])].into());
         assert!(!history.get_edits("Flight").has_unconfirmed_edit);
+    }
+
+    #[test]
+    fn an_acceptance_outlasts_a_write_of_the_manifest_by_version_0_4_0() {
+        let stored = serde_json::json!({"Flight": {"hashes": [2], "replaced_hashes": [1]}});
+        let mut history: MigrationHistory = serde_json::from_value(stored).unwrap();
+        history.accept_edits();
+        let mut stored = serde_json::to_value(history).unwrap();
+        let known_fields = ["hashes", "replaced_hashes", "discarded_hashes", "has_unconfirmed_edit"];
+        stored["Flight"].as_object_mut().unwrap().retain(|name, _| known_fields.contains(&name.as_str()));
+        let edits = serde_json::from_value::<MigrationHistory>(stored).unwrap().get_edits("Flight");
+        assert_eq!((edits.has_unconfirmed_edit, edits.replaced_hashes), (false, [1].into()));
     }
 
     #[test]
