@@ -234,16 +234,16 @@ Yet another model read the next change and the failure's traces, and ran nothing
 
 | Test | Change | Verdict |
 |---|---|---|
-| `restarted_members_suffice_only_if_every_member_replies`, `only_copy_is_read_from_a_relay_whose_sync_has_failed`, `a_copied_disk_counts_as_lost`, `check_third_relay` | R7 now waits with two lost members and a restarted one. Each asserts that wait, confirms it, and requires every write as before. | Unchecked |
-| The simulation's runs without manifest replicas | Only a cluster with a node of 0.3.0 ran that way. The random seeds' second run is now an upgrade from protocol 3 to 4, with the same counts and one more check. Named scenarios and the mutations' searches run once, with replicas. | Unchecked |
-| `a_snapshot_counts_as_the_third_loss_during_an_upgrade`, `only_a_version_that_this_process_has_seen_proves_a_shared_bucket` | Deleted with the code for peers of protocol 1 and 2. The token manifest's test loses its assertion of a required version. | Unchecked |
-| `batches_are_compressed_once_the_cluster_is_upgraded_and_a_mixed_tail_is_recovered` | Every batch without fragments is now compressed. The tail is still mixed, through fragments. | Unchecked |
-| `run_mixed_load` in the log's backpressure tests | They ran without compression. The heavy records are now incompressible, so they fill a relay as before. Sizes and limits are unchanged. | Unchecked |
-| The stored alarm of durable calls in decoding.rs, and `may_have_staged_pages` in the storage tests | `format_1_implies_its_flags` has the same value. Each commit of a replacement must now have its exact flags, in both formats. | Unchecked |
-| The simulation's operator | It confirms such a recovery once the faults have ended, and no other. The checkers expect no loss after it. | Unchecked |
-| `archive_commands`: four tests with crashed or paused nodes | They expected a warning, or the search for running nodes. They expect a failure, and success with `--archived-only`. | Unchecked |
-| The tests of sampled lags in archive_wait.rs and archive_lag.rs | Deleted with that code, which served mixed clusters with 0.3.0. | Unchecked |
-| `a_database_without_hashes_needs_the_schema_of_an_unconfirmed_edit` | A repaired schema no longer admits the entity; only the confirmation does. It also covers an edit of rows. | Unchecked |
+| `restarted_members_suffice_only_if_every_member_replies`, `only_copy_is_read_from_a_relay_whose_sync_has_failed`, `a_copied_disk_counts_as_lost`, `check_third_relay` | R7 now waits with two lost members and a restarted one. Each asserts that wait, confirms it, and requires every write as before. | As strict |
+| The simulation's runs without manifest replicas | Only a cluster with a node of 0.3.0 ran that way. The random seeds' second run is now an upgrade from protocol 3 to 4, with the same counts and one more check. Named scenarios and the mutations' searches run once, with replicas. | As strict. Manifests without replicas now occur only in `scripts/test-upgrades --all`. |
+| `a_snapshot_counts_as_the_third_loss_during_an_upgrade`, `only_a_version_that_this_process_has_seen_proves_a_shared_bucket` | Deleted with the code for peers of protocol 1 and 2. The token manifest's test loses its assertion of a required version. | Rightly deleted |
+| `batches_are_compressed_once_the_cluster_is_upgraded_and_a_mixed_tail_is_recovered` | Every batch without fragments is now compressed. The tail is still mixed, through fragments. | As strict |
+| `run_mixed_load` in the log's backpressure tests | They ran without compression. The heavy records are now incompressible, so they fill a relay as before. Sizes and limits are unchanged. | As strict |
+| The stored alarm of durable calls in decoding.rs, and `may_have_staged_pages` in the storage tests | `format_1_implies_its_flags` has the same value. Each commit of a replacement must now have its exact flags, in both formats. | As strict |
+| The simulation's operator | It confirms such a recovery once the faults have ended, and no other. The checkers expect no loss after it. | As strict for the data. It does not bound how often a recovery waits; `a_copied_disk_counts_as_lost` does. |
+| `archive_commands`: four tests with crashed or paused nodes | They expected a warning, or the search for running nodes. They expect a failure, and success with `--archived-only`. | Stricter. No test had a shutdown, after which [a backup can fail](../testing/cases/archive/backup_fails_after_sequential_shutdown.py). |
+| The tests of sampled lags in archive_wait.rs and archive_lag.rs | Deleted with that code, which served mixed clusters with 0.3.0. | Rightly deleted |
+| `a_database_without_hashes_needs_the_schema_of_an_unconfirmed_edit` | A repaired schema no longer admits the entity; only the confirmation does. It also covers an edit of rows. | Stricter. No test had an acceptance in a mixed cluster, which 0.4.0 dropped; one was added with the fix. |
 | crates/javascript: stale_fields.rs, background_fields.rs, stale_callbacks.rs, and the object graphs of random_fields.rs | Old: a rollback restores fields, or keeps a stale instance for its calls. New: it ends the instance. instance_lifetime.rs asserts, for each kind of instance, which waiting calls end, and that no later call, timer or callback reads a changed field. | As strict. The replacements cover each kind of failure, wait and background work; the deleted tests of restoration have no counterpart in the new rule. |
 | reset_keys.rs, and three tests of module-level functions in outcomes.rs; the case `cached_function_interrupts_moved_calls` | Old: a function that outlives its call makes the outcome `unknown`, or is revoked. New: it is the code of the call that runs it. module_variables.rs asserts that retries run, that `ctx` throws in another entity's turn, and that neighbors keep working. The new rule promises less. | Was weaker than the node can be: with the deleted tests went every check of a job in a module-level queue, and calls were charged twice or after `not_applied`. Two new tests cover an exception and a rollback. A failover, a move and a refused commit remain [a limit](rollbacks.md#attempts-to-refute-this). |
 | concurrent_calls.rs and refused_commits.rs | Old: only calls that ran in a rolled-back turn fail, and promises are guarded. New: all calls of a shared instance end, and none with another instance. Codes, outcomes and rows are exact for each kind. An oversized result is an exception. A permanent refusal in a first turn is `not_applied`, and its retry runs. | Was weaker, and is repaired. Nothing tested that a discarded job rejects its promise (`module_level_promise_chain_goes_on_after_a_rollback`), or a later await of a promise from a rolled-back transaction, which lost a write. |
@@ -255,25 +255,31 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | The audit's `Ledger` | It got an instance per call, since a deploy refuses its `ctx.step` otherwise. | Was weaker: no shared instance ran under faults. Deployments now alternate between both kinds. That repair is unchecked. |
 | `check_waiting_call`, two tests of instance_per_call.rs, and one each of outcomes.rs and refused_commits.rs | With an instance per call, an exception after a wait or with a pending promise was `not_applied` beside another call, and is now `unknown`. Rows and other calls' results are asserted as before. A new test keeps `not_applied` for settled and freed promises. | Unchecked |
 | `own_promise_that_a_rolled_back_transaction_fulfills_stays_usable`; one input of `helper_that_is_not_awaited_fails_the_call_whose_transaction_it_shares`; `random_class_shares_exactly_if_its_calls_can_observe_each_other` | The first let a call succeed without the write, and now expects the turn to fail. The second settles its signal before the transaction. The third counts in a `Map`, since a `WeakMap` makes every class share. | Unchecked |
-| Seven tests of lost pragmas in sql_differential.rs, six in libsql.test.ts, and the cases `other_connection_clears_lost_pragma` and `failed_script_ends_foreign_keys_pragma` | An accepted `OFF` blocked later cascades; now the request is refused. `an_accepted_request_leaves_foreign_keys_on` and three tests in libsql.test.ts replace them. | Unchecked |
-| "a table rebuild keeps child rows, and an infinite REAL arrives" | Its script and batch get the new refusal, and the script runs on `foreign-keys-off/`. The child row must still remain. | Unchecked |
-| `expired_stream_keeps_pragmas_and_reports_lost_counters` | A new stream starts with `PRAGMA foreign_keys = ON`, and the mock reports the expiry as a step's error. | Unchecked |
-| The clients' tests of `Pindb-Outcome` for an advertised URL, and both cases `repeating_proxy_*` | The header depended on the URL; now the reported outcome does. Each client tests that a refusal is `not_applied` only if no proxy can have repeated the request. Scripted nodes without routes get `urls_never_repeat`. | Unchecked |
-| The clients' expected paths, the console's and the example's tests of the name `.`, and the case `libsql_name_with_slash_reaches_other_entity` | Such names were percent-encoded or refused, and are now in base64url. The case's URL is a documented limit. | Unchecked |
-| The tests of literal_values.rs | A `Value` kept a reserved key, or misread it. `a_result_is_exact_or_refused_for_a_reserved_key` requires the exact value or the error. | Unchecked |
-| `comment_in_a_script_with_cr_line_endings_is_rejected` | Moved with its check to the reader's `text_that_would_be_misread_is_refused`. | Unchecked |
-| The case `drizzle_cannot_change_column` | It expected `ALTER COLUMN … TO` to work, and failed. A test in libsql.test.ts requires a refusal that names the alternative. | Unchecked |
-| Retries after a deletion, a replacement or `deleteAll()`, in the runtime's, JavaScript's and end-to-end tests | They expect `result_erased` instead of `call_interrupted`. A call that never finished still gets the latter. | Unchecked |
-| key_stores.rs: `the_key_store_is_not_written_before_a_deletion_is_confirmed`, `a_failover_right_after_a_deletion_*` (two), `the_keys_of_a_deletion_*` (two) | Keys followed the deletion, and now [precede it](key-order.md). `no_failover_keeps_a_deletion_or_a_delete_all_without_its_keys_and_its_erasure` fails over after every commit and deletes the history; `a_deletion_waits_for_the_archive_and_fails_after_any_lasting_refusal` covers refusals. | Unchecked |
-| key_stores.rs: `a_first_commit_that_is_confirmed_before_the_key_store_has_its_keys`, `the_first_write_waits_for_the_commit_of_a_large_result`, `large_results_share_a_round_trip_*` | They confirmed a first commit before the key store's, which the log now excludes (`an_entity_and_its_key_store_are_confirmed_in_the_order_of_their_appends`). `a_first_commit_follows_the_unconfirmed_commits_of_the_key_store_without_waiting` replaces them. | Unchecked |
-| key_stores.rs: the two tests of reads during an upgrade from 0.3.0 | Deleted with that code. | Unchecked |
-| `the_operations_that_erase_results_include_those_in_the_key_store` | It no longer refuses commits after the response, since none follow. It requires the bytes to be gone at the response, for six more operations. | Unchecked |
-| deleted_keys.rs: `a_deletion_is_answered_while_its_key_read_is_blocked`, `a_deletion_whose_key_read_fails_gets_the_keys_*` | A deletion reads its keys first: `a_deletion_whose_key_read_fails_deletes_nothing`. The tests of the history now append a deletion as 0.4.0 wrote it, and the prefetch test injects no read error. | Unchecked |
-| administration.rs: `a_failed_restore_is_an_error_*`, `a_listing_needs_a_quorum_*` | The damaged entity's deletion is forced, and a deletion has one more record. | Unchecked |
-| The cases `retry_does_not_get_first_result` and `deletion_after_move_refuses_requests` | Deleted. key_lifetime.rs and `a_deletion_stores_its_keys_in_an_uncached_key_store` assert the right values. | Unchecked |
-| `a_path_that_a_proxy_has_decoded_is_refused` | It spells out the percent-encoded path, which `format_entity_path` no longer returns. The assertions remain, and two are new. | Unchecked |
-| storage's full_text_erasure.rs; the case `large_fts4_index_keeps_deleted_terms` | Old rule: the deleting commit erases terms, within limits. New rule: a purge erases all. purge.rs compares results with plain SQLite as before, for 11 kinds of index, and searches whole pages instead of records. tests/end_to_end/erasure.rs searches the bucket. | Unchecked |
-| `an_export_has_no_deleted_terms_coordinates_or_index_samples`, `an_export_has_no_deleted_row_id` | Their controls expected terms to be gone at the commit, and dividers to stay. The first now expects no remnant after a purge. The second gets its dividers from plain SQLite, and also expects none from pindb's. | Unchecked |
-| storage's `open_image` | The reference connection of the differential tests gets pindb's `analysis_limit`, so its `ANALYZE` takes no samples either. | Unchecked |
-| The case `read_only_call_runs_writing_constructor` | It passes, and is deleted. `read_only_constructors` asserts the right value for random requests. | Unchecked |
-| `callers_are_forwarded_only_in_an_upgraded_cluster` | No node sends the list of callers any more. `request_with_the_callers_of_protocol_3_is_decoded` checks that it is still accepted. | Unchecked |
+| Seven tests of lost pragmas in sql_differential.rs, six in libsql.test.ts, and the cases `other_connection_clears_lost_pragma` and `failed_script_ends_foreign_keys_pragma` | An accepted `OFF` blocked later cascades; now the request is refused. `an_accepted_request_leaves_foreign_keys_on` and three tests in libsql.test.ts replace them. | As strict about the refusal. They were eight in sql_differential.rs. |
+| "a table rebuild keeps child rows, and an infinite REAL arrives" | Its script and batch get the new refusal, and the script runs on `foreign-keys-off/`. The child row must still remain. | As strict |
+| `expired_stream_keeps_pragmas_and_reports_lost_counters` | A new stream starts with `PRAGMA foreign_keys = ON`, and the mock reports the expiry as a step's error. | As strict |
+| The clients' tests of `Pindb-Outcome` for an advertised URL, and both cases `repeating_proxy_*` | The header depended on the URL; now the reported outcome does. Each client tests that a refusal is `not_applied` only if no proxy can have repeated the request. Scripted nodes without routes get `urls_never_repeat`. | Stricter for the clients. Raw HTTP is now a documented limit. |
+| The clients' expected paths, the console's and the example's tests of the name `.`, and the case `libsql_name_with_slash_reaches_other_entity` | Such names were percent-encoded or refused, and are now in base64url. The case's URL is a documented limit. | The example's test passed whether the name was read or skipped, and now requires its row. The others are stricter. |
+| The tests of literal_values.rs | A `Value` kept a reserved key, or misread it. `a_result_is_exact_or_refused_for_a_reserved_key` requires the exact value or the error. | As strict about the refusal, and it covers the former expected failure. |
+| `comment_in_a_script_with_cr_line_endings_is_rejected` | Moved with its check to the reader's `text_that_would_be_misread_is_refused`. | As strict |
+| The case `drizzle_cannot_change_column` | It expected `ALTER COLUMN … TO` to work, and failed. A test in libsql.test.ts requires a refusal that names the alternative. | It tests a refusal instead of the feature, which stays absent. |
+| Retries after a deletion, a replacement or `deleteAll()`, in the runtime's, JavaScript's and end-to-end tests | They expect `result_erased` instead of `call_interrupted`. A call that never finished still gets the latter. | As strict |
+| key_stores.rs: `the_key_store_is_not_written_before_a_deletion_is_confirmed`, `a_failover_right_after_a_deletion_*` (two), `the_keys_of_a_deletion_*` (two) | Keys followed the deletion, and now [precede it](key-order.md). `no_failover_keeps_a_deletion_or_a_delete_all_without_its_keys_and_its_erasure` fails over after every commit and deletes the history; `a_deletion_waits_for_the_archive_and_fails_after_any_lasting_refusal` covers refusals. | Stricter for new deletions. Weaker for one by 0.4.0 whose owner failed before it stored the keys: they now wait in the history for a request. |
+| key_stores.rs: `a_first_commit_that_is_confirmed_before_the_key_store_has_its_keys`, `the_first_write_waits_for_the_commit_of_a_large_result`, `large_results_share_a_round_trip_*` | They confirmed a first commit before the key store's, which the log now excludes (`an_entity_and_its_key_store_are_confirmed_in_the_order_of_their_appends`). `a_first_commit_follows_the_unconfirmed_commits_of_the_key_store_without_waiting` replaces them. | As strict |
+| key_stores.rs: the two tests of reads during an upgrade from 0.3.0 | Deleted with that code. | Rightly deleted |
+| `the_operations_that_erase_results_include_those_in_the_key_store` | It no longer refuses commits after the response, since none follow. It requires the bytes to be gone at the response, for six more operations. | Stricter |
+| deleted_keys.rs: `a_deletion_is_answered_while_its_key_read_is_blocked`, `a_deletion_whose_key_read_fails_gets_the_keys_*` | A deletion reads its keys first: `a_deletion_whose_key_read_fails_deletes_nothing`. The tests of the history now append a deletion as 0.4.0 wrote it, and the prefetch test injects no read error. | As strict |
+| administration.rs: `a_failed_restore_is_an_error_*`, `a_listing_needs_a_quorum_*` | The damaged entity's deletion is forced, and a deletion has one more record. | As strict |
+| The cases `retry_does_not_get_first_result` and `deletion_after_move_refuses_requests` | Deleted. key_lifetime.rs and `a_deletion_stores_its_keys_in_an_uncached_key_store` assert the right values. | As strict |
+| `a_path_that_a_proxy_has_decoded_is_refused` | It spells out the percent-encoded path, which `format_entity_path` no longer returns. The assertions remain, and two are new. | As strict |
+| storage's full_text_erasure.rs; the case `large_fts4_index_keeps_deleted_terms` | Old rule: the deleting commit erases terms, within limits. New rule: a purge erases all. purge.rs compares results with plain SQLite as before, for 11 kinds of index, and searches whole pages instead of records. tests/end_to_end/erasure.rs searches the bucket. | As strict about the new rule, which erases later. |
+| `an_export_has_no_deleted_terms_coordinates_or_index_samples`, `an_export_has_no_deleted_row_id` | Their controls expected terms to be gone at the commit, and dividers to stay. The first now expects no remnant after a purge. The second gets its dividers from plain SQLite, and also expects none from pindb's. | Stricter |
+| storage's `open_image` | The reference connection of the differential tests gets pindb's `analysis_limit`, so its `ANALYZE` takes no samples either. | As strict |
+| The case `read_only_call_runs_writing_constructor` | It passes, and is deleted. `read_only_constructors` asserts the right value for random requests. | As strict |
+| `callers_are_forwarded_only_in_an_upgraded_cluster` | No node sends the list of callers any more. `request_with_the_callers_of_protocol_3_is_decoded` checks that it is still accepted. | As strict |
+| The cases `relay_snapshot_loses_write`, `known_recovery_blocks_after_relay_restart`, `backup_omits_writes_of_crashed_nodes` and `edited_row_migration_is_not_detected` | Deleted. The second is a limit by design. `an_undetected_snapshot_beside_two_lost_disks_*`, `a_backup_of_paused_or_crashed_nodes_*` and `a_database_without_hashes_*` assert the right values of the others. | As strict |
+| The chaos runs' healing | After a fault that damages two disks beside a restart, it confirms the recoveries that wait for that reason. | As strict for the data |
+| The two tests of repeated_failures.rs | Deleted with that code, since every rollback now ends the instance. | Rightly deleted |
+| The audit's export, and its final errors | It exports a killed cluster with `--archived-only`, and treats `result_erased` like `call_interrupted`. | As strict |
+| The cases `endless_loop_fails_other_entities` and `store_outage_during_move_stops_writes` | They depend on a race, and run only with `--all`, since an unexpected pass now fails the script. | They are expected failures, so no promise has lost a check. |
+| scripts/test and nextest's profiles | Two complementary filters divide the Rust tests, which are all built with the feature `mutations`. | No test is skipped. Only clippy compiles the code without that feature. |

@@ -183,6 +183,8 @@ def test_the_examples_reports_read_a_name_that_is_a_dot_segment(cluster: Cluster
     subprocess.run(
         [sys.executable, REPORTS_SCRIPT, database_path, "--cluster-file", cluster_path], check=True
     )
+    with closing(sqlite3.connect(database_path)) as database:
+        assert database.execute("SELECT class FROM sequences WHERE name = '.'").fetchall() == [("Flight",)]
 
 
 def test_the_examples_reports_upgrade_a_file_of_version_0_3_0(cluster: Cluster, tmp_path: Path) -> None:
