@@ -1,4 +1,4 @@
-//! Deliberate violations of R1 to R12, S1 to S3 and the runtime's rules, with which the simulation shows that its
+//! Deliberate violations of R1 to R12, S1 to S3, Q1 to Q5 and the runtime's rules, with which the simulation shows that its
 //! checks can fail.
 //!
 //! The `mutations` feature is off by default, because these lose data. Without it `is_active` is constantly false,
@@ -26,6 +26,12 @@ pub enum Mutation {
     S1TrustDiskCache,
     S2ApplyPredictedTail,
     S3TrustPreparedPages,
+    Q1IgnoreNonce,
+    Q2AcceptUnconditionally,
+    Q3ReadOneBucket,
+    Q4StoreOneCopy,
+    Q4TrustOneNotFound,
+    Q5TrustEmptiedBucket,
     /// This one and the following are in the entity runtime.
     R1ReleaseUnconfirmedOutputs,
     R6AnswerWithoutLease,

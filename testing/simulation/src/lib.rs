@@ -6,6 +6,7 @@
 
 mod audits;
 mod bucket_copy;
+mod buckets;
 mod cache_disk;
 pub mod checkers;
 mod clients;
@@ -29,6 +30,7 @@ mod upgrade;
 mod world;
 
 pub use bucket_copy::BucketCopy;
+pub use buckets::{BucketFault, Buckets};
 pub use cache_disk::MemoryCacheDisk;
 pub use clients::Traffic;
 pub use host::{CallError, Operation};
@@ -36,7 +38,8 @@ pub use network::NetworkFaults;
 pub use object_store::StoreFaults;
 pub use process::Process;
 pub use run::{
-    Report, run_deletion_seed, run_manifest_damage_seed, run_runtime_seed, run_scenario, run_seed,
+    Report, run_bucket_seed, run_deletion_seed, run_manifest_damage_seed, run_runtime_seed, run_scenario,
+    run_seed,
 };
 pub use runtime::RuntimeSettings;
 pub use settings::Settings;

@@ -8,7 +8,8 @@ use clap::Parser;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use pindb_simulation::{
-    Report, enable_tracing, run_deletion_seed, run_manifest_damage_seed, run_runtime_seed, run_seed,
+    Report, enable_tracing, run_bucket_seed, run_deletion_seed, run_manifest_damage_seed, run_runtime_seed,
+    run_seed,
 };
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
@@ -43,6 +44,9 @@ struct Arguments {
     /// Starts with the previous protocol version, and upgrades the nodes during the faults.
     #[arg(long, conflicts_with = "manifest_damage")]
     upgrade: bool,
+    /// Stores the archive on three buckets, of which one is always down, hanging, slow or wiped.
+    #[arg(long, conflicts_with_all = ["deletions", "manifest_damage", "upgrade"])]
+    three_buckets: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_replay: bool,
@@ -51,6 +55,8 @@ struct Arguments {
 /// A run that deadlocks or loops within one poll is abandoned on its thread.
 fn run_seed_with_timeout(seed: u64, arguments: &Arguments) -> Report {
     let run_simulation = match arguments {
+        Arguments { three_buckets: true, runtime: true, .. } => |seed, _| run_bucket_seed(seed, true),
+        Arguments { three_buckets: true, .. } => |seed, _| run_bucket_seed(seed, false),
         Arguments { runtime: true, .. } => run_runtime_seed,
         Arguments { deletions: true, .. } => |seed, _| run_deletion_seed(seed),
         Arguments { manifest_damage: true, .. } => |seed, _| run_manifest_damage_seed(seed),

@@ -7,7 +7,8 @@ use metrics::{Counter, CounterFn, Gauge, Histogram, Key, KeyName, Metadata, Reco
 use crate::run::CURRENT_SIMULATOR;
 
 /// Each metric with the name of its counter in the run.
-const RECORDED_METRICS: [(&str, &str); 6] = [
+const RECORDED_METRICS: [(&str, &str); 7] = [
+    ("pindb_bucket_preempted_rounds_total", "preempted_rounds"),
     ("pindb_relay_corruptions_total", "relay_corruptions"),
     ("pindb_host_dropped_databases_total", "dropped_databases"),
     ("pindb_standby_prepared_restores_total", "prepared_restores"),

@@ -18,7 +18,7 @@ use object_store::{
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::{Simulator, Step};
+use crate::{BucketFault, Buckets, Simulator, Step};
 
 #[derive(Clone, Debug, Default)]
 pub struct StoreFaults {
@@ -51,6 +51,8 @@ pub(crate) struct StoreConnection {
     pub simulator: Arc<Simulator>,
     pub contents: Arc<InMemory>,
     pub faults: Arc<Mutex<StoreFaults>>,
+    /// The index of this bucket, if it is one of three.
+    pub bucket: Option<(usize, Arc<Buckets>)>,
 }
 
 fn create_error(message: &'static str) -> Error {
@@ -70,7 +72,17 @@ impl StoreConnection {
         let [mut request_delay, response_delay] = std::array::from_fn(|_| {
             Duration::from_millis(faults.delay_ms + random.u64(delay_range_ms.clone()))
         });
-        if faults.blocked_nodes.contains(&self.node_index) || random.f64() < faults.error_fraction {
+        let bucket_fault =
+            self.bucket.as_ref().and_then(|(index, buckets)| buckets.get_fault(self.node_index, *index));
+        match bucket_fault {
+            Some(BucketFault::Hang) => return std::future::pending().await,
+            Some(BucketFault::Slow) => request_delay += Duration::from_millis(random.u64(1000..5000)),
+            Some(BucketFault::Errors) | None => {}
+        }
+        if bucket_fault == Some(BucketFault::Errors)
+            || faults.blocked_nodes.contains(&self.node_index)
+            || random.f64() < faults.error_fraction
+        {
             sleep(request_delay + response_delay).await;
             return Err(create_error("the request failed"));
         }
@@ -100,12 +112,17 @@ impl StoreConnection {
 impl ObjectStore for StoreConnection {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let (path, content) = (path.clone(), Bytes::from(payload));
+        self.simulator.increment_counter("bucket_puts");
         self.simulator.record_step(self.node_index, Step::Put(path.as_ref()), &content);
         self.send_request(move |connection| {
             let (path, content, options) = (path.clone(), content.clone(), options.clone());
             async move {
                 let result = connection.contents.put_opts(&path, content.clone().into(), options).await?;
-                connection.simulator.check_put(path.as_ref(), &content);
+                let change = match &connection.bucket {
+                    Some((index, buckets)) => buckets.record_put(*index, path.as_ref(), content),
+                    None => Some((path.as_ref(), content)),
+                };
+                change.inspect(|(path, content)| connection.simulator.check_put(path, content));
                 Ok(result)
             }
         })
@@ -113,6 +130,7 @@ impl ObjectStore for StoreConnection {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        self.simulator.increment_counter("bucket_gets");
         self.simulator.record_step(self.node_index, Step::Get(path.as_ref()), path.as_ref().as_bytes());
         if matches!(&options.range, Some(GetRange::Bounded(range)) if range.end - range.start > 1 << 20) {
             self.simulator.nodes_with_large_reads.lock().insert(self.node_index);
@@ -135,13 +153,15 @@ impl ObjectStore for StoreConnection {
         let delete_object = move |path: Path| {
             let connection = connection.clone();
             connection.simulator.record_step(connection.node_index, Step::Delete(path.as_ref()), &[]);
-            let execute = move |Self { simulator, contents, .. }| {
+            let execute = move |Self { simulator, contents, bucket, .. }| {
                 let path = path.clone();
                 async move {
                     contents.delete(&path).await?;
                     tracing::debug!(%path, "delete");
                     simulator.increment_counter("deleted_objects");
-                    if let Err(violation) = simulator.objects.lock().check_delete(path.as_ref()) {
+                    let logical_path =
+                        bucket.map_or(path.as_ref(), |(_, buckets)| buckets.record_delete(path.as_ref()));
+                    if let Err(violation) = simulator.objects.lock().check_delete(logical_path) {
                         simulator.report_violation(violation);
                     }
                     Ok(path)

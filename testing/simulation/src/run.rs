@@ -9,6 +9,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::sleep;
 
+use crate::buckets::inject_bucket_faults;
 use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
 use crate::manifest_faults::inject_manifest_damage;
@@ -75,8 +76,19 @@ pub fn run_deletion_seed(seed: u64) -> Report {
     run_random_faults(seed, settings, random)
 }
 
+/// Like [`run_seed`] or [`run_runtime_seed`], on three buckets of which one always fails.
+pub fn run_bucket_seed(seed: u64, has_runtime: bool) -> Report {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    let generate_settings = if has_runtime { Settings::generate_with_runtime } else { Settings::generate };
+    let settings = Settings { has_three_buckets: true, ..generate_settings(&mut random) };
+    run_random_faults(seed, settings, random)
+}
+
 fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -> Report {
     run_scenario(seed, settings, async |world| {
+        if world.settings.has_three_buckets {
+            tokio::spawn(inject_bucket_faults(world.clone()));
+        }
         // The faults meet the drawn load, which may overload a log. Liveness is checked under a load that cannot.
         let sustainable_traffic = Some(world.settings.compute_sustainable_traffic());
         *world.traffic.lock() = sustainable_traffic;

@@ -4,14 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use object_store::ObjectStore;
 use object_store::memory::InMemory;
 use parking_lot::Mutex;
+use pindb_archive::ReplicatedStore;
+use pindb_executor::SeededEnvironment;
 use pindb_protocol::{EntityKey, LogId, ProtocolVersion, RecoveryBlocked};
 use pindb_relay::MemoryDisk;
 use pindb_replication::{RecoveryError, accept_loss, list_blocked_recoveries, recover_log_if_silent};
 use pindb_transport::MemoryNetwork;
 use tokio::time::{sleep, timeout};
 
+use crate::buckets::{BUCKET_SET_ID, Buckets};
 use crate::network::create_network;
 use crate::object_store::StoreConnection;
 use crate::process::{format_node_id, parse_node_index};
@@ -43,6 +47,8 @@ pub struct World {
     pub traffic: Mutex<Option<Traffic>>,
     pub(crate) network: Arc<MemoryNetwork>,
     pub(crate) store_contents: Arc<InMemory>,
+    /// Used instead of `store_contents` if `settings.has_three_buckets`.
+    pub buckets: Arc<Buckets>,
     machines: Mutex<Vec<Machine>>,
     /// The disk cache of each node's next process.
     pub cache_disks: Mutex<Vec<Arc<MemoryCacheDisk>>>,
@@ -63,8 +69,10 @@ impl World {
             network_faults,
             store_faults: Arc::default(),
             store_contents: Arc::default(),
+            buckets: Arc::default(),
             machines: Mutex::default(),
         });
+        world.buckets.write_markers();
         for node_index in 0..world.settings.node_count {
             let disk = world.create_disk();
             let process = Process::start(&world, node_index, disk.clone());
@@ -75,14 +83,28 @@ impl World {
         world
     }
 
-    pub(crate) fn connect_object_store(&self, node_index: usize) -> Arc<StoreConnection> {
-        Arc::new(StoreConnection {
+    pub(crate) fn connect_object_store(&self, node_index: usize) -> Arc<dyn ObjectStore> {
+        let connection = StoreConnection {
+            bucket: None,
             node_index,
             one_way_delay_ms: self.settings.object_store_delay_ms,
             simulator: self.simulator.clone(),
             contents: self.store_contents.clone(),
             faults: self.store_faults.clone(),
-        })
+        };
+        if !self.settings.has_three_buckets {
+            return Arc::new(connection);
+        }
+        let connect_bucket = |bucket_index: usize| -> Arc<dyn ObjectStore> {
+            Arc::new(StoreConnection {
+                bucket: Some((bucket_index, self.buckets.clone())),
+                contents: self.buckets.contents[bucket_index].clone(),
+                one_way_delay_ms: connection.one_way_delay_ms + 15 * bucket_index as u64,
+                ..connection.clone()
+            })
+        };
+        let environment = Arc::new(SeededEnvironment::new(self.simulator.fork_random().u64(..)));
+        Arc::new(ReplicatedStore::new([0, 1, 2].map(connect_bucket), BUCKET_SET_ID, environment))
     }
 
     pub fn create_disk(&self) -> Arc<MemoryDisk> {

@@ -26,7 +26,7 @@ const MIN_HEDGE_BALANCE: f64 = -16.0;
 /// A request is overdue this many hedge delays after its first duplicate.
 const OVERDUE_DELAY_COUNT: u32 = 2;
 const HEDGE_CREDIT_DECAY_TIME: Duration = Duration::from_secs(2);
-pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A running estimate of the median latency. It rises under overload, which makes duplicates rarer.
 pub(crate) struct LatencyEstimate {

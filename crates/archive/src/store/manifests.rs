@@ -21,6 +21,7 @@ use super::log_manifests::is_progress_record;
 use super::manifest_replicas::find_replica_path;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
+use crate::replicated_store::is_marker;
 
 const FORMAT_VERSION: u32 = 1;
 const NONCE_COUNT: usize = 32;
@@ -97,6 +98,13 @@ pub(super) fn has_other_format(text: &[u8]) -> bool {
 
 pub(super) fn parse_envelope(path: &Path, text: &[u8]) -> Result<Envelope> {
     let Header { format_version } = parse_json(path, text)?;
+    if format_version != FORMAT_VERSION && is_marker(text) {
+        return Err(ArchiveError::Invalid(
+            "the bucket is one of a cluster's three buckets, or a copy of one, and cannot be used alone; configure all \
+             three with object_store.second, object_store.third and object_store.bucket_set_id"
+                .into(),
+        ));
+    }
     if format_version != FORMAT_VERSION {
         return Err(ArchiveError::Corrupt(format!(
             "manifest {path} has format version {format_version}; this build reads version {FORMAT_VERSION}"

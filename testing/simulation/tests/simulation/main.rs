@@ -3,6 +3,7 @@
 
 mod backpressure;
 mod bucket_copies;
+mod bucket_outages;
 mod clocks;
 mod failovers;
 mod known_bugs;

@@ -1,7 +1,7 @@
 //! Breaks each rule, and expects a scenario or a random seed to report a violation.
 
 use pindb_protocol::Mutation;
-use pindb_simulation::{run_deletion_seed, run_runtime_seed, run_seed};
+use pindb_simulation::{run_bucket_seed, run_deletion_seed, run_runtime_seed, run_seed};
 
 use crate::failovers::*;
 use crate::known_bugs::*;
@@ -101,6 +101,26 @@ fn a_deletion_that_loses_keys_or_keeps_results_is_caught_by_a_random_seed() {
         let mut violations = (0..20).filter_map(|seed| run_deletion_seed(seed).violation);
         assert!(violations.any(|violation| violation.contains(expected)), "no seed catches {mutation:?}");
     }
+}
+
+#[test]
+fn each_broken_rule_of_three_buckets_is_caught_by_a_random_seed() {
+    use Mutation::*;
+    let mut missed = Vec::new();
+    for mutation in [
+        Q1IgnoreNonce,
+        Q2AcceptUnconditionally,
+        Q3ReadOneBucket,
+        Q4StoreOneCopy,
+        Q4TrustOneNotFound,
+        Q5TrustEmptiedBucket,
+    ] {
+        Mutation::set_active(Some(mutation));
+        let violation = (0..100).find_map(|seed| Some((seed, run_bucket_seed(seed, false).violation?)));
+        println!("{mutation:?}: {violation:?}");
+        missed.extend(violation.is_none().then_some(mutation));
+    }
+    assert_eq!(missed, []);
 }
 
 #[test]

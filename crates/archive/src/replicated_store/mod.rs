@@ -1,0 +1,218 @@
+//! One linearizable object store on three buckets, of which any one may be down, slow or lost (Q1 to Q5).
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `bucket` | Requests to one bucket, and the proof that it still belongs to the set (Q5) |
+//! | `cell` | The stored format of a mutable object |
+//! | `registers` | Reads and conditional puts of mutable objects (Q1 to Q3) |
+//! | `immutable_objects`, `listing` | Q4 |
+
+mod bucket;
+mod cell;
+mod immutable_objects;
+mod listing;
+mod registers;
+mod round;
+mod setup;
+
+use std::fmt;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt, future, stream};
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use pindb_executor::Environment;
+use xxhash_rust::xxh3::xxh3_128;
+
+pub(crate) use self::bucket::is_marker;
+use self::bucket::{BucketSet, OBJECT_DIRECTORY};
+use self::cell::Cell;
+use self::immutable_objects::is_immutable;
+use self::registers::Registers;
+
+/// S3 deletes this many objects with one request.
+const MAX_PATHS_PER_DELETE: usize = 1000;
+
+#[derive(Clone)]
+pub struct ReplicatedStore {
+    buckets: BucketSet,
+    registers: Arc<Registers>,
+}
+
+/// What an object in one of the buckets means, for a checker that watches them.
+pub struct StoredCopy<'a> {
+    /// The path that the store's callers use.
+    pub path: &'a str,
+    /// The accepted ballot, or `None` for an immutable object.
+    pub ballot: Option<u64>,
+    pub value: Option<Bytes>,
+}
+
+impl<'a> StoredCopy<'a> {
+    /// Returns `None` for a bucket's marker and for a damaged cell.
+    pub fn decode(bucket_path: &'a str, content: Bytes) -> Option<Self> {
+        let path = bucket_path.strip_prefix(OBJECT_DIRECTORY)?.strip_prefix('/')?;
+        if is_immutable(path) {
+            return Some(Self { path, ballot: None, value: Some(content) });
+        }
+        let (_, cell) = Cell::decode(content)?;
+        Some(Self { path, ballot: Some(cell.accepted), value: cell.value })
+    }
+}
+
+impl ReplicatedStore {
+    /// `set_id` and the order of `clients` must be those with which [`Self::initialize_buckets`] ran.
+    pub fn new(clients: [Arc<dyn ObjectStore>; 3], set_id: &str, environment: Arc<dyn Environment>) -> Self {
+        Self { buckets: BucketSet::new(clients, set_id), registers: Arc::new(Registers::new(environment)) }
+    }
+
+    /// The same store through other connections. The two never run competing rounds.
+    pub fn with_clients(&self, clients: [Arc<dyn ObjectStore>; 3]) -> Self {
+        Self { buckets: self.buckets.with_clients(clients), registers: self.registers.clone() }
+    }
+
+    async fn delete_objects(self, paths: Vec<Result<Path>>) -> Result<Vec<Path>> {
+        let paths = paths.into_iter().collect::<Result<Vec<_>>>()?;
+        let (immutable_paths, mutable_paths): (Vec<_>, Vec<_>) =
+            paths.iter().cloned().partition(|path| is_immutable(path.as_ref()));
+        let deletions = mutable_paths.iter().map(|path| self.registers.delete_value(&self.buckets, path));
+        future::try_join_all(deletions).await?;
+        if !immutable_paths.is_empty() {
+            immutable_objects::delete_objects(&self.buckets, immutable_paths).await?;
+        }
+        Ok(paths)
+    }
+}
+
+fn create_error(message: impl Into<String>) -> Error {
+    Error::Generic { store: "three buckets", source: message.into().into() }
+}
+
+fn create_quorum_error(failures: &[Error]) -> Error {
+    let reasons: String = failures.iter().map(|error| format!("; {error}")).collect();
+    create_error(format!("fewer than two buckets are usable{reasons}"))
+}
+
+fn create_not_found_error(path: &Path) -> Error {
+    Error::NotFound { path: path.to_string(), source: "two buckets lack the object".into() }
+}
+
+fn create_unsupported_error(operation: &str) -> Error {
+    Error::NotSupported { source: format!("three buckets do not support {operation}").into() }
+}
+
+/// Like S3's, it depends only on the content.
+fn compute_etag(value: &[u8]) -> Option<String> {
+    Some(format!("{:032x}", xxh3_128(value)))
+}
+
+#[async_trait]
+impl ObjectStore for ReplicatedStore {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        if is_immutable(path.as_ref()) {
+            return match options.mode {
+                PutMode::Overwrite => immutable_objects::put_object(&self.buckets, path, payload).await,
+                _ => Err(create_unsupported_error("a conditional put of an immutable object")),
+            };
+        }
+        let content = Bytes::from(payload);
+        let is_base = |current: Option<&Bytes>| match (&options.mode, current) {
+            (PutMode::Overwrite, _) | (PutMode::Create, None) => true,
+            (PutMode::Update(version), Some(current)) => version.e_tag == compute_etag(current),
+            _ => false,
+        };
+        if self.registers.replace_value(&self.buckets, path, is_base, Some(content.clone())).await? {
+            return Ok(PutResult {
+                e_tag: compute_etag(&content),
+                version: None,
+                extensions: Default::default(),
+            });
+        }
+        let (path, source) = (path.to_string(), "the stored value is not the base of the put".into());
+        Err(match options.mode {
+            PutMode::Create => Error::AlreadyExists { path, source },
+            _ => Error::Precondition { path, source },
+        })
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        if is_immutable(path.as_ref()) {
+            return immutable_objects::get_object(&self.buckets, path, options).await;
+        }
+        let value = self.registers.read_value(&self.buckets, path).await?;
+        let value = value.ok_or_else(|| create_not_found_error(path))?;
+        let (size, e_tag) = (value.len() as u64, compute_etag(&value));
+        let meta = ObjectMeta {
+            location: path.clone(),
+            last_modified: Default::default(),
+            size,
+            e_tag,
+            version: None,
+        };
+        options.check_preconditions(&meta)?;
+        let range = options.range.map_or(Ok(0..size), |range| range.as_range(size));
+        let range = range.map_err(|error| create_error(error.to_string()))?;
+        let body = stream::iter([Ok(value.slice(range.start as usize..range.end as usize))]);
+        Ok(GetResult {
+            meta,
+            range,
+            payload: GetResultPayload::Stream(body.boxed()),
+            attributes: Default::default(),
+            extensions: Default::default(),
+        })
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let store = self.clone();
+        let deletions =
+            paths.chunks(MAX_PATHS_PER_DELETE).then(move |paths| store.clone().delete_objects(paths));
+        deletions.map_ok(|paths| stream::iter(paths).map(Ok)).try_flatten().boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        listing::list_objects(self.buckets.clone(), self.registers.clone(), prefix.cloned(), None)
+    }
+
+    fn list_with_offset(
+        &self,
+        prefix: Option<&Path>,
+        offset: &Path,
+    ) -> BoxStream<'static, Result<ObjectMeta>> {
+        listing::list_objects(
+            self.buckets.clone(),
+            self.registers.clone(),
+            prefix.cloned(),
+            Some(offset.clone()),
+        )
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        Err(create_unsupported_error("a listing with a delimiter"))
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        Err(create_unsupported_error("a multipart upload"))
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        Err(create_unsupported_error("a copy"))
+    }
+}
+
+impl fmt::Display for ReplicatedStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("three buckets")
+    }
+}
+
+impl fmt::Debug for ReplicatedStore {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
+    }
+}

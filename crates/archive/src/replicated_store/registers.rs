@@ -1,0 +1,141 @@
+//! Linearizable reads and conditional puts of mutable objects (Q2, Q3).
+//!
+//! Of several conditional puts to one bucket, one always wins, but rounds can preempt each other. So a process runs one
+//! round for an object at a time, avoids a round whenever a read decides the outcome, and backs off randomly.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use object_store::Result;
+use object_store::path::Path;
+use parking_lot::Mutex;
+use pindb_executor::Environment;
+use pindb_protocol::Mutation;
+use tokio::time::{sleep, timeout};
+
+use super::bucket::BucketSet;
+use super::cell::Cell;
+use super::round::{RoundOutcome, Views, run_round};
+use super::{create_error, create_quorum_error};
+
+/// At this count, the state of the objects that are not in use is dropped.
+const MAX_IDLE_REGISTERS: usize = 512;
+const MAX_ATTEMPTS: u32 = 6;
+
+#[derive(Default)]
+struct Register {
+    views: Arc<Views>,
+    round_lock: tokio::sync::Mutex<()>,
+}
+
+pub(super) struct Registers {
+    registers: Mutex<BTreeMap<Path, Arc<Register>>>,
+    environment: Arc<dyn Environment>,
+}
+
+/// Returns the cell whose accepted ballot two buckets hold, or `None` if two have answered and no two agree (Q3).
+async fn read_agreed_cell(buckets: &BucketSet, path: &Path, views: &Arc<Views>) -> Result<Option<Cell>> {
+    // The slowest read continues in its task, and so records its view and the bucket's health.
+    let mut reads = FuturesUnordered::from_iter(buckets.iter().cloned().map(|bucket| {
+        let (path, views) = (path.clone(), views.clone());
+        tokio::spawn(async move {
+            let cell = views.record_view(&bucket, bucket.read_cell(&path).await?).cell;
+            bucket.confirm_cell(&cell).await.map(|()| cell)
+        })
+    }));
+    let (mut cells, mut failures) = (Vec::<Cell>::new(), Vec::new());
+    while failures.len() < 2 {
+        let read = match cells.len() {
+            0 | 1 => reads.next().await,
+            _ => timeout(buckets.get_hedge_delay(), reads.next()).await.unwrap_or_default(),
+        };
+        let Some(read) = read else { return Ok(None) };
+        match read.unwrap_or_else(|error| Err(create_error(error.to_string()))) {
+            Ok(cell) if Mutation::Q3ReadOneBucket.is_active() => return Ok(Some(cell)),
+            Ok(cell) if cells.iter().any(|other| other.accepted == cell.accepted) => return Ok(Some(cell)),
+            Ok(cell) => cells.push(cell),
+            Err(error) => failures.push(error),
+        }
+    }
+    Err(create_quorum_error(&failures))
+}
+
+impl Registers {
+    pub fn new(environment: Arc<dyn Environment>) -> Self {
+        Self { registers: Mutex::default(), environment }
+    }
+
+    fn get_register(&self, path: &Path) -> Arc<Register> {
+        let mut registers = self.registers.lock();
+        if registers.len() >= MAX_IDLE_REGISTERS && !registers.contains_key(path) {
+            registers.retain(|_, register| Arc::strong_count(register) > 1);
+        }
+        registers.entry(path.clone()).or_default().clone()
+    }
+
+    async fn wait_for_backoff(&self, buckets: &BucketSet, attempt_index: u32) {
+        metrics::counter!("pindb_bucket_preempted_rounds_total").increment(1);
+        let fraction = self.environment.generate_random() as f64 / u64::MAX as f64;
+        sleep(buckets.get_hedge_delay().mul_f64(fraction * f64::from(1 << attempt_index.min(3)))).await;
+    }
+
+    pub async fn read_value(&self, buckets: &BucketSet, path: &Path) -> Result<Option<Bytes>> {
+        let register = self.get_register(path);
+        if let Some(cell) = read_agreed_cell(buckets, path, &register.views).await? {
+            return Ok(cell.value);
+        }
+        // Usually a round is in progress, which ends before the next read.
+        self.change_value(buckets, path, |_| false, None).await
+    }
+
+    /// Stores `value` if the current value satisfies `is_base`, and returns whether it did. As on a single bucket,
+    /// `false` can also answer the repetition of a put that has taken effect.
+    pub async fn replace_value(
+        &self,
+        buckets: &BucketSet,
+        path: &Path,
+        is_base: impl Fn(Option<&Bytes>) -> bool,
+        value: Option<Bytes>,
+    ) -> Result<bool> {
+        Ok(is_base(self.change_value(buckets, path, &is_base, value).await?.as_ref()))
+    }
+
+    /// The cells stay, since a bucket must never forget a promise.
+    pub async fn delete_value(&self, buckets: &BucketSet, path: &Path) -> Result<()> {
+        self.change_value(buckets, path, |current| current.is_some(), None).await.map(drop)
+    }
+
+    /// Like [`Self::replace_value`], but returns the value that was current.
+    async fn change_value(
+        &self,
+        buckets: &BucketSet,
+        path: &Path,
+        is_base: impl Fn(Option<&Bytes>) -> bool,
+        value: Option<Bytes>,
+    ) -> Result<Option<Bytes>> {
+        let register = self.get_register(path);
+        let _guard = register.round_lock.lock().await;
+        // A rejected put stores the adopted value. Otherwise a value on one bucket could fail every put, while reads
+        // return its base from the other two.
+        let derive_value =
+            |adopted: Option<&Bytes>| if is_base(adopted) { value.clone() } else { adopted.cloned() };
+        let is_base_expected = is_base(register.views.predict_value().flatten().as_ref());
+        for attempt_index in 0..MAX_ATTEMPTS {
+            if (attempt_index > 0 || !is_base_expected)
+                && let Some(cell) = read_agreed_cell(buckets, path, &register.views).await?
+                && !is_base(cell.value.as_ref())
+            {
+                return Ok(cell.value);
+            }
+            let nonce = self.environment.generate_random();
+            match run_round(buckets, path, &register.views, nonce, derive_value).await? {
+                RoundOutcome::Completed { adopted } => return Ok(adopted),
+                RoundOutcome::Preempted => self.wait_for_backoff(buckets, attempt_index).await,
+            }
+        }
+        Err(create_error(format!("other processes preempted {MAX_ATTEMPTS} rounds on {path}")))
+    }
+}

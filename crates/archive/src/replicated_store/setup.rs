@@ -1,0 +1,129 @@
+//! Creates a set of buckets, and checks that its markers are still there (Q5).
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryStreamExt, future};
+use object_store::PutMode;
+use pindb_executor::{Environment, TaskScope};
+
+use super::ReplicatedStore;
+use super::bucket::{Bucket, MARKER_PATH};
+use crate::error::{ArchiveError, Result};
+use crate::store::hedging::apply_timeout;
+use crate::{Archive, ArchiveConfig};
+
+const PROBE_INTERVAL: Duration = Duration::from_secs(10);
+
+/// Whether the bucket holds an object other than a marker and the remains of an interrupted capability check.
+async fn has_data(bucket: &Bucket) -> Result<bool> {
+    let mut objects = bucket.get_root().list(None).try_filter(|object| {
+        future::ready(
+            object.location.as_ref() != MARKER_PATH && !object.location.as_ref().starts_with("checks/"),
+        )
+    });
+    Ok(apply_timeout(objects.try_next()).await.map_err(ArchiveError::attribute_to_bucket)?.is_some())
+}
+
+fn name_bucket(bucket: &Bucket, error: ArchiveError) -> ArchiveError {
+    match error {
+        ArchiveError::Invalid(message) => {
+            ArchiveError::Invalid(format!("bucket {}: {message}", bucket.get_index()))
+        }
+        ArchiveError::Unavailable(message) => {
+            ArchiveError::Unavailable(format!("bucket {}: {message}", bucket.get_index()))
+        }
+        error => error,
+    }
+}
+
+impl ReplicatedStore {
+    /// Checks each bucket's capabilities and writes the markers. It needs all three buckets, and can be repeated. Once
+    /// any bucket holds data it writes nothing, so an emptied bucket never gets its marker back.
+    pub async fn initialize_buckets(&self, environment: Arc<dyn Environment>) -> Result<()> {
+        for bucket in self.buckets.iter() {
+            if has_data(bucket).await.map_err(|error| name_bucket(bucket, error))? {
+                return self.check_quorum().await.map_err(|error| match error {
+                    ArchiveError::Invalid(message) => ArchiveError::Invalid(format!(
+                        "bucket {} is not empty, and {message}",
+                        bucket.get_index()
+                    )),
+                    error => error,
+                });
+            }
+        }
+        for bucket in self.buckets.iter() {
+            let archive = Archive::new(
+                bucket.get_root().clone(),
+                ArchiveConfig::default(),
+                environment.clone(),
+                TaskScope::new(),
+            );
+            archive.check_object_store().await.map_err(|error| name_bucket(bucket, error))?;
+        }
+        self.write_markers().await
+    }
+
+    /// The last step of [`Self::initialize_buckets`], for buckets that are known to be new.
+    pub async fn write_markers(&self) -> Result<()> {
+        for bucket in self.buckets.iter() {
+            let path = MARKER_PATH.into();
+            let put =
+                bucket.get_root().put_opts(&path, bucket.encode_marker().into(), PutMode::Create.into());
+            match bucket.send_small_request(put).await {
+                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
+                Err(error) => return Err(error.into()),
+            }
+            if let Some(problem) = bucket.find_marker_problem().await? {
+                return Err(ArchiveError::Invalid(problem));
+            }
+        }
+        Ok(())
+    }
+
+    /// Succeeds once two buckets have shown their markers. Fails with `Invalid` if two do not belong to the set.
+    pub async fn check_quorum(&self) -> Result<()> {
+        let mut reads = FuturesUnordered::new();
+        for bucket in self.buckets.iter() {
+            reads.push(bucket.find_marker_problem());
+        }
+        let (mut member_count, mut problems, mut failures) = (0, Vec::new(), Vec::new());
+        while let Some(result) = reads.next().await {
+            match result {
+                Ok(None) if member_count == 1 => return Ok(()),
+                Ok(None) => member_count += 1,
+                Ok(Some(problem)) => problems.push(problem),
+                Err(error) => failures.push(error.to_string()),
+            }
+        }
+        let create_error =
+            if problems.len() >= 2 { ArchiveError::Invalid } else { ArchiveError::Unavailable };
+        Err(create_error(format!(
+            "fewer than two buckets are usable: {}",
+            [problems, failures].concat().join("; ")
+        )))
+    }
+
+    /// Probes each bucket for as long as it runs, and reports a failing one in a metric and in the log.
+    pub async fn monitor_buckets(self) {
+        future::join_all(self.buckets.iter().map(monitor_bucket)).await;
+    }
+}
+
+async fn monitor_bucket(bucket: &Bucket) {
+    let (index, mut was_failing) = (bucket.get_index(), false);
+    loop {
+        let problem = bucket.find_marker_problem().await.unwrap_or_else(|error| Some(error.to_string()));
+        let problem = problem.or_else(|| bucket.has_failed_put().then(|| "the latest put failed".into()));
+        metrics::gauge!("pindb_bucket_failing", "bucket" => index.to_string())
+            .set(f64::from(problem.is_some()));
+        match &problem {
+            Some(problem) if !was_failing => tracing::warn!(index, problem, "a bucket is failing"),
+            None if was_failing => tracing::info!(index, "a bucket has recovered"),
+            _ => {}
+        }
+        was_failing = problem.is_some();
+        tokio::time::sleep(PROBE_INTERVAL).await;
+    }
+}
