@@ -23,6 +23,9 @@ pub struct Arguments {
     /// restart keeps the previous topology
     #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "sites", "site_rtt_ms"])]
     topology: Option<PathBuf>,
+    /// The number of buckets, 1 or 3, each with its own object store process. It cannot change later [default: 1]
+    #[arg(long)]
+    buckets: Option<usize>,
     /// The directory for data, configuration, logs and cluster.json
     #[arg(long, value_name = "DIR", default_value = ".pindb")]
     data_directory: PathBuf,
@@ -78,7 +81,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let mut source = ApplicationSource::new(arguments.app_directory.clone());
     let application = source.load_application()?;
     let cluster = tokio::select! {
-        cluster = LocalCluster::start(options, Some(&application)) => cluster?,
+        cluster = LocalCluster::start_with_buckets(options, Some(&application), arguments.buckets) => cluster?,
         () = stop_signals.wait_for_signal() => return Ok(()),
     };
     print_instructions(&cluster, arguments.app_directory.is_none());

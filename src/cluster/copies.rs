@@ -88,6 +88,8 @@ impl CopyArguments {
             access_key_id: std::env::var("AWS_ACCESS_KEY_ID").unwrap_or(original.access_key_id),
             secret_access_key: std::env::var("AWS_SECRET_ACCESS_KEY").unwrap_or(original.secret_access_key),
             session_token: std::env::var_os("AWS_ACCESS_KEY_ID").and_then(|_| super::read_session_token()),
+            // A copy is always a single bucket.
+            ..ObjectStoreConfig::default()
         };
         Ok((config, copy))
     }
@@ -108,11 +110,13 @@ impl CopyProgress for Spinner {
 
 pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
     let (config, copy_store) = arguments.copy.load_configs()?;
-    let (source_url, copy_url) = (config.object_store.format_url(), copy_store.format_url());
-    ensure!(
-        !copy_url.starts_with(&source_url),
-        "the destination {copy_url} is within the source {source_url}"
-    );
+    let copy_url = copy_store.format_url();
+    for source_url in config.object_store.iter_buckets().map(ObjectStoreConfig::format_url) {
+        ensure!(
+            !copy_url.starts_with(&source_url),
+            "the destination {copy_url} is within the source {source_url}"
+        );
+    }
     let (source, copy) = (open_archive(&config.object_store)?, open_archive(&copy_store)?);
     arguments.source.configure_archive(&source);
     wait_for_acknowledged_writes(&source, &config, &arguments.wait).await?;

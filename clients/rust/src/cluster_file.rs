@@ -19,6 +19,9 @@ pub struct ClusterFile {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub ca_certificate_pem: Option<String>,
     pub object_store: ObjectStoreProcess,
+    /// The second and third object store, if the cluster has three buckets.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_object_stores: Vec<ObjectStoreProcess>,
     pub nodes: Vec<NodeProcess>,
 }
 

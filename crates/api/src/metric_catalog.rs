@@ -131,6 +131,9 @@ define_catalog! {
     Counter pindb_log_refusals_total{reason}: "Refused commits, by reason: backlog, no_quorum, too_large or ended.";
     Gauge pindb_log_unarchived_bytes: "The part of this host's log that is not in the object store.";
 
+    Counter pindb_bucket_errors_total{bucket}: "Failed requests to one of three buckets, by its index from 0.";
+    Gauge pindb_bucket_failing{bucket}: "1 while one of three buckets does not answer this node, refuses its puts, or lacks its marker.";
+    Counter pindb_bucket_preempted_rounds_total: "Changes of a manifest on three buckets that were repeated because of another process's change.";
     Counter pindb_object_store_bytes_total{method}: "Bytes that were read from or written to the object store.";
     Counter pindb_object_store_errors_total: "Failed requests to the object store.";
     Counter pindb_object_store_hedged_requests_total: "Slow object store requests that were sent again.";

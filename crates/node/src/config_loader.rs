@@ -7,11 +7,13 @@ use toml::{Table, Value};
 use crate::NodeConfig;
 
 /// The keys whose values must not appear in process arguments.
-pub const SECRET_KEYS: [&str; 4] = [
+pub const SECRET_KEYS: [&str; 6] = [
     "security.cluster_secret",
     "security.secondary_cluster_secret",
     "security.admin_token",
     "object_store.secret_access_key",
+    "object_store.second.secret_access_key",
+    "object_store.third.secret_access_key",
 ];
 
 #[derive(Debug, thiserror::Error)]
@@ -109,6 +111,8 @@ fn apply_override(mut table: &mut Table, defaults: &Value, assignment: &str) -> 
         (_, Ok(quoted @ Value::String(_))) => quoted,
         (Some(Value::Array(_)), Err(_)) => text.split(',').map(str::trim).collect::<Vec<_>>().into(),
         (Some(Value::String(_)), _) | (_, Err(_)) => text.into(),
+        // The optional keys of this section have no default, and all of them are strings.
+        (None, _) if path.starts_with("object_store.") => text.into(),
         (_, Ok(value)) => value,
     };
     table.insert(key.into(), value);

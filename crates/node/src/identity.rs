@@ -134,7 +134,6 @@ pub(crate) async fn update_identity(
 /// Creates a cluster's state in an unused bucket, and returns a revocable token with the `admin` scope. It
 /// completes an earlier call with the same `cluster_secret`, unless a node has started since.
 pub async fn initialize_bucket(archive: &Archive, cluster_secret: &Secret) -> anyhow::Result<String> {
-    archive.check_object_store().await?;
     let identity = BucketIdentity::generate(cluster_secret);
     let stored = create_identity(archive, identity.clone()).await?;
     if stored != identity {

@@ -11,7 +11,7 @@ use pindb_api::{
     Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, SharedManifest, StartupServer,
     TokenCache, create_tls_acceptor, install_recorder, refuse_forwarded_requests,
 };
-use pindb_archive::{Archive, ArchiveError, LocalCacheDisk};
+use pindb_archive::{Archive, ArchiveError, LocalCacheDisk, ObjectStoreConfig, ReplicatedStore};
 use pindb_cluster::{
     Cluster, ClusterClock, ClusterOptions, NodeDescription, Role, create_accepted_peers, is_node_removed,
 };
@@ -91,9 +91,21 @@ pub(crate) async fn start_node(
     let clock = ClusterClock::new(system_environment);
     let environment: Arc<dyn Environment> = clock.clone();
 
-    let store = connect_store(&config, faults.as_ref(), ReqwestConnector::default())?;
-    let background_store = connect_store(&config, faults.as_ref(), PacedConnector)?;
+    let connect_foreground =
+        |bucket: &ObjectStoreConfig| connect_bucket(bucket, faults.as_ref(), ReqwestConnector::default());
+    let connect_background =
+        |bucket: &ObjectStoreConfig| connect_bucket(bucket, faults.as_ref(), PacedConnector);
+    let replicated_store = (config.object_store.connect_buckets(connect_foreground)?)
+        .map(|(set_id, clients)| ReplicatedStore::new(clients, set_id, environment.clone()));
+    let [store, background_store]: [Arc<dyn ObjectStore>; 2] =
+        match replicated_store.as_ref().zip(config.object_store.connect_buckets(connect_background)?) {
+            Some((store, (_, clients))) => [Arc::new(store.clone()), Arc::new(store.with_clients(clients))],
+            None => [connect_foreground(&config.object_store)?, connect_background(&config.object_store)?],
+        };
     let archive_tasks = crate::archive_runtime::start_archive_runtime(tasks.clone())?;
+    if let Some(store) = replicated_store.clone() {
+        archive_tasks.spawn(store.monitor_buckets());
+    }
     let archive = Archive::with_background_store(
         store,
         background_store,
@@ -102,7 +114,7 @@ pub(crate) async fn start_node(
         archive_tasks,
     );
     // A bucket that has passed the checks before is checked again during the next steps, which saves half a second.
-    let mut store_checks = Some(start_store_checks(&tasks, &archive, &clock));
+    let mut store_checks = Some(start_store_checks(&tasks, &archive, replicated_store, &clock));
     let is_bucket_new = !identity::has_used_bucket(&config)?;
     if let Some(checks) = store_checks.take_if(|_| is_bucket_new) {
         close_connections_during(&peer_listener, checks).await?;
@@ -252,11 +264,19 @@ pub(crate) async fn start_node(
 fn start_store_checks(
     tasks: &TaskScope,
     archive: &Archive,
+    replicated_store: Option<ReplicatedStore>,
     clock: &Arc<ClusterClock>,
 ) -> impl Future<Output = anyhow::Result<()>> + use<> {
     let (checked_archive, archive, clock) = (archive.clone(), archive.clone(), clock.clone());
     let check = tasks.spawn(async move {
-        wait_for_object_store(|| async { Ok(checked_archive.check_object_store().await?) }).await
+        wait_for_object_store(|| async {
+            match &replicated_store {
+                // The capabilities of three buckets were checked before they got their markers.
+                Some(store) => Ok(store.check_quorum().await?),
+                None => Ok(checked_archive.check_object_store().await?),
+            }
+        })
+        .await
     });
     let sample = tasks.spawn(async move {
         wait_for_object_store(|| async { Ok(clock.sample_object_store(&archive).await?) }).await
@@ -347,15 +367,15 @@ async fn wait_for_object_store<T, F: Future<Output = anyhow::Result<T>>>(
     }
 }
 
-fn connect_store(
-    config: &NodeConfig,
+fn connect_bucket(
+    config: &ObjectStoreConfig,
     faults: Option<&FaultInjector>,
     connector: impl HttpConnector,
-) -> anyhow::Result<Arc<dyn ObjectStore>> {
-    let builder = config.object_store.create_builder()?;
+) -> Result<Arc<dyn ObjectStore>, ArchiveError> {
+    let builder = config.create_builder()?;
     let connector = pindb_archive::ListingCheckConnector(connector);
-    Ok(config.object_store.connect_with(match faults {
+    config.connect_with(match faults {
         Some(faults) => builder.with_http_connector(faults.create_object_store_connector(connector)),
         None => builder.with_http_connector(connector),
-    })?)
+    })
 }

@@ -11,7 +11,7 @@ use reqwest::{Certificate, Method};
 use serde::{Deserialize, Serialize};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::configuration::{OBJECT_STORE_NAME, format_node_id, write_config_files};
+use crate::configuration::{OBJECT_STORE_NAMES, format_node_id, initialize_buckets, write_config_files};
 use crate::directory::{
     ClusterDirectory, ClusterState, Credentials, remove_file_if_present, write_private_json,
 };
@@ -52,7 +52,7 @@ struct ChangeResponse {
 pub struct LocalCluster {
     cluster_file: ClusterFile,
     nodes: Vec<ChildProcess>,
-    object_store: ChildProcess,
+    object_stores: Vec<ChildProcess>,
     http_client: reqwest::Client,
     directory: ClusterDirectory,
     _fault_server: AbortOnDropHandle<std::io::Result<()>>,
@@ -68,8 +68,17 @@ impl LocalCluster {
         options: LocalClusterOptions,
         application: Option<&LocalApplication>,
     ) -> Result<Self, LocalClusterError> {
+        Self::start_with_buckets(options, application, None).await
+    }
+
+    /// Like [`Self::start`], with a `bucket_count` of 1 or 3. `None` selects that of the directory's previous run, or 1.
+    pub async fn start_with_buckets(
+        options: LocalClusterOptions,
+        application: Option<&LocalApplication>,
+        bucket_count: Option<usize>,
+    ) -> Result<Self, LocalClusterError> {
         let directory = ClusterDirectory::open(&options.data_directory)?;
-        let (state, ports) = resolve_state(&directory, &options)?;
+        let (state, ports) = resolve_state(&directory, &options, bucket_count)?;
         let uses_tls = write_config_files(&directory, &state, &ports, &options.overrides)?;
         directory.save_state(&state)?;
         let authority = ClusterAuthority::from_secret(&state.credentials.cluster_secret)
@@ -78,21 +87,27 @@ impl LocalCluster {
         let http_client = create_http_client(&ca_certificate_pem).map_err(LocalClusterError::HttpClient)?;
         let scheme = if uses_tls { "https" } else { "http" };
 
-        let object_store =
-            spawn_process(&options.executable, "object-store", OBJECT_STORE_NAME, &directory, &[])?;
-        let object_store_url = format!("http://{}", ports.get_object_store_address());
-        wait_until_ok(&http_client, &format!("{object_store_url}/_healthz"), &object_store, &[]).await?;
+        let (mut object_stores, mut store_processes) = (Vec::new(), Vec::new());
+        for (bucket_index, name) in OBJECT_STORE_NAMES.iter().enumerate().take(state.count_buckets()) {
+            let process = spawn_process(&options.executable, "object-store", name, &directory, &[])?;
+            let url = format!("http://{}", ports.get_object_store_address(bucket_index));
+            wait_until_ok(&http_client, &format!("{url}/_healthz"), &process, &[]).await?;
+            store_processes.push(ObjectStoreProcess {
+                url,
+                pid: process.pid,
+                command: process.command.clone(),
+            });
+            object_stores.push(process);
+        }
+        initialize_buckets(&directory, &state, &options.overrides).await?;
 
         let mut cluster_file = ClusterFile {
             format_version: ClusterFile::FORMAT_VERSION,
             token: state.credentials.token,
             fault_url: format!("http://{}", ports.get_fault_address()),
             ca_certificate_pem: uses_tls.then_some(ca_certificate_pem),
-            object_store: ObjectStoreProcess {
-                url: object_store_url,
-                pid: object_store.pid,
-                command: object_store.command.clone(),
-            },
+            object_store: store_processes.remove(0),
+            other_object_stores: store_processes,
             nodes: Vec::new(),
         };
         let mut nodes = Vec::new();
@@ -116,7 +131,7 @@ impl LocalCluster {
         let cluster = Self {
             cluster_file,
             nodes,
-            object_store,
+            object_stores,
             http_client,
             directory,
             _fault_server: fault_server,
@@ -145,7 +160,7 @@ impl LocalCluster {
 
     /// The nodes and the object store. A caller that replaces one of them has restarted it.
     pub fn iter_processes_mut(&mut self) -> impl Iterator<Item = &mut ChildProcess> {
-        self.nodes.iter_mut().chain([&mut self.object_store])
+        self.nodes.iter_mut().chain(&mut self.object_stores)
     }
 
     /// Sets the secrets, which top-level code may read, and then deploys the bundle.
@@ -220,7 +235,7 @@ impl LocalCluster {
             tracing::warn!("{error}");
         }
         futures::future::join_all(self.nodes.into_iter().map(|node| node.stop(STOP_TIMEOUT))).await;
-        self.object_store.stop(STOP_TIMEOUT).await;
+        futures::future::join_all(self.object_stores.into_iter().map(|store| store.stop(STOP_TIMEOUT))).await;
     }
 
     async fn wait_for_nodes(
@@ -248,6 +263,7 @@ fn create_http_client(ca_certificate_pem: &str) -> reqwest::Result<reqwest::Clie
 fn resolve_state(
     directory: &ClusterDirectory,
     options: &LocalClusterOptions,
+    bucket_count: Option<usize>,
 ) -> Result<(ClusterState, PortRange), LocalClusterError> {
     let previous_state = directory.load_state()?;
     let previous_topology = previous_state.as_ref().map(|state| &state.topology);
@@ -265,9 +281,25 @@ fn resolve_state(
         );
     }
     let previous_port = previous_state.as_ref().map(|state| state.first_port);
-    let ports = PortRange::select(options.first_port, previous_port, topology.nodes.len())?;
+    let previous_bucket_count = previous_state.as_ref().map(ClusterState::count_buckets);
+    let bucket_count = bucket_count.or(previous_bucket_count).unwrap_or(1);
+    if ![1, 3].contains(&bucket_count) {
+        return Err(LocalClusterError::Configuration(format!(
+            "the number of buckets is {bucket_count}, expected 1 or 3"
+        )));
+    }
+    if let Some(previous_count) = previous_bucket_count.filter(|&count| count != bucket_count) {
+        return Err(LocalClusterError::Configuration(format!(
+            "the data directory was created with --buckets {previous_count}, which cannot change; use another directory"
+        )));
+    }
+    let bucket_set_id = match &previous_state {
+        Some(state) => state.bucket_set_id.clone(),
+        None => (bucket_count == 3).then(|| hex::encode(rand::random::<[u8; 8]>())),
+    };
+    let ports = PortRange::select(options.first_port, previous_port, topology.nodes.len(), bucket_count)?;
     let credentials = previous_state.map_or_else(Credentials::generate, |state| state.credentials);
-    Ok((ClusterState::new(credentials, ports.get_first_port(), topology), ports))
+    Ok((ClusterState::new(credentials, ports.get_first_port(), topology, bucket_set_id), ports))
 }
 
 fn spawn_process(
@@ -299,7 +331,10 @@ async fn start_fault_server(
     let router = build_fault_router(FaultTargets {
         token: cluster_file.token.clone(),
         http_client: http_client.clone(),
-        object_store_url: cluster_file.object_store.url.clone(),
+        object_store_urls: std::iter::once(&cluster_file.object_store)
+            .chain(&cluster_file.other_object_stores)
+            .map(|store| store.url.clone())
+            .collect(),
         nodes: cluster_file.nodes.iter().map(build_target).collect(),
     });
     let address = ports.get_fault_address();

@@ -7,7 +7,8 @@ use crate::LocalClusterError;
 use crate::directory::{ClusterDirectory, ClusterState, write_private_file};
 use crate::ports::PortRange;
 
-pub(crate) const OBJECT_STORE_NAME: &str = "object-store";
+/// The process name of each bucket's object store.
+pub const OBJECT_STORE_NAMES: [&str; 3] = ["object-store", "object-store-1", "object-store-2"];
 const BUCKET: &str = "pindb";
 const ACCESS_KEY_ID: &str = "pindb-dev";
 
@@ -24,15 +25,32 @@ pub(crate) fn write_config_files(
     overrides: &[String],
 ) -> Result<bool, LocalClusterError> {
     let ClusterState { credentials, topology, .. } = state;
-    let object_store_table = convert_to_toml(json!({
-        "data_directory": directory.get_data_directory(OBJECT_STORE_NAME).to_string_lossy(),
-        "listen": ports.get_object_store_address(),
-        "bucket": BUCKET,
-        "access_key_id": ACCESS_KEY_ID,
-        "secret_access_key": credentials.object_store_secret,
-        "fault_token": credentials.token,
-    }));
-    write_private_file(&directory.get_config_path(OBJECT_STORE_NAME), &object_store_table.to_string())?;
+    for (bucket_index, name) in OBJECT_STORE_NAMES.iter().enumerate().take(state.count_buckets()) {
+        let table = convert_to_toml(json!({
+            "data_directory": directory.get_data_directory(name).to_string_lossy(),
+            "listen": ports.get_object_store_address(bucket_index),
+            "bucket": BUCKET,
+            "access_key_id": ACCESS_KEY_ID,
+            "secret_access_key": credentials.object_store_secret,
+            "fault_token": credentials.token,
+        }));
+        write_private_file(&directory.get_config_path(name), &table.to_string())?;
+    }
+    let describe_bucket = |bucket_index| {
+        json!({
+            "endpoint": format!("http://{}", ports.get_object_store_address(bucket_index)),
+            "bucket": BUCKET,
+            "region": "us-east-1",
+            "access_key_id": ACCESS_KEY_ID,
+            "secret_access_key": credentials.object_store_secret,
+        })
+    };
+    let mut object_store = describe_bucket(0);
+    if let Some(set_id) = &state.bucket_set_id {
+        object_store["bucket_set_id"] = json!(set_id);
+        object_store["second"] = describe_bucket(1);
+        object_store["third"] = describe_bucket(2);
+    }
 
     let mut uses_tls = false;
     for (node_index, node) in topology.nodes.iter().enumerate() {
@@ -47,13 +65,7 @@ pub(crate) fn write_config_files(
                 "peer_listen": ports.get_peer_address(node_index),
             },
             "security": { "cluster_secret": credentials.cluster_secret, "admin_token": credentials.token },
-            "object_store": {
-                "endpoint": format!("http://{}", ports.get_object_store_address()),
-                "bucket": BUCKET,
-                "region": "us-east-1",
-                "access_key_id": ACCESS_KEY_ID,
-                "secret_access_key": credentials.object_store_secret,
-            },
+            "object_store": object_store,
             "cluster": {
                 "initial_hosts": topology.count_hosts(None),
                 "initial_site_hosts": topology.count_hosts(Some(&node.site)).max(1),
@@ -75,4 +87,20 @@ pub(crate) fn write_config_files(
 
 fn convert_to_toml(value: Value) -> toml::Table {
     toml::Table::try_from(value).expect("the value is an object without nulls")
+}
+
+/// Gives three new buckets their markers. It does nothing to a single bucket, or to buckets that hold data.
+pub(crate) async fn initialize_buckets(
+    directory: &ClusterDirectory,
+    state: &ClusterState,
+    overrides: &[String],
+) -> Result<(), LocalClusterError> {
+    if state.bucket_set_id.is_none() {
+        return Ok(());
+    }
+    let convert_error = |error: &dyn std::error::Error| LocalClusterError::Configuration(error.to_string());
+    let config = NodeConfig::load(Some(&directory.get_config_path(&format_node_id(0))), overrides);
+    let store = config.map_err(|error| convert_error(&error))?.object_store.connect_replicated_store();
+    let store = store.map_err(|error| convert_error(&error))?.expect("the file names three buckets");
+    store.initialize_buckets().await.map_err(|error| convert_error(&error))
 }

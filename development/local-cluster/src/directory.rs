@@ -39,11 +39,23 @@ pub(crate) struct ClusterState {
     pub credentials: Credentials,
     pub first_port: u16,
     pub topology: Topology,
+    /// Set if the cluster has three buckets.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub bucket_set_id: Option<String>,
 }
 
 impl ClusterState {
-    pub fn new(credentials: Credentials, first_port: u16, topology: Topology) -> Self {
-        Self { format_version: STATE_FORMAT_VERSION, credentials, first_port, topology }
+    pub fn new(
+        credentials: Credentials,
+        first_port: u16,
+        topology: Topology,
+        bucket_set_id: Option<String>,
+    ) -> Self {
+        Self { format_version: STATE_FORMAT_VERSION, credentials, first_port, topology, bucket_set_id }
+    }
+
+    pub fn count_buckets(&self) -> usize {
+        if self.bucket_set_id.is_some() { 3 } else { 1 }
     }
 }
 

@@ -24,7 +24,7 @@ const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct FaultTargets {
     pub token: String,
     pub http_client: reqwest::Client,
-    pub object_store_url: String,
+    pub object_store_urls: Vec<String>,
     pub nodes: BTreeMap<String, NodeTarget>,
 }
 
@@ -56,7 +56,8 @@ impl IntoResponse for FaultError {
 pub(crate) fn build_fault_router(targets: FaultTargets) -> Router {
     let targets = Arc::new(targets);
     Router::new()
-        .route("/object-store", put(forward_to_object_store).get(forward_to_object_store))
+        .route("/object-store", put(forward_to_all_object_stores).get(forward_to_all_object_stores))
+        .route("/object-store/{index}", put(forward_to_object_store).get(forward_to_object_store))
         .route("/nodes/{id}", put(set_node_faults))
         .layer(middleware::from_fn_with_state(targets.clone(), require_token))
         .with_state(targets)
@@ -78,11 +79,53 @@ async fn require_token(
     Ok(next.run(request).await)
 }
 
-async fn forward_to_object_store(
+/// A `PUT` goes to every object store. A `GET` returns the sums of their counters.
+async fn forward_to_all_object_stores(
     State(targets): State<Arc<FaultTargets>>,
     method: Method,
     body: Bytes,
 ) -> Result<Response, FaultError> {
+    let urls = targets.object_store_urls.iter();
+    let requests = urls.map(|url| send_to_object_store(&targets, url, method.clone(), body.clone()));
+    let mut responses =
+        futures::future::join_all(requests).await.into_iter().collect::<Result<Vec<_>, _>>()?;
+    if method != Method::GET || responses.iter().any(|(status, _)| !status.is_success()) {
+        responses.sort_by_key(|(status, _)| status.is_success());
+        return Ok(create_json_response(responses.swap_remove(0)));
+    }
+    let mut sums = BTreeMap::<String, u64>::new();
+    for (_, body) in responses {
+        let counters: BTreeMap<String, u64> = serde_json::from_slice(&body)
+            .map_err(|error| FaultError::new(StatusCode::INTERNAL_SERVER_ERROR, "internal", error))?;
+        counters.into_iter().for_each(|(name, count)| *sums.entry(name).or_default() += count);
+    }
+    Ok(Json(sums).into_response())
+}
+
+async fn forward_to_object_store(
+    State(targets): State<Arc<FaultTargets>>,
+    Path(index): Path<String>,
+    method: Method,
+    body: Bytes,
+) -> Result<Response, FaultError> {
+    let urls = &targets.object_store_urls;
+    let Some(url) = index.parse().ok().and_then(|index: usize| urls.get(index)) else {
+        let message = format!("there is no object store {index:?}; the indexes are 0 to {}", urls.len() - 1);
+        return Err(FaultError::new(StatusCode::NOT_FOUND, "not_found", message));
+    };
+    send_to_object_store(&targets, url, method, body).await.map(create_json_response)
+}
+
+fn create_json_response((status, body): (StatusCode, Bytes)) -> Response {
+    (status, [(header::CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+async fn send_to_object_store(
+    targets: &FaultTargets,
+    url: &str,
+    method: Method,
+    body: Bytes,
+) -> Result<(StatusCode, Bytes), FaultError> {
     let convert_error = |error: reqwest::Error| {
         FaultError::new(
             StatusCode::SERVICE_UNAVAILABLE,
@@ -90,13 +133,11 @@ async fn forward_to_object_store(
             format!("the object store does not answer: {error}"),
         )
     };
-    let request = targets.http_client.request(method, format!("{}/_faults", targets.object_store_url));
+    let request = targets.http_client.request(method, format!("{url}/_faults"));
     let request =
         request.bearer_auth(&targets.token).header(header::CONTENT_TYPE, "application/json").body(body);
     let response = request.timeout(Duration::from_secs(10)).send().await.map_err(convert_error)?;
-    let status = response.status();
-    let body = response.bytes().await.map_err(convert_error)?;
-    Ok((status, [(header::CONTENT_TYPE, "application/json")], body).into_response())
+    Ok((response.status(), response.bytes().await.map_err(convert_error)?))
 }
 
 async fn set_node_faults(

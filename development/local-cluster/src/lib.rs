@@ -12,6 +12,7 @@ mod topology;
 
 pub use application::{ApplicationSource, LocalApplication};
 pub use cluster::{LocalCluster, LocalClusterOptions};
+pub use configuration::OBJECT_STORE_NAMES;
 pub use error::LocalClusterError;
 pub use ports::DEFAULT_FIRST_PORT;
 pub use process::ChildProcess;

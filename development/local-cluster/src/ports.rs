@@ -12,7 +12,8 @@ pub const DEFAULT_FIRST_PORT: u16 = 7400;
 const RANDOM_FIRST_PORTS: Range<u16> = 10_000..30_000;
 const MAX_RANDOM_ATTEMPTS: usize = 200;
 
-/// The clients' ports of all nodes, then their peer ports, the object store's and the fault endpoint's.
+/// The clients' ports of all nodes, then their peer ports, the object store's, the fault endpoint's and those of further
+/// object stores.
 pub(crate) struct PortRange {
     first_port: u16,
     node_count: usize,
@@ -28,23 +29,24 @@ impl PortRange {
         requested_port: Option<u16>,
         previous_port: Option<u16>,
         node_count: usize,
+        bucket_count: usize,
     ) -> Result<Self, LocalClusterError> {
         let draw_port = || rand::random_range(RANDOM_FIRST_PORTS);
         let default_port = match requested_port {
             None => Some(DEFAULT_FIRST_PORT),
             Some(0) => None,
-            Some(first_port) => return Self::reserve(first_port, node_count),
+            Some(first_port) => return Self::reserve(first_port, node_count, bucket_count),
         };
         let random_ports = std::iter::repeat_with(draw_port).take(MAX_RANDOM_ATTEMPTS);
         let mut candidates = previous_port.into_iter().chain(default_port).chain(random_ports);
-        match candidates.find_map(|first_port| Self::reserve(first_port, node_count).ok()) {
+        match candidates.find_map(|first_port| Self::reserve(first_port, node_count, bucket_count).ok()) {
             Some(range) => Ok(range),
-            None => Self::reserve(draw_port(), node_count),
+            None => Self::reserve(draw_port(), node_count, bucket_count),
         }
     }
 
-    fn reserve(first_port: u16, node_count: usize) -> Result<Self, LocalClusterError> {
-        let count = 2 * node_count + 2;
+    fn reserve(first_port: u16, node_count: usize, bucket_count: usize) -> Result<Self, LocalClusterError> {
+        let count = 2 * node_count + 1 + bucket_count;
         let reserve_port = |offset: usize| {
             let port = u16::try_from(usize::from(first_port) + offset)
                 .map_err(|_| "the last port is 65535".to_owned())?;
@@ -71,8 +73,8 @@ impl PortRange {
         self.get_address(self.node_count + node_index)
     }
 
-    pub fn get_object_store_address(&self) -> SocketAddr {
-        self.get_address(2 * self.node_count)
+    pub fn get_object_store_address(&self, bucket_index: usize) -> SocketAddr {
+        self.get_address(2 * self.node_count + if bucket_index == 0 { 0 } else { 1 + bucket_index })
     }
 
     pub fn get_fault_address(&self) -> SocketAddr {
@@ -90,17 +92,17 @@ mod tests {
 
     #[test]
     fn reserved_ports_are_not_selected_again_but_can_be_listened_on() {
-        let first = PortRange::select(Some(0), None, 9).unwrap();
-        let second = PortRange::select(Some(0), Some(first.get_first_port()), 9).unwrap();
+        let first = PortRange::select(Some(0), None, 9, 1).unwrap();
+        let second = PortRange::select(Some(0), Some(first.get_first_port()), 9, 1).unwrap();
         assert!(first.get_first_port().abs_diff(second.get_first_port()) >= 20);
         TcpListener::bind(first.get_fault_address()).unwrap();
     }
 
     #[test]
     fn requested_port_that_is_unavailable_is_an_error() {
-        let first = PortRange::select(Some(0), None, 4).unwrap();
-        let message = PortRange::select(Some(first.get_first_port()), None, 4).err().unwrap().to_string();
+        let first = PortRange::select(Some(0), None, 4, 1).unwrap();
+        let message = PortRange::select(Some(first.get_first_port()), None, 4, 1).err().unwrap().to_string();
         assert!(message.contains(&format!("port {} cannot be bound", first.get_first_port())), "{message}");
-        assert!(PortRange::select(Some(65_535), None, 4).is_err());
+        assert!(PortRange::select(Some(65_535), None, 4, 1).is_err());
     }
 }

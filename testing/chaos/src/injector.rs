@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use pindb_bench::FaultEndpoint;
 use pindb_client::{Client, Location, Method, NodeProcess};
 use pindb_history_checker::Event;
-use pindb_local_cluster::{ChildProcess, LocalCluster};
+use pindb_local_cluster::{ChildProcess, LocalCluster, OBJECT_STORE_NAMES};
 use rand::prelude::*;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -78,7 +78,8 @@ impl Injector {
     }
 
     pub fn list_process_names(&self) -> Vec<&str> {
-        [vec![OBJECT_STORE], self.list_nodes_except(&[])].concat()
+        let bucket_count = 1 + self.cluster.borrow().get_cluster_file().other_object_stores.len();
+        [&OBJECT_STORE_NAMES[..bucket_count], &self.list_nodes_except(&[])].concat()
     }
 
     pub async fn fetch_location(&self, ledger_name: &str) -> anyhow::Result<Location> {
@@ -140,6 +141,15 @@ impl Injector {
     pub async fn set_faults(&self, name: &str, faults: Value) -> anyhow::Result<()> {
         tracing::debug!(name, %faults, "setting faults");
         let path = if name == OBJECT_STORE { format!("/{name}") } else { format!("/nodes/{name}") };
+        self.put_faults(path, faults).await
+    }
+
+    pub async fn set_bucket_faults(&self, bucket_index: usize, faults: Value) -> anyhow::Result<()> {
+        tracing::debug!(bucket_index, %faults, "setting faults");
+        self.put_faults(format!("/{OBJECT_STORE}/{bucket_index}"), faults).await
+    }
+
+    async fn put_faults(&self, path: String, faults: Value) -> anyhow::Result<()> {
         self.fault_paths.borrow_mut().insert(path.clone());
         self.fault_endpoint.set_faults(&path, &faults).await
     }

@@ -75,7 +75,12 @@ pub async fn run_scenario(options: &RunOptions, history_path: &Path) -> anyhow::
     };
     let recorder = Recorder::create(history_path, &generate_run_id(), 0)?;
     let application = LocalApplication { bundle: create_bundle(0), secrets: [].into() };
-    let cluster = LocalCluster::start(cluster_options, Some(&application)).await?;
+    let cluster = LocalCluster::start_with_buckets(
+        cluster_options,
+        Some(&application),
+        Some(options.scenario.bucket_count),
+    )
+    .await?;
     let cluster_file = cluster.get_cluster_file();
     let client = Client::new(cluster_file.create_client_config())?;
     let workload = Workload::prepare(&client, options.workload, recorder).await?;

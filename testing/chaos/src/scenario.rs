@@ -23,6 +23,7 @@ pub struct Scenario {
     /// The seed selects any number of these.
     pub(crate) optional_settings: &'static [&'static [&'static str]],
     pub(crate) requirements: &'static [Requirement],
+    pub(crate) bucket_count: usize,
     pub workload: WorkloadConfig,
 }
 
@@ -70,6 +71,7 @@ const fn define_scenario(
         settings: &[],
         optional_settings: &[FREQUENT_SEGMENTS],
         requirements: &[],
+        bucket_count: 1,
         workload: WorkloadConfig::DEFAULT,
     }
 }
@@ -83,14 +85,19 @@ impl Scenario {
         Self { settings, ..self }
     }
 
+    const fn with_three_buckets(self) -> Self {
+        Self { bucket_count: 3, ..self }
+    }
+
     const fn with_data(self, preload_mb: u32, hot_append_kb: u32) -> Self {
         Self { workload: WorkloadConfig { preload_mb, hot_append_kb, ..self.workload }, ..self }
     }
 
-    /// A scenario without rounds of its own has those of all the others.
+    /// A scenario without rounds of its own has those of all the others with its number of buckets.
     pub(crate) fn list_rounds(&self) -> Vec<&'static [Fault]> {
         let scenarios = if self.rounds.is_empty() { SCENARIOS } else { std::slice::from_ref(self) };
-        let mut rounds: Vec<_> = scenarios.iter().flat_map(|scenario| scenario.rounds).copied().collect();
+        let scenarios = scenarios.iter().filter(|scenario| scenario.bucket_count == self.bucket_count);
+        let mut rounds: Vec<_> = scenarios.flat_map(|scenario| scenario.rounds).copied().collect();
         rounds.sort_unstable();
         rounds.dedup();
         rounds
@@ -106,7 +113,7 @@ pub const SCENARIOS: &[Scenario] = &[
             SMALL_BACKLOG,
             FREQUENT_REBALANCING,
         ],
-        ..define_scenario("random", "The faults and settings of all other scenarios", &[])
+        ..define_scenario("random", "The faults and settings of all other scenarios with one bucket", &[])
     },
     define_scenario(
         "owner-and-relays",
@@ -172,6 +179,24 @@ pub const SCENARIOS: &[Scenario] = &[
         "The object store fails, loses responses or dies during failovers",
         &[&[DegradeObjectStore, KillOwner], &[FailObjectStore, PauseOwner], &[KillObjectStore, KillOwner]],
     ),
+    define_scenario(
+        "bucket-outage",
+        "One of three buckets dies, hangs, fails or is slow, and an owner is replaced meanwhile",
+        &[
+            &[KillOwnerWithoutBucket],
+            &[KillOwnerWithoutBucket, DelayRelays],
+            &[DegradeObjectStore, KillOwner],
+        ],
+    )
+    .with_three_buckets()
+    .with_settings(&[FREQUENT_MAINTENANCE]),
+    define_scenario(
+        "bucket-loss",
+        "One of three buckets loses all its objects during failovers",
+        &[&[EraseBucket, KillOwner], &[EraseBucket, PauseOwner], &[EraseBucket, MoveLedger]],
+    )
+    .with_three_buckets()
+    .with_settings(&[FREQUENT_MAINTENANCE]),
     define_scenario(
         "backpressure",
         "The object store fails until the backlog is full",

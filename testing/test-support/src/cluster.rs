@@ -40,6 +40,8 @@ pub struct TestCluster {
 impl TestCluster {
     /// The process name of the object store, for the methods that also take a node id.
     pub const OBJECT_STORE: &str = "object-store";
+    /// The process names of three buckets.
+    pub const OBJECT_STORES: [&str; 3] = [Self::OBJECT_STORE, "object-store-1", "object-store-2"];
 
     /// Runs `pindb dev` with `arguments`. Without an application directory among them, it serves the example.
     pub async fn start(arguments: &[&str]) -> Self {
@@ -74,6 +76,9 @@ impl TestCluster {
         })
         .await;
         processes.track_process(Self::OBJECT_STORE, file.object_store.pid);
+        for (name, store) in Self::OBJECT_STORES[1..].iter().zip(&file.other_object_stores) {
+            processes.track_process(name, store.pid);
+        }
         file.nodes.iter().for_each(|node| processes.track_process(&node.id, node.pid));
         let mut config = file.create_client_config();
         config.timeout = TEST_TIMEOUT;
@@ -143,10 +148,10 @@ impl TestCluster {
     /// Starts a stopped process again with its command from `cluster.json`, and returns at once.
     pub fn start_process(&self, name: &str) {
         assert!(self.has_exited(name), "{name} is still running");
-        let words = if name == Self::OBJECT_STORE {
-            &self.file.object_store.command
-        } else {
-            &self.get_node(name).command
+        let words = match Self::OBJECT_STORES.iter().position(|store_name| *store_name == name) {
+            Some(0) => &self.file.object_store.command,
+            Some(index) => &self.file.other_object_stores[index - 1].command,
+            None => &self.get_node(name).command,
         };
         self.processes.spawn_process(name, Command::new(&words[0]).args(&words[1..]));
     }
@@ -170,6 +175,10 @@ impl TestCluster {
 
     pub async fn set_object_store_faults(&self, faults: Value) {
         self.put_faults("/object-store", faults).await;
+    }
+
+    pub async fn set_bucket_faults(&self, bucket_index: usize, faults: Value) {
+        self.put_faults(&format!("/object-store/{bucket_index}"), faults).await;
     }
 
     /// The sum of a metric over all its label values, or 0 if the node does not report it.

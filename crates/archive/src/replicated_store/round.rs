@@ -11,7 +11,7 @@ use object_store::path::Path;
 use object_store::{Error, PutMode, Result};
 use parking_lot::Mutex;
 use pindb_protocol::Mutation;
-use tokio::sync::{mpsc, watch};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, timeout_at};
 
 use super::bucket::{Bucket, BucketSet, View};
@@ -61,8 +61,6 @@ struct BucketTask {
     ballot: u64,
     nonce: u64,
     events: mpsc::UnboundedSender<Event>,
-    /// Set once two buckets have promised.
-    proposal: watch::Receiver<Option<Option<Bytes>>>,
 }
 
 impl BucketTask {
@@ -72,7 +70,8 @@ impl BucketTask {
             .record_view(&self.bucket, self.bucket.write_cell(&self.path, cell, precondition).await?))
     }
 
-    async fn run(&mut self, mut view: View) -> Result<Event> {
+    /// `proposal` arrives once two buckets have promised.
+    async fn run(&self, mut view: View, proposal: oneshot::Receiver<Option<Bytes>>) -> Result<Event> {
         let (ballot, nonce) = (self.ballot, self.nonce);
         // A put fails if `view` is out of date, and then returns the current one.
         for _ in 0..3 {
@@ -86,7 +85,7 @@ impl BucketTask {
         }
         self.bucket.confirm_cell(&view.cell).await?;
         let _ = self.events.send(Event::Promised(view.cell));
-        let Ok(Some(value)) = self.proposal.wait_for(Option::is_some).await.map(|value| value.clone()) else {
+        let Ok(value) = proposal.await else {
             return Ok(Event::Preempted);
         };
         let precondition = if Mutation::Q2AcceptUnconditionally.is_active() {
@@ -110,16 +109,18 @@ pub(super) async fn run_round(
 ) -> Result<RoundOutcome> {
     let known_views = views.0.lock().clone();
     let ballot = known_views.iter().flatten().map(|view| view.cell.promised).max().unwrap_or(0) + 1;
-    let ((sender, mut events), proposal) = (mpsc::unbounded_channel(), watch::Sender::new(None));
+    // A watch channel would wake the tasks in a random order, which the simulation could not replay.
+    let ((sender, mut events), mut proposal_senders) = (mpsc::unbounded_channel(), Vec::new());
     for (bucket, view) in buckets.iter().zip(known_views) {
-        let mut task = BucketTask {
+        let (proposal_sender, proposal) = oneshot::channel();
+        proposal_senders.push(proposal_sender);
+        let task = BucketTask {
             bucket: bucket.clone(),
             path: path.clone(),
             views: views.clone(),
             ballot,
             nonce,
             events: sender.clone(),
-            proposal: proposal.subscribe(),
         };
         tokio::spawn(async move {
             let view = match view {
@@ -127,7 +128,7 @@ pub(super) async fn run_round(
                 None if ballot == 1 => Ok(View::default()),
                 None => task.bucket.read_cell(&task.path).await,
             };
-            let event = async { task.run(view?).await }.await;
+            let event = async { task.run(view?, proposal).await }.await;
             let _ = task.events.send(event.unwrap_or_else(Event::Failed));
         });
     }
@@ -144,7 +145,8 @@ pub(super) async fn run_round(
                 if promises.len() == 2 {
                     adopted =
                         promises.iter().max_by_key(|cell| cell.accepted).and_then(|cell| cell.value.clone());
-                    proposal.send_replace(Some(derive_value(adopted.as_ref())));
+                    let value = derive_value(adopted.as_ref());
+                    proposal_senders.drain(..).for_each(|sender| drop(sender.send(value.clone())));
                 }
             }
             Event::Accepted if accept_count == 1 => return Ok(RoundOutcome::Completed { adopted }),

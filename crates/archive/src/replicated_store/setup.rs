@@ -6,7 +6,7 @@ use std::time::Duration;
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, future};
 use object_store::PutMode;
-use pindb_executor::{Environment, TaskScope};
+use pindb_executor::{SystemEnvironment, TaskScope};
 
 use super::ReplicatedStore;
 use super::bucket::{Bucket, MARKER_PATH};
@@ -41,7 +41,7 @@ fn name_bucket(bucket: &Bucket, error: ArchiveError) -> ArchiveError {
 impl ReplicatedStore {
     /// Checks each bucket's capabilities and writes the markers. It needs all three buckets, and can be repeated. Once
     /// any bucket holds data it writes nothing, so an emptied bucket never gets its marker back.
-    pub async fn initialize_buckets(&self, environment: Arc<dyn Environment>) -> Result<()> {
+    pub async fn initialize_buckets(&self) -> Result<()> {
         for bucket in self.buckets.iter() {
             if has_data(bucket).await.map_err(|error| name_bucket(bucket, error))? {
                 return self.check_quorum().await.map_err(|error| match error {
@@ -53,6 +53,7 @@ impl ReplicatedStore {
                 });
             }
         }
+        let environment = Arc::new(SystemEnvironment::default());
         for bucket in self.buckets.iter() {
             let archive = Archive::new(
                 bucket.get_root().clone(),

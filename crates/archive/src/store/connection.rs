@@ -8,12 +8,13 @@ use object_store::aws::AmazonS3Builder;
 use object_store::client::{DnsFuture, DnsResolver, ReqwestConnector};
 use object_store::prefix::PrefixStore;
 use object_store::{ClientOptions, ObjectStore, RetryConfig};
-use pindb_executor::CLUSTER_RESOLVER;
+use pindb_executor::{CLUSTER_RESOLVER, SystemEnvironment};
 use rand::seq::SliceRandom;
 use serde::{Deserialize, Serialize};
 
 use super::credentials::{CredentialSource, RetainingProvider};
 use super::listing_check::ListingCheckConnector;
+use crate::ReplicatedStore;
 use crate::error::{ArchiveError, Result};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -37,6 +38,15 @@ pub struct ObjectStoreConfig {
     /// The token of temporary keys that a command has taken from its environment. It is never stored.
     #[serde(skip)]
     pub session_token: Option<String>,
+    /// The random id of a set of [three buckets](three-buckets.md), which `pindb cluster init` generates.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub bucket_set_id: Option<String>,
+    /// A section with the keys `endpoint` to `secret_access_key`, for the second of three buckets.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub second: Option<Box<Self>>,
+    /// The same for the third bucket.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub third: Option<Box<Self>>,
 }
 
 impl Default for ObjectStoreConfig {
@@ -50,6 +60,9 @@ impl Default for ObjectStoreConfig {
             access_key_id: String::new(),
             secret_access_key: String::new(),
             session_token: None,
+            bucket_set_id: None,
+            second: None,
+            third: None,
         }
     }
 }
@@ -63,9 +76,13 @@ impl fmt::Debug for ObjectStoreConfig {
             .field("prefix", &self.prefix)
             .field("region", &self.region)
             .field("credentials", &self.credentials)
+            .field("second", &self.second)
+            .field("third", &self.third)
             .finish_non_exhaustive()
     }
 }
+
+type Client = Arc<dyn ObjectStore>;
 
 /// Shuffles the addresses, which spreads connections over the object store's servers.
 #[derive(Debug)]
@@ -94,7 +111,64 @@ impl ObjectStoreConfig {
         format!("{}/{}", self.bucket.trim_matches('/'), self.prefix.trim_matches('/'))
     }
 
-    /// The configured client, for a caller that adjusts it before `connect_with`.
+    /// This section's own bucket, followed by the other two if there are three.
+    pub fn iter_buckets(&self) -> impl Iterator<Item = &Self> {
+        [Some(self), self.second.as_deref(), self.third.as_deref()].into_iter().flatten()
+    }
+
+    /// Returns the set's id and a client from `connect_bucket` for each of its buckets, or `None` for a single bucket.
+    pub fn connect_buckets(
+        &self,
+        connect_bucket: impl Fn(&Self) -> Result<Client>,
+    ) -> Result<Option<(&str, [Client; 3])>> {
+        let reject = |problem: &str| Err(ArchiveError::Invalid(problem.into()));
+        let (set_id, second, third) = match (&self.bucket_set_id, &self.second, &self.third) {
+            (None, None, None) => return Ok(None),
+            (Some(set_id), Some(second), Some(third)) => (set_id, second, third),
+            _ => {
+                return reject(
+                    "set all of object_store.bucket_set_id, object_store.second and object_store.third, or none of them",
+                );
+            }
+        };
+        if [second, third]
+            .iter()
+            .any(|other| other.bucket_set_id.is_some() || other.iter_buckets().count() > 1)
+        {
+            return reject(
+                "object_store.second and object_store.third cannot have bucket_set_id, second or third",
+            );
+        }
+        let urls = [self, second, third].map(Self::format_url);
+        if (0..3).any(|index| urls.iter().filter(|url| url.starts_with(&urls[index])).count() > 1) {
+            return reject(&format!("the three buckets must not overlap, but they are {}", urls.join(", ")));
+        }
+        let connect_other = |name: &str, config| {
+            connect_bucket(config).map_err(|error| {
+                ArchiveError::Invalid(
+                    error.to_string().replace("object_store.", &format!("object_store.{name}.")),
+                )
+            })
+        };
+        Ok(Some((
+            set_id,
+            [connect_bucket(self)?, connect_other("second", second)?, connect_other("third", third)?],
+        )))
+    }
+
+    fn connect_bucket(&self) -> Result<Client> {
+        self.connect_with(self.create_builder()?)
+    }
+
+    /// Returns `None` for a single bucket.
+    pub fn connect_replicated_store(&self) -> Result<Option<ReplicatedStore>> {
+        let buckets = self.connect_buckets(Self::connect_bucket)?;
+        Ok(buckets.map(|(set_id, clients)| {
+            ReplicatedStore::new(clients, set_id, Arc::new(SystemEnvironment::default()))
+        }))
+    }
+
+    /// The configured client of this section's own bucket, for a caller that adjusts it before `connect_with`.
     pub fn create_builder(&self) -> Result<AmazonS3Builder> {
         let is_static = self.credentials == CredentialSource::Static;
         for (key, value, is_required) in [
@@ -167,5 +241,8 @@ impl ObjectStoreConfig {
 
 /// Creates a client. It sends no request.
 pub fn connect_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>> {
-    config.connect_with(config.create_builder()?)
+    match config.connect_replicated_store()? {
+        Some(store) => Ok(Arc::new(store)),
+        None => config.connect_bucket(),
+    }
 }

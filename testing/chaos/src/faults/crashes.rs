@@ -24,7 +24,7 @@ impl<'a> Injection<'a> {
     }
 
     /// Returns the target's next owner once it has acknowledged a write.
-    async fn wait_for_successor(&self) -> Result<String> {
+    pub(super) async fn wait_for_successor(&self) -> Result<String> {
         let successor = wait_until_ok(async || {
             let location = self.injector.fetch_location(&self.target.ledger_name).await?;
             ensure!(

@@ -2,6 +2,7 @@
 //!
 //! No fault destroys more than an owner and two other disks, which is the most that P1 covers.
 
+mod buckets;
 mod crashes;
 mod degradations;
 mod disks;
@@ -49,6 +50,8 @@ pub(crate) enum Fault {
     DrainOwner,
     MoveLedger,
     DeployMigration,
+    KillOwnerWithoutBucket,
+    EraseBucket,
 }
 
 /// A ledger and the nodes that serve it.
@@ -125,6 +128,8 @@ impl Injection<'_> {
             Fault::SkewClocks => self.skew_clocks().await,
             Fault::DegradeObjectStore => self.degrade_object_store().await,
             Fault::FailObjectStore => self.fail_object_store().await,
+            Fault::KillOwnerWithoutBucket => self.kill_owner_without_bucket().await,
+            Fault::EraseBucket => self.erase_bucket().await,
             Fault::TerminateOwner => self.terminate_owner().await,
             Fault::DrainOwner => self.drain_owner().await,
             Fault::MoveLedger => self.move_ledger().await,
