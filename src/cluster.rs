@@ -2,6 +2,7 @@
 
 mod copies;
 mod files;
+mod other_buckets;
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use pindb_archive::{Archive, ArchiveConfig, CredentialSource, ObjectStoreConfig, connect_object_store};
-use pindb_executor::{Environment, SystemEnvironment, TaskScope};
+use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::{NodeConfig, Secret, initialize_bucket};
 
 use self::files::ClusterFiles;
@@ -57,10 +58,8 @@ pub struct InitArguments {
     /// The source of the bucket's credentials, for this command and for the nodes
     #[arg(long, default_value = "static", value_name = "SOURCE", value_parser = ["static", "instance", "container", "web-identity"])]
     credentials: String,
-    /// A TOML file with the tables `second` and `third`, for a cluster on three buckets. Each has the keys of a node's
-    /// `object_store` section
-    #[arg(long, value_name = "FILE")]
-    other_buckets: Option<PathBuf>,
+    #[command(flatten)]
+    other_buckets: other_buckets::OtherBucketsArguments,
     /// The expected number of hosts, which sets the first number of partitions
     #[arg(long, default_value_t = 9, value_parser = clap::value_parser!(u32).range(1..=100_000))]
     hosts: u32,
@@ -94,19 +93,6 @@ fn read_session_token() -> Option<String> {
     std::env::var("AWS_SESSION_TOKEN").ok().filter(|token| !token.is_empty())
 }
 
-#[derive(serde::Deserialize)]
-#[serde(deny_unknown_fields)]
-struct OtherBuckets {
-    second: Box<ObjectStoreConfig>,
-    third: Box<ObjectStoreConfig>,
-}
-
-fn read_other_buckets(path: &std::path::Path) -> anyhow::Result<OtherBuckets> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    // The parser's full message quotes the line, which may hold a secret.
-    toml::from_str(&text).map_err(|error| anyhow::anyhow!("{}: {}", path.display(), error.message()))
-}
-
 async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
     let credentials = toml::Value::from(arguments.credentials).try_into()?;
     let read_variable = |name| match credentials {
@@ -135,19 +121,11 @@ async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
     let files = ClusterFiles::new(arguments.output_directory);
     let _lock = files.lock_directory()?;
 
-    let pending_config = files.read_pending_config(&store_config.format_url());
-    if let Some(path) = &arguments.other_buckets {
-        let OtherBuckets { second, third } = read_other_buckets(path)?;
-        let pending_id = pending_config.as_ref().and_then(|config| config.object_store.bucket_set_id.clone());
-        store_config.bucket_set_id = Some(
-            pending_id.unwrap_or_else(|| format!("{:016x}", SystemEnvironment::default().generate_random())),
-        );
-        (store_config.second, store_config.third) = (Some(second), Some(third));
-    }
-    let (archive, replicated_store) =
-        (open_archive(&store_config)?, store_config.connect_replicated_store()?);
+    arguments.other_buckets.extend_config(&mut store_config).await?;
+    store_config.initialize_buckets().await?;
+    let archive = open_archive(&store_config)?;
     let cluster_secret =
-        pending_config.map_or_else(Secret::generate, |config| config.security.cluster_secret);
+        files.read_pending_secret(&store_config.format_url()).unwrap_or_else(Secret::generate);
     let mut config = toml::toml! {
         [node]
         listen = "0.0.0.0:7400"
@@ -163,14 +141,8 @@ async fn initialize_cluster(arguments: InitArguments) -> anyhow::Result<()> {
     config.insert("object_store".into(), toml::Value::try_from(store_config)?);
     // The secret is saved before the bucket depends on it, so that the command can be run again after an interruption.
     files.write_pending_config(&config)?;
-    let create_cluster = async {
-        match replicated_store {
-            Some(store) => store.initialize_buckets().await?,
-            None => archive.check_object_store().await?,
-        }
-        initialize_bucket(&archive, &cluster_secret).await
-    };
-    let admin_token = tokio::time::timeout(OBJECT_STORE_TIMEOUT, create_cluster).await;
+    let admin_token =
+        tokio::time::timeout(OBJECT_STORE_TIMEOUT, initialize_bucket(&archive, &cluster_secret)).await;
     let admin_token = admin_token.context("the object store did not answer")??;
     files.write_credentials(&cluster_secret, &admin_token)?;
     files.commit_pending_config()?;

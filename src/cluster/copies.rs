@@ -35,6 +35,8 @@ struct CopyArguments {
     /// The URL of the copy's S3-compatible service [default: the original's]
     #[arg(long, value_name = "URL")]
     endpoint: Option<String>,
+    #[command(flatten)]
+    other_buckets: super::other_buckets::OtherBucketsArguments,
     /// Accept damage that affects no entity's latest commit. Restores of earlier commits and the change feed can then fail
     #[arg(long)]
     accept_damaged_history: bool,
@@ -75,10 +77,10 @@ pub struct ForkArguments {
 
 impl CopyArguments {
     /// Returns the original's configuration, and the location and credentials of the copy.
-    fn load_configs(&self) -> anyhow::Result<(NodeConfig, ObjectStoreConfig)> {
+    async fn load_configs(&self) -> anyhow::Result<(NodeConfig, ObjectStoreConfig)> {
         let config = NodeConfig::load_unvalidated(Some(&self.config), &[])?;
         let original = config.object_store.clone();
-        let copy = ObjectStoreConfig {
+        let mut copy = ObjectStoreConfig {
             endpoint: self.endpoint.clone().unwrap_or(original.endpoint),
             bucket: self.bucket.clone(),
             prefix: self.prefix.clone(),
@@ -88,9 +90,9 @@ impl CopyArguments {
             access_key_id: std::env::var("AWS_ACCESS_KEY_ID").unwrap_or(original.access_key_id),
             secret_access_key: std::env::var("AWS_SECRET_ACCESS_KEY").unwrap_or(original.secret_access_key),
             session_token: std::env::var_os("AWS_ACCESS_KEY_ID").and_then(|_| super::read_session_token()),
-            // A copy is always a single bucket.
             ..ObjectStoreConfig::default()
         };
+        self.other_buckets.extend_config(&mut copy).await?;
         Ok((config, copy))
     }
 }
@@ -109,14 +111,17 @@ impl CopyProgress for Spinner {
 }
 
 pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
-    let (config, copy_store) = arguments.copy.load_configs()?;
+    let (config, copy_store) = arguments.copy.load_configs().await?;
     let copy_url = copy_store.format_url();
     for source_url in config.object_store.iter_buckets().map(ObjectStoreConfig::format_url) {
-        ensure!(
-            !copy_url.starts_with(&source_url),
-            "the destination {copy_url} is within the source {source_url}"
-        );
+        for copy_url in copy_store.iter_buckets().map(ObjectStoreConfig::format_url) {
+            ensure!(
+                !copy_url.starts_with(&source_url),
+                "the destination {copy_url} is within the source {source_url}"
+            );
+        }
     }
+    copy_store.initialize_buckets().await?;
     let (source, copy) = (open_archive(&config.object_store)?, open_archive(&copy_store)?);
     arguments.source.configure_archive(&source);
     wait_for_acknowledged_writes(&source, &config, &arguments.wait).await?;
@@ -138,7 +143,7 @@ pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
 }
 
 pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
-    let (original_config, copy_store) = arguments.copy.load_configs()?;
+    let (original_config, copy_store) = arguments.copy.load_configs().await?;
     let (files, copy_url) = (ClusterFiles::new(arguments.output_directory), copy_store.format_url());
     let stored_secret = read_fork_secret(&files.config_path, &original_config, &copy_url);
     let new_secret = stored_secret.clone().unwrap_or_else(Secret::generate);

@@ -48,10 +48,10 @@ impl ClusterFiles {
         Ok(directory)
     }
 
-    /// The configuration of an unfinished initialization of `bucket_url`.
-    pub fn read_pending_config(&self, bucket_url: &str) -> Option<NodeConfig> {
+    /// The secret of an unfinished initialization of `bucket_url`.
+    pub fn read_pending_secret(&self, bucket_url: &str) -> Option<Secret> {
         let config: NodeConfig = toml::from_str(&std::fs::read_to_string(&self.pending_path).ok()?).ok()?;
-        (config.object_store.format_url() == bucket_url).then_some(config)
+        (config.object_store.format_url() == bucket_url).then_some(config.security.cluster_secret)
     }
 
     pub fn write_pending_config(&self, config: &toml::Table) -> anyhow::Result<()> {

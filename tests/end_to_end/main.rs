@@ -28,6 +28,7 @@ mod site_loss;
 mod sql_scripts;
 mod standbys;
 mod starting_nodes;
+mod three_buckets;
 mod tokens;
 mod tools;
 mod web_sockets;

@@ -114,6 +114,7 @@ pub(crate) async fn read_identity(archive: &Archive) -> Result<Option<BucketIden
 pub async fn check_bucket_version(archive: &Archive) -> anyhow::Result<()> {
     match read_identity(archive).await {
         Ok(Some(identity)) => identity.check_format_version(),
+        Err(error @ ArchiveError::Invalid(_)) => Err(error.into()),
         // The entities can be read without the identity.
         Ok(None) | Err(_) => Ok(()),
     }
@@ -134,6 +135,7 @@ pub(crate) async fn update_identity(
 /// Creates a cluster's state in an unused bucket, and returns a revocable token with the `admin` scope. It
 /// completes an earlier call with the same `cluster_secret`, unless a node has started since.
 pub async fn initialize_bucket(archive: &Archive, cluster_secret: &Secret) -> anyhow::Result<String> {
+    archive.check_object_store().await?;
     let identity = BucketIdentity::generate(cluster_secret);
     let stored = create_identity(archive, identity.clone()).await?;
     if stored != identity {

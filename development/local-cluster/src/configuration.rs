@@ -100,7 +100,6 @@ pub(crate) async fn initialize_buckets(
     }
     let convert_error = |error: &dyn std::error::Error| LocalClusterError::Configuration(error.to_string());
     let config = NodeConfig::load(Some(&directory.get_config_path(&format_node_id(0))), overrides);
-    let store = config.map_err(|error| convert_error(&error))?.object_store.connect_replicated_store();
-    let store = store.map_err(|error| convert_error(&error))?.expect("the file names three buckets");
-    store.initialize_buckets().await.map_err(|error| convert_error(&error))
+    let config = config.map_err(|error| convert_error(&error))?;
+    config.object_store.initialize_buckets().await.map_err(|error| convert_error(&error))
 }

@@ -23,7 +23,7 @@ use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::host::{EntityRegistry, SimulatedHost, Takeover};
 use crate::restore_model::Copies;
-use crate::store::{Bucket, NodeStore};
+use crate::store::{Bucket, NodeStore, connect_bucket_set, create_bucket_set};
 use crate::topology::{NodeUsage, Topology, format_node_id, format_site, parse_node_id};
 
 const DISK_BYTES: u64 = 1 << 30;
@@ -42,6 +42,7 @@ pub struct FleetConfig {
     pub saturation_percent: u8,
     /// Whether nodes store manifest replicas and version records, as they do from protocol version 3.
     pub stores_replicas: bool,
+    pub has_three_buckets: bool,
     pub seed: u64,
 }
 
@@ -66,6 +67,8 @@ pub struct Fleet {
     network: Arc<MemoryNetwork>,
     topology: Arc<Mutex<Topology>>,
     bucket: Arc<Bucket>,
+    /// With three buckets, `bucket` and two more. The settings of latency, limits and failing puts apply only to the first.
+    bucket_set: Option<[Arc<Bucket>; 3]>,
     registry: Arc<Mutex<EntityRegistry>>,
     nodes: Vec<Node>,
     is_writing: Arc<AtomicBool>,
@@ -111,6 +114,7 @@ impl Fleet {
         }
         let (bucket, registry) = (Arc::new(Bucket::new(environment.clone())), Arc::new(Mutex::new(registry)));
         Self {
+            bucket_set: config.has_three_buckets.then(|| create_bucket_set(bucket.clone())),
             config,
             environment,
             network,
@@ -166,10 +170,8 @@ impl Fleet {
         let instance =
             NodeInstance { node_id: format_node_id(index), boot_id: BootId(environment.generate_random()) };
         let node = &self.nodes[index];
-        let store =
-            NodeStore { bucket: self.bucket.clone(), request_count: node.store_request_count.clone() };
-        let archive =
-            Archive::new(Arc::new(store), ArchiveConfig::default(), environment.clone(), tasks.clone());
+        let store = self.connect_store(node.store_request_count.clone());
+        let archive = Archive::new(store, ArchiveConfig::default(), environment.clone(), tasks.clone());
         if self.config.stores_replicas {
             archive.enable_version_records();
         }
@@ -224,9 +226,21 @@ impl Fleet {
         Process { cluster, host, tasks }
     }
 
+    fn connect_store(&self, request_count: Arc<AtomicU64>) -> Arc<dyn object_store::ObjectStore> {
+        match &self.bucket_set {
+            Some(buckets) => Arc::new(connect_bucket_set(buckets, &request_count)),
+            None => Arc::new(NodeStore { bucket: self.bucket.clone(), request_count }),
+        }
+    }
+
+    /// The first bucket answers no further request.
+    pub fn hang_bucket(&self) {
+        self.bucket.is_hanging.store(true, Ordering::Relaxed);
+    }
+
     /// Connects to the bucket as a command does, which repairs nothing.
     pub fn open_archive(&self) -> Archive {
-        let store = Arc::new(NodeStore { bucket: self.bucket.clone(), request_count: Arc::default() });
+        let store = self.connect_store(Arc::default());
         Archive::new(store, ArchiveConfig::default(), self.environment.clone(), TaskScope::new())
     }
 

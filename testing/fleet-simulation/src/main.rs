@@ -27,6 +27,12 @@ struct Arguments {
     /// Go from the cold start straight to the restart of all nodes
     #[arg(long)]
     no_faults: bool,
+    /// Store the archive on three buckets
+    #[arg(long)]
+    three_buckets: bool,
+    /// The first of the three buckets never answers
+    #[arg(long, requires = "three_buckets")]
+    hang_bucket: bool,
     #[command(flatten)]
     restore_model: RestoreModel,
 }
@@ -178,6 +184,7 @@ async fn run_experiment(arguments: Arguments) {
     let Arguments { hosts: host_count, sites: site_count, seed, no_faults, .. } = arguments;
     let config = FleetConfig {
         stores_replicas: true,
+        has_three_buckets: arguments.three_buckets,
         host_count,
         site_count,
         entities_per_host: 64,
@@ -187,6 +194,9 @@ async fn run_experiment(arguments: Arguments) {
         seed,
     };
     let mut fleet = Fleet::new(config);
+    if arguments.hang_bucket {
+        fleet.hang_bucket();
+    }
     fleet.limit_store_gets(arguments.restore_model.store_gets_per_second);
     fleet.add_nodes(host_count, &[Role::Host, Role::Relay]).await;
     let mut experiment = Experiment { arguments, fleet };

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::{
@@ -15,6 +15,7 @@ use object_store::{
     PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
+use pindb_archive::ReplicatedStore;
 use pindb_executor::Environment;
 
 pub(crate) const MEDIAN_LATENCY: Duration = Duration::from_millis(40);
@@ -23,11 +24,13 @@ const LATENCY_SIGMA: f64 = 0.692;
 /// Amazon S3 allows this many for each prefix.
 pub const DEFAULT_GETS_PER_SECOND: u32 = 5_500;
 const MAX_PUTS_PER_SECOND: u32 = 3_500;
+const BUCKET_SET_ID: &str = "fleet";
 
 pub(crate) struct Bucket {
-    objects: InMemory,
+    objects: Arc<InMemory>,
     environment: Arc<dyn Environment>,
     pub median_latency: Mutex<Duration>,
+    pub is_hanging: AtomicBool,
     pub are_puts_failing: AtomicBool,
     pub are_epoch_puts_failing: AtomicBool,
     gets: RateLimit,
@@ -62,9 +65,10 @@ impl Bucket {
     pub fn new(environment: Arc<dyn Environment>) -> Self {
         let (gets, puts) = (RateLimit::new(DEFAULT_GETS_PER_SECOND), RateLimit::new(MAX_PUTS_PER_SECOND));
         Self {
-            objects: InMemory::new(),
+            objects: Arc::default(),
             environment,
             median_latency: MEDIAN_LATENCY.into(),
+            is_hanging: false.into(),
             are_puts_failing: false.into(),
             are_epoch_puts_failing: false.into(),
             gets,
@@ -83,6 +87,27 @@ impl Bucket {
     }
 }
 
+/// Returns the three buckets of which `first` is one, with their markers.
+pub(crate) fn create_bucket_set(first: Arc<Bucket>) -> [Arc<Bucket>; 3] {
+    let environment = first.environment.clone();
+    let buckets =
+        [first, Arc::new(Bucket::new(environment.clone())), Arc::new(Bucket::new(environment.clone()))];
+    let clients = buckets.each_ref().map(|bucket| bucket.objects.clone() as Arc<dyn ObjectStore>);
+    let store = ReplicatedStore::new(clients, BUCKET_SET_ID, environment);
+    store.write_markers().now_or_never().expect("memory does not block").expect("the buckets are new");
+    buckets
+}
+
+pub(crate) fn connect_bucket_set(
+    buckets: &[Arc<Bucket>; 3],
+    request_count: &Arc<AtomicU64>,
+) -> ReplicatedStore {
+    let clients = buckets
+        .clone()
+        .map(|bucket| Arc::new(NodeStore { bucket, request_count: request_count.clone() }) as _);
+    ReplicatedStore::new(clients, BUCKET_SET_ID, buckets[0].environment.clone())
+}
+
 /// One node's connection to the bucket.
 #[derive(Clone)]
 pub(crate) struct NodeStore {
@@ -94,6 +119,9 @@ impl NodeStore {
     /// The request takes effect halfway through its latency.
     async fn run_request<T>(&self, limit: &RateLimit, request: impl Future<Output = Result<T>>) -> Result<T> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
+        if self.bucket.is_hanging.load(Ordering::Relaxed) {
+            return std::future::pending().await;
+        }
         let half_latency = self.bucket.sample_latency() / 2;
         tokio::time::sleep(half_latency).await;
         let is_failing =

@@ -72,11 +72,9 @@ impl Buckets {
         Some((path, value?))
     }
 
-    /// Returns the logical path. The checkers count an object as deleted with its first copy.
-    pub(crate) fn record_delete<'a>(&self, bucket_path: &'a str) -> &'a str {
-        let path = bucket_path.split_once('/').map_or(bucket_path, |(_, path)| path);
+    /// The checkers count an object as deleted with its first copy.
+    pub(crate) fn record_delete(&self, path: &str) {
         self.copies.lock().remove(&(path.into(), None));
-        path
     }
 
     /// Deletes all of a bucket's objects at once.

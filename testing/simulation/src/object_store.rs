@@ -59,6 +59,11 @@ fn create_error(message: &'static str) -> Error {
     Error::Generic { store: "simulation", source: message.into() }
 }
 
+/// The path that the archive has asked for, also on one of three buckets.
+fn get_logical_path(path: &Path) -> &str {
+    path.as_ref().strip_prefix("replicated/").unwrap_or(path.as_ref())
+}
+
 impl StoreConnection {
     /// The request runs in a task of its own, so it takes effect even if its sender crashes or stops waiting.
     async fn send_request<T, F>(&self, execute: impl Fn(Self) -> F + Send + 'static) -> Result<T>
@@ -113,7 +118,7 @@ impl ObjectStore for StoreConnection {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         let (path, content) = (path.clone(), Bytes::from(payload));
         self.simulator.increment_counter("bucket_puts");
-        self.simulator.record_step(self.node_index, Step::Put(path.as_ref()), &content);
+        self.simulator.record_step(self.node_index, Step::Put(get_logical_path(&path)), &content);
         self.send_request(move |connection| {
             let (path, content, options) = (path.clone(), content.clone(), options.clone());
             async move {
@@ -131,7 +136,11 @@ impl ObjectStore for StoreConnection {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         self.simulator.increment_counter("bucket_gets");
-        self.simulator.record_step(self.node_index, Step::Get(path.as_ref()), path.as_ref().as_bytes());
+        self.simulator.record_step(
+            self.node_index,
+            Step::Get(get_logical_path(path)),
+            path.as_ref().as_bytes(),
+        );
         if matches!(&options.range, Some(GetRange::Bounded(range)) if range.end - range.start > 1 << 20) {
             self.simulator.nodes_with_large_reads.lock().insert(self.node_index);
         }
@@ -152,15 +161,19 @@ impl ObjectStore for StoreConnection {
         let connection = self.clone();
         let delete_object = move |path: Path| {
             let connection = connection.clone();
-            connection.simulator.record_step(connection.node_index, Step::Delete(path.as_ref()), &[]);
+            connection.simulator.record_step(
+                connection.node_index,
+                Step::Delete(get_logical_path(&path)),
+                &[],
+            );
             let execute = move |Self { simulator, contents, bucket, .. }| {
                 let path = path.clone();
                 async move {
                     contents.delete(&path).await?;
                     tracing::debug!(%path, "delete");
                     simulator.increment_counter("deleted_objects");
-                    let logical_path =
-                        bucket.map_or(path.as_ref(), |(_, buckets)| buckets.record_delete(path.as_ref()));
+                    let logical_path = get_logical_path(&path);
+                    bucket.inspect(|(_, buckets)| buckets.record_delete(logical_path));
                     if let Err(violation) = simulator.objects.lock().check_delete(logical_path) {
                         simulator.report_violation(violation);
                     }

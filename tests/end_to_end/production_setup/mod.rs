@@ -78,7 +78,7 @@ async fn spawn_node(mut command: Command) -> (Child, String) {
 }
 
 /// Returns its endpoint.
-fn start_object_store(directory: &Path) -> String {
+pub fn start_object_store(directory: &Path) -> String {
     let store_directory = directory.join("store");
     let store_config: ServerConfig = toml::toml! {
         data_directory = (store_directory.to_str().unwrap())

@@ -164,6 +164,15 @@ impl Archive {
             self.list_objects(LOG_DIRECTORY, None),
             self.list_objects(PARTITION_DIRECTORY, None)
         )?;
-        Ok(logs.into_iter().chain(partitions).map(|object| object.e_tag).collect())
+        let read_version = async |object: object_store::ObjectMeta| match object.e_tag {
+            // A listing of three buckets has no ETags.
+            None => Ok(self.retry_request(|| self.send_get(&object.location, None)).await?.1.e_tag),
+            e_tag => Ok(e_tag),
+        };
+        stream::iter(logs.into_iter().chain(partitions))
+            .map(read_version)
+            .buffered(CONCURRENT_REQUESTS)
+            .try_collect()
+            .await
     }
 }

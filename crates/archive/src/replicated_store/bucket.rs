@@ -2,11 +2,13 @@
 //!
 //! A bucket that was emptied would report objects as missing and forget promises. So each bucket has a marker with the
 //! set's id and its index, which only the set's creation writes. An answer that an empty bucket could also have given
-//! counts only if the marker is read *after* it. Every cell repeats the marker as a tag, so it needs no such read.
+//! counts only if the marker is read *after* it. Every cell repeats the marker as a tag, so it needs no such read,
+//! unless the bucket lets a put with `If-Match` create an object. A writer could then give an emptied bucket an old cell.
 
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, Result, UpdateVersion};
@@ -28,11 +30,13 @@ const MARKER_FORMAT_VERSION: u32 = 2;
 /// The hedge delay in median latencies, and the time after which a bucket is suspected in hedge delays.
 const DELAY_FACTOR: u32 = 3;
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 struct Marker {
     format_version: u32,
     bucket_set_id: String,
     bucket_index: usize,
+    /// Whether a put with `If-Match` succeeds on a missing object, as on some versions of MinIO. S3 refuses it.
+    updates_missing_objects: bool,
 }
 
 pub(crate) fn is_marker(content: &[u8]) -> bool {
@@ -56,6 +60,8 @@ impl Default for View {
 struct Health {
     /// Whether the latest read of the marker found it.
     is_member: bool,
+    /// The marker's field of this name.
+    updates_missing_objects: bool,
     has_failed_put: bool,
     /// The start of the earliest small request since the latest response.
     wait_start_time: Option<Instant>,
@@ -90,8 +96,9 @@ impl Bucket {
         &self.root
     }
 
-    pub fn encode_marker(&self) -> Vec<u8> {
-        serde_json::to_vec(&self.state.marker).expect("a marker is valid JSON")
+    pub fn encode_marker(&self, updates_missing_objects: bool) -> Vec<u8> {
+        serde_json::to_vec(&Marker { updates_missing_objects, ..self.state.marker.clone() })
+            .expect("a marker is valid JSON")
     }
 
     pub fn has_failed_put(&self) -> bool {
@@ -106,15 +113,35 @@ impl Bucket {
         Ok(&*self.objects)
     }
 
+    async fn read_marker(&self) -> Result<Bytes> {
+        self.send_small_request(async { self.root.get(&MARKER_PATH.into()).await?.bytes().await }).await
+    }
+
+    /// The id of the set that the bucket belongs to, if any.
+    pub async fn read_set_id(&self) -> Result<Option<String>> {
+        match self.read_marker().await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            content => Ok(serde_json::from_slice(&content?).ok().map(|marker: Marker| marker.bucket_set_id)),
+        }
+    }
+
     /// Returns why the bucket does not belong to the set, if it does not.
     pub async fn find_marker_problem(&self) -> Result<Option<String>> {
-        let read_marker = async { self.root.get(&MARKER_PATH.into()).await?.bytes().await };
-        let problem = match self.send_small_request(read_marker).await {
+        let problem = match self.read_marker().await {
             Err(Error::NotFound { .. }) => {
                 Some("has no marker: it is missing, was emptied or never belonged to the set".into())
             }
             content => match serde_json::from_slice::<Marker>(&content?) {
-                Ok(marker) if marker == self.state.marker => None,
+                Ok(marker) if marker.format_version != MARKER_FORMAT_VERSION => {
+                    Some(format!("has a marker of format version {}; upgrade pindb", marker.format_version))
+                }
+                Ok(marker)
+                    if (&marker.bucket_set_id, marker.bucket_index)
+                        == (&self.state.marker.bucket_set_id, self.get_index()) =>
+                {
+                    self.state.health.lock().updates_missing_objects = marker.updates_missing_objects;
+                    None
+                }
                 Ok(Marker { bucket_set_id, bucket_index, .. }) => Some(format!(
                     "has the marker of bucket {bucket_index} of the set {bucket_set_id:?}, but object_store.bucket_set_id is {:?}",
                     self.state.marker.bucket_set_id
@@ -136,7 +163,8 @@ impl Bucket {
 
     /// Must precede counting `cell` towards a quorum.
     pub async fn confirm_cell(&self, cell: &Cell) -> Result<()> {
-        if cell.accepted == 0 { self.check_marker().await } else { Ok(()) }
+        let needs_marker = cell.accepted == 0 || self.state.health.lock().updates_missing_objects;
+        if needs_marker { self.check_marker().await } else { Ok(()) }
     }
 
     pub async fn read_cell(&self, path: &Path) -> Result<View> {
@@ -224,6 +252,7 @@ impl BucketSet {
                     format_version: MARKER_FORMAT_VERSION,
                     bucket_set_id: set_id.into(),
                     bucket_index,
+                    updates_missing_objects: false,
                 },
                 tag: xxh3_64(format!("{bucket_index}/{set_id}").as_bytes()),
                 health: Mutex::default(),

@@ -12,6 +12,7 @@ use tokio::time::timeout;
 
 use super::bucket::{Bucket, BucketSet};
 use super::{create_error, create_not_found_error, create_quorum_error};
+use crate::store::capability_check::CAPABILITY_CHECK_PREFIX;
 
 /// This list is part of the stored format. Every other object is a register.
 const IMMUTABLE_DIRECTORIES: [&str; 5] =
@@ -21,6 +22,7 @@ const MIN_UPLOAD_BYTES_PER_MS: u64 = 4 << 10;
 
 pub(super) fn is_immutable(path: &str) -> bool {
     IMMUTABLE_DIRECTORIES.iter().any(|directory| path.starts_with(directory))
+        && !path.starts_with(CAPABILITY_CHECK_PREFIX)
 }
 
 /// Returns the last of `count` successes of `request`, or `NotFound` once two buckets have returned that. It asks a

@@ -116,10 +116,8 @@ fn compute_etag(value: &[u8]) -> Option<String> {
 impl ObjectStore for ReplicatedStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         if is_immutable(path.as_ref()) {
-            return match options.mode {
-                PutMode::Overwrite => immutable_objects::put_object(&self.buckets, path, payload).await,
-                _ => Err(create_unsupported_error("a conditional put of an immutable object")),
-            };
+            // The path has only one possible content, so no precondition has anything to protect.
+            return immutable_objects::put_object(&self.buckets, path, payload).await;
         }
         let content = Bytes::from(payload);
         let is_base = |current: Option<&Bytes>| match (&options.mode, current) {

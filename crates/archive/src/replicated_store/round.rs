@@ -95,6 +95,7 @@ impl BucketTask {
         };
         let view =
             self.write_cell(Cell { promised: ballot, nonce, accepted: ballot, value }, precondition).await?;
+        self.bucket.confirm_cell(&view.cell).await?;
         Ok(if view.cell.accepted == ballot { Event::Accepted } else { Event::Preempted })
     }
 }

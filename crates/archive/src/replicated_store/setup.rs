@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, future};
-use object_store::PutMode;
+use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
 use pindb_executor::{SystemEnvironment, TaskScope};
 
 use super::ReplicatedStore;
@@ -24,6 +24,25 @@ async fn has_data(bucket: &Bucket) -> Result<bool> {
         )
     });
     Ok(apply_timeout(objects.try_next()).await.map_err(ArchiveError::attribute_to_bucket)?.is_some())
+}
+
+/// Whether the bucket applies a put with `If-Match` to an object that does not exist.
+async fn updates_missing_objects(bucket: &Bucket) -> Result<bool> {
+    let (root, path) = (bucket.get_root(), "checks/missing".into());
+    let delete_probe = async || match bucket.send_small_request(root.delete(&path)).await {
+        Err(Error::NotFound { .. }) => Ok(()),
+        result => result,
+    };
+    delete_probe().await?;
+    let version = UpdateVersion { e_tag: Some(format!("\"{:032x}\"", 1)), version: None };
+    match bucket
+        .send_small_request(root.put_opts(&path, "probe".into(), PutMode::Update(version).into()))
+        .await
+    {
+        Ok(_) => Ok(delete_probe().await.map(|()| true)?),
+        Err(Error::Precondition { .. } | Error::NotFound { .. }) => Ok(false),
+        Err(error) => Err(error.into()),
+    }
 }
 
 fn name_bucket(bucket: &Bucket, error: ArchiveError) -> ArchiveError {
@@ -66,14 +85,24 @@ impl ReplicatedStore {
         self.write_markers().await
     }
 
+    /// The id that most markers have. Without any marker, all three buckets must answer.
+    pub(crate) async fn read_set_id(&self) -> Result<Option<String>> {
+        let results = future::join_all(self.buckets.iter().map(Bucket::read_set_id)).await;
+        let set_ids: Vec<_> = results.iter().flatten().flatten().cloned().collect();
+        match set_ids.iter().max_by_key(|&set_id| set_ids.iter().filter(|&other| other == set_id).count()) {
+            Some(set_id) => Ok(Some(set_id.clone())),
+            None => results.into_iter().find_map(Result::err).map_or(Ok(None), |error| Err(error.into())),
+        }
+    }
+
     /// The last step of [`Self::initialize_buckets`], for buckets that are known to be new.
     pub async fn write_markers(&self) -> Result<()> {
         for bucket in self.buckets.iter() {
-            let path = MARKER_PATH.into();
-            let put =
-                bucket.get_root().put_opts(&path, bucket.encode_marker().into(), PutMode::Create.into());
+            let (path, marker) =
+                (MARKER_PATH.into(), bucket.encode_marker(updates_missing_objects(bucket).await?));
+            let put = bucket.get_root().put_opts(&path, marker.into(), PutMode::Create.into());
             match bucket.send_small_request(put).await {
-                Ok(_) | Err(object_store::Error::AlreadyExists { .. }) => {}
+                Ok(_) | Err(Error::AlreadyExists { .. }) => {}
                 Err(error) => return Err(error.into()),
             }
             if let Some(problem) = bucket.find_marker_problem().await? {

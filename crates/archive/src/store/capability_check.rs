@@ -7,6 +7,9 @@ use super::hedging::apply_timeout;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 
+/// Unlike the other objects in its directory, this one changes.
+pub(crate) const CAPABILITY_CHECK_PREFIX: &str = "checks/conditions-";
+
 fn require_capability(is_supported: bool, defect: &str) -> Result<()> {
     if is_supported {
         return Ok(());
@@ -36,7 +39,7 @@ impl Archive {
     /// The check sends no concurrent puts, so it does not show that conditional puts are atomic.
     pub async fn check_object_store(&self) -> Result<()> {
         self.retry_request(|| async {
-            let path = format!("checks/{:016x}", self.generate_random());
+            let path = format!("{CAPABILITY_CHECK_PREFIX}{:016x}", self.generate_random());
             let result = self.check_capabilities(&Path::from(path.as_str())).await;
             let deletion = self.delete_object(&path).await;
             result.and(deletion.map_err(convert_delete_error))

@@ -160,8 +160,27 @@ impl ObjectStoreConfig {
         self.connect_with(self.create_builder()?)
     }
 
+    /// Sets `bucket_set_id` to the id in the markers of the three buckets, or to a new one if they have no marker.
+    pub async fn select_bucket_set_id(&mut self) -> Result<()> {
+        self.bucket_set_id = Some(format!("{:016x}", rand::random::<u64>()));
+        if let Some(store) = self.connect_replicated_store()?
+            && let Some(set_id) = store.read_set_id().await?
+        {
+            self.bucket_set_id = Some(set_id);
+        }
+        Ok(())
+    }
+
+    /// Runs [`ReplicatedStore::initialize_buckets`] if there are three buckets.
+    pub async fn initialize_buckets(&self) -> Result<()> {
+        match self.connect_replicated_store()? {
+            Some(store) => store.initialize_buckets().await,
+            None => Ok(()),
+        }
+    }
+
     /// Returns `None` for a single bucket.
-    pub fn connect_replicated_store(&self) -> Result<Option<ReplicatedStore>> {
+    fn connect_replicated_store(&self) -> Result<Option<ReplicatedStore>> {
         let buckets = self.connect_buckets(Self::connect_bucket)?;
         Ok(buckets.map(|(set_id, clients)| {
             ReplicatedStore::new(clients, set_id, Arc::new(SystemEnvironment::default()))

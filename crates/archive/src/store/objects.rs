@@ -180,7 +180,7 @@ impl Archive {
     }
 
     /// One read. Requests run on the archive's runtime, since hashing or copying a body takes milliseconds.
-    pub(super) fn send_get(
+    pub(crate) fn send_get(
         &self,
         path: &Path,
         range: Option<Range<u64>>,

@@ -19,5 +19,6 @@ mod repair;
 mod restore;
 mod s3;
 mod standbys;
+mod three_buckets;
 mod transfers;
 mod transient_damage;

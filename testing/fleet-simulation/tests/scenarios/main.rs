@@ -8,3 +8,4 @@ mod outages;
 mod placement;
 mod saturation;
 mod support;
+mod three_buckets;

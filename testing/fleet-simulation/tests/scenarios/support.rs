@@ -20,6 +20,7 @@ pub fn build_config(host_count: usize, site_count: usize, seed: u64) -> FleetCon
         standby_hosts: pindb_cluster::ClusterConfig::default().standby_hosts,
         saturation_percent: pindb_cluster::ClusterConfig::default().saturation_percent,
         stores_replicas: true,
+        has_three_buckets: false,
         seed,
     }
 }

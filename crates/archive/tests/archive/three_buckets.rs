@@ -1,0 +1,178 @@
+//! The replicated store on three buckets in memory: its semantics, and buckets that are not what they should be (Q5).
+
+use std::sync::Arc;
+
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
+use pindb_archive::{Archive, ArchiveConfig, ArchiveError, ReplicatedStore};
+use pindb_executor::{SeededEnvironment, TaskScope};
+
+type Buckets = [Arc<dyn ObjectStore>; 3];
+
+const PATHS: [&str; 2] = ["partitions/a", "segments/a"];
+
+fn create_bucket() -> Arc<dyn ObjectStore> {
+    Arc::new(InMemory::new())
+}
+
+fn open_store(buckets: &Buckets, set_id: &str) -> ReplicatedStore {
+    ReplicatedStore::new(buckets.clone(), set_id, Arc::new(SeededEnvironment::new(rand::random())))
+}
+
+async fn create_buckets(set_id: &str) -> Buckets {
+    let buckets = std::array::from_fn(|_| create_bucket());
+    open_store(&buckets, set_id).initialize_buckets().await.unwrap();
+    buckets
+}
+
+/// The same buckets, except that `bucket` is at `index`.
+fn replace_bucket(buckets: &Buckets, index: usize, bucket: Arc<dyn ObjectStore>) -> Buckets {
+    let mut buckets = buckets.clone();
+    buckets[index] = bucket;
+    buckets
+}
+
+async fn read_text(store: &dyn ObjectStore, path: &str) -> object_store::Result<String> {
+    Ok(String::from_utf8(store.get(&path.into()).await?.bytes().await?.into()).unwrap())
+}
+
+async fn list_paths(store: &dyn ObjectStore) -> object_store::Result<Vec<String>> {
+    store.list(None).map_ok(|object| object.location.into()).try_collect().await
+}
+
+async fn wipe_bucket(bucket: &dyn ObjectStore) {
+    for path in list_paths(bucket).await.unwrap() {
+        bucket.delete(&path.into()).await.unwrap();
+    }
+}
+
+/// Stores `PATHS` on the buckets 0 and 1 only.
+async fn write_without_third_bucket(buckets: &Buckets, set_id: &str) {
+    let store = open_store(&replace_bucket(buckets, 2, create_bucket()), set_id);
+    for path in PATHS {
+        store.put(&path.into(), set_id.to_owned().into()).await.unwrap();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_store_passes_the_capability_check_of_a_single_bucket() {
+    let store = open_store(&create_buckets("set").await, "set");
+    let environment = Arc::new(SeededEnvironment::new(0));
+    let archive =
+        Archive::new(Arc::new(store.clone()), ArchiveConfig::default(), environment, TaskScope::new());
+    archive.check_object_store().await.unwrap();
+    assert_eq!(list_paths(&store).await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bucket_that_is_emptied_under_a_running_process_hides_no_object() {
+    for path in PATHS {
+        let buckets = create_buckets("set").await;
+        write_without_third_bucket(&buckets, "set").await;
+        let stores = [(); 3].map(|()| open_store(&buckets, "set"));
+        for store in &stores {
+            assert!(matches!(read_text(store, "absent").await, Err(Error::NotFound { .. })));
+        }
+        wipe_bucket(&*buckets[0]).await;
+        assert_eq!(list_paths(&stores[0]).await.unwrap(), PATHS);
+        let creation = stores[1].put_opts(&PATHS[0].into(), "other".into(), PutMode::Create.into()).await;
+        assert!(matches!(creation, Err(Error::AlreadyExists { .. })), "{creation:?}");
+        assert_eq!(read_text(&stores[2], path).await.unwrap(), "set");
+
+        // The emptied bucket never gets its marker back.
+        stores[0].initialize_buckets().await.unwrap();
+        assert!(!list_paths(&*buckets[0]).await.unwrap().contains(&"identity".into()));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_cell_has_no_vote_on_an_emptied_bucket_that_updates_missing_objects() {
+    let buckets = create_buckets("set").await;
+    let marker =
+        r#"{"format_version":2,"bucket_set_id":"set","bucket_index":0,"updates_missing_objects":false}"#;
+    assert_eq!(read_text(&*buckets[0], "identity").await.unwrap(), marker);
+    buckets[0].put(&"identity".into(), marker.replace("false", "true").into()).await.unwrap();
+    let (store, cell_path) = (open_store(&buckets, "set"), Path::from(format!("replicated/{}", PATHS[0])));
+    store.put(&PATHS[0].into(), "old".into()).await.unwrap();
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let old_cell = buckets[0].get(&cell_path).await.unwrap().bytes().await.unwrap();
+    write_without_third_bucket(&buckets, "set").await;
+    wipe_bucket(&*buckets[0]).await;
+    // This is what the promise of a process with an outdated view does to such a bucket.
+    buckets[0].put(&cell_path, old_cell.into()).await.unwrap();
+    assert_eq!(read_text(&store, PATHS[0]).await.unwrap(), "set");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_wrong_bucket_is_excluded_and_two_are_refused() {
+    let (buckets, foreign_buckets) = (create_buckets("set").await, create_buckets("foreign").await);
+    write_without_third_bucket(&foreign_buckets, "foreign").await;
+    let foreign_paths = list_paths(&*foreign_buckets[0]).await.unwrap();
+    write_without_third_bucket(&buckets, "set").await;
+    for wrong_bucket in [create_bucket(), foreign_buckets[0].clone(), buckets[2].clone()] {
+        let buckets = replace_bucket(&buckets, 0, wrong_bucket);
+        let store = open_store(&buckets, "set");
+        store.check_quorum().await.unwrap();
+        let store_without_quorum = open_store(&replace_bucket(&buckets, 1, create_bucket()), "set");
+        assert!(matches!(store_without_quorum.check_quorum().await, Err(ArchiveError::Invalid(_))));
+        assert!(list_paths(&store_without_quorum).await.is_err());
+        for path in PATHS {
+            assert_eq!(read_text(&store, path).await.unwrap(), "set");
+            let put = store_without_quorum.put(&format!("{path}-2").into(), "other".into()).await;
+            assert!(matches!(put, Err(Error::Generic { .. })), "{put:?}");
+            let read = read_text(&store_without_quorum, &format!("{path}-3")).await;
+            assert!(matches!(read, Err(Error::Generic { .. })), "{read:?}");
+        }
+    }
+    assert_eq!(list_paths(&*foreign_buckets[0]).await.unwrap(), foreign_paths);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_or_foreign_cell_has_no_vote() {
+    let foreign_buckets = create_buckets("foreign").await;
+    write_without_third_bucket(&foreign_buckets, "foreign").await;
+    let path = Path::from(format!("replicated/{}", PATHS[0]));
+    for content in [foreign_buckets[0].get(&path).await.unwrap().bytes().await.unwrap(), "damaged".into()] {
+        let buckets = create_buckets("set").await;
+        write_without_third_bucket(&buckets, "set").await;
+        for (index, expected) in [(0, Some("set")), (1, None)] {
+            buckets[index].put(&path, content.clone().into()).await.unwrap();
+            assert_eq!(read_text(&open_store(&buckets, "set"), PATHS[0]).await.ok().as_deref(), expected);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn buckets_that_hold_other_data_are_not_initialized() {
+    let buckets: Buckets = std::array::from_fn(|_| create_bucket());
+    buckets[2].put(&"partitions/a".into(), "data".into()).await.unwrap();
+    let error = open_store(&buckets, "set").initialize_buckets().await.unwrap_err();
+    assert!(error.to_string().contains("bucket 2 is not empty"), "{error}");
+    assert_eq!(list_paths(&*buckets[0]).await.unwrap(), [""; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_merges_the_pages_of_buckets_with_different_objects() {
+    let buckets = create_buckets("set").await;
+    let stores = [0, 1, 2].map(|index| open_store(&replace_bucket(&buckets, index, create_bucket()), "set"));
+    let mut expected = Vec::new();
+    for directory in ["logs", "segments"] {
+        for index in 0..1700_usize {
+            let path = format!("{directory}/{index:04}");
+            stores[(index * index / 7) % 3].put(&path.as_str().into(), "value".into()).await.unwrap();
+            match directory == "logs" && index % 5 == 0 {
+                true => stores[index % 3].delete(&path.into()).await.unwrap(),
+                false => expected.push(path),
+            }
+        }
+    }
+    for store in stores.iter().chain([&open_store(&buckets, "set")]) {
+        assert_eq!(list_paths(store).await.unwrap(), expected);
+        let listing = store.list_with_offset(None, &expected[99].as_str().into());
+        let objects: Vec<_> = listing.try_collect().await.unwrap();
+        assert!(objects.iter().map(|object| object.location.as_ref()).eq(&expected[100..]));
+        assert!(objects.iter().all(|object| object.size == 5));
+    }
+}

@@ -1,0 +1,178 @@
+//! A local cluster on three buckets, of which one is down, hanging or emptied.
+
+use std::path::PathBuf;
+
+use pindb_test_support::{Signal, TestCluster, create_command, run_command, wait_until};
+use serde_json::json;
+
+use crate::production_setup::start_object_store;
+
+const APPLICATION: &str = r#"
+import { Entity } from "pindb:runtime";
+
+export class Counter extends Entity {
+  static migrations = ["CREATE TABLE events (id INTEGER PRIMARY KEY, padding BLOB)"];
+  addEvent() {
+    const { id } = this.ctx.storage.sql.exec("INSERT INTO events (padding) VALUES (randomblob(4000)) RETURNING id").one();
+    this.ctx.emit("added");
+    return id;
+  }
+}
+"#;
+const COUNTER_COUNT: usize = 8;
+const ARGUMENTS: [&str; 7] = [
+    "--nodes=6",
+    "--sites=6",
+    "--buckets=3",
+    "--set=cluster.group_partitions_per_host=1",
+    "--set=log.segment_interval_ms=200",
+    "--set=archive.checkpoint_replay_kib=16",
+    "--set=archive.checkpoint_age_seconds=1",
+];
+
+/// Every counter must have had exactly `*event_count` events.
+async fn add_events(cluster: &TestCluster, event_count: &mut usize) {
+    *event_count += 1;
+    for index in 0..COUNTER_COUNT {
+        let id: usize = cluster.get_entity("Counter", &index.to_string()).call("addEvent", ()).await.unwrap();
+        assert_eq!(id, *event_count, "counter {index}");
+    }
+}
+
+async fn sum_metric(cluster: &TestCluster, sample_prefix: &str) -> f64 {
+    let mut sum = 0.0;
+    for node in &cluster.file.nodes {
+        let response =
+            cluster.build_request(&node.id, reqwest::Method::GET, "/metrics").send().await.unwrap();
+        let text = response.text().await.unwrap();
+        let samples = text.lines().filter(|line| line.starts_with(sample_prefix));
+        sum += samples.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum::<f64>();
+    }
+    sum
+}
+
+async fn wait_for_failing_bucket(cluster: &TestCluster, bucket_index: usize) {
+    let sample = format!("pindb_bucket_failing{{bucket=\"{bucket_index}\"}}");
+    wait_until(&sample, async || (sum_metric(cluster, &sample).await > 0.0).then_some(())).await;
+}
+
+/// A failover, a restart of every node with cold reads, a checkpoint and the change feed.
+async fn check_operations(cluster: &TestCluster, event_count: &mut usize) {
+    let owner = cluster.wait_for_full_ensemble(&cluster.get_entity("Counter", "0")).await.owner;
+    add_events(cluster, event_count).await;
+    cluster.destroy_nodes(&[&owner]).await;
+    add_events(cluster, event_count).await;
+    for node in cluster.file.nodes.iter().filter(|node| node.id != owner) {
+        cluster.stop_process(&node.id, Signal::KILL).await;
+    }
+    cluster.file.nodes.iter().for_each(|node| cluster.start_process(&node.id));
+    for node in &cluster.file.nodes {
+        cluster.wait_until_ready(&node.id).await;
+    }
+    wait_until("a checkpoint is uploaded", async || {
+        add_events(cluster, event_count).await;
+        (sum_metric(cluster, "pindb_archive_uploaded_bytes_total{kind=\"checkpoint").await > 0.0)
+            .then_some(())
+    })
+    .await;
+    wait_until("the change feed has every event", async || {
+        let changes = cluster.run_command(&["changes"]).await.stdout;
+        (changes.matches("added").count() == *event_count * COUNTER_COUNT).then_some(())
+    })
+    .await;
+}
+
+fn get_config_path(cluster: &TestCluster) -> PathBuf {
+    cluster.get_data_directory().join("config/node-1.toml")
+}
+
+async fn verify_archive(config_path: &std::path::Path) {
+    let mut command = create_command(&["archive", "verify", "--config", config_path.to_str().unwrap()]);
+    let output = run_command(&mut command, "").await.expect_success();
+    assert!(output.contains(&format!("Restored {COUNTER_COUNT} entities")), "{output}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn everything_goes_on_while_any_one_bucket_is_down_or_hanging() {
+    let (cluster, mut event_count) = (TestCluster::start_with_source(APPLICATION, &ARGUMENTS).await, 0);
+    let [first, second, _] = TestCluster::OBJECT_STORES;
+    add_events(&cluster, &mut event_count).await;
+
+    cluster.send_signal(first, Signal::STOP);
+    check_operations(&cluster, &mut event_count).await;
+    cluster.send_signal(first, Signal::CONT);
+
+    cluster.stop_process(second, Signal::KILL).await;
+    check_operations(&cluster, &mut event_count).await;
+    wait_for_failing_bucket(&cluster, 1).await;
+    cluster.start_process(second);
+
+    cluster.set_bucket_faults(2, json!({ "error_fraction": 1.0 })).await;
+    check_operations(&cluster, &mut event_count).await;
+    verify_archive(&get_config_path(&cluster)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_bucket_is_excluded_and_a_fork_replaces_it() {
+    let (cluster, mut event_count) = (TestCluster::start_with_source(APPLICATION, &ARGUMENTS).await, 0);
+    let (directory, first) = (cluster.get_data_directory(), TestCluster::OBJECT_STORE);
+    // What the third bucket misses remains only on the second.
+    cluster.set_bucket_faults(2, json!({ "error_fraction": 1.0 })).await;
+    add_events(&cluster, &mut event_count).await;
+    wait_until("the events are archived", async || {
+        (cluster.run_command(&["changes"]).await.stdout.matches("added").count() == COUNTER_COUNT)
+            .then_some(())
+    })
+    .await;
+    cluster.set_bucket_faults(2, json!({})).await;
+    cluster.stop_process(first, Signal::KILL).await;
+    std::fs::remove_dir_all(directory.join("data").join(first)).unwrap();
+    cluster.start_process(first);
+    check_operations(&cluster, &mut event_count).await;
+    wait_for_failing_bucket(&cluster, 0).await;
+
+    let config_path = get_config_path(&cluster);
+    let mut config: toml::Table = std::fs::read_to_string(&config_path).unwrap().parse().unwrap();
+    let store = config["object_store"].as_table().unwrap().clone();
+    let run_pindb = async |arguments: &str| {
+        let mut command = create_command(&arguments.split(' ').collect::<Vec<_>>());
+        command
+            .envs([("AWS_ACCESS_KEY_ID", "access"), ("AWS_SECRET_ACCESS_KEY", "secret")])
+            .env_remove("AWS_SESSION_TOKEN");
+        run_command(command.current_dir(&directory), "").await
+    };
+    config["object_store"] = store["second"].clone();
+    std::fs::write(directory.join("one-bucket.toml"), config.to_string()).unwrap();
+    let node = "node --config one-bucket.toml --id new --data-directory new --set node.listen=127.0.0.1:0 \
+                --set node.peer_listen=127.0.0.1:0";
+    for command in [node, "archive verify --config one-bucket.toml"] {
+        run_pindb(command).await.expect_failure("cannot be used alone");
+    }
+
+    let endpoint = start_object_store(&directory);
+    let describe_bucket = |name| {
+        format!(
+            "[{name}]\nendpoint = '{endpoint}'\nbucket = 'bookings'\nprefix = '{name}'\naccess_key_id = 'access'\n\
+             secret_access_key = 'secret'\n"
+        )
+    };
+    std::fs::write(directory.join("other.toml"), ["second", "third"].map(describe_bucket).concat()).unwrap();
+    for (name, options) in [("single", ""), ("first", " --other-buckets other.toml")] {
+        let copy = format!(
+            "--config config/node-1.toml --endpoint {endpoint} --bucket bookings --prefix {name}{options}"
+        );
+        run_pindb(&format!("cluster backup {copy}")).await.expect_success();
+        run_pindb(&format!("cluster fork {copy} --output-directory {name}")).await.expect_success();
+        let fork_config_path = directory.join(name).join("node.toml");
+        assert_eq!(
+            std::fs::read_to_string(&fork_config_path).unwrap().contains("bucket_set_id"),
+            name == "first"
+        );
+        verify_archive(&fork_config_path).await;
+    }
+    let init =
+        format!("cluster init --endpoint {endpoint} --bucket bookings --other-buckets other.toml --prefix");
+    run_pindb(&format!("{init} first")).await.expect_failure("already holds cluster");
+    run_pindb(&format!("{init} second")).await.expect_failure("must not overlap");
+    run_pindb(&format!("{init} single")).await.expect_failure("already holds cluster");
+}
