@@ -94,7 +94,7 @@ impl World {
     }
 }
 
-/// Each node always reaches two buckets. These faults never end, so the liveness checks run under them too.
+/// Each node always reaches two buckets. These faults recur until one bucket is wiped, so the liveness checks run under them too.
 pub(crate) async fn inject_bucket_faults(world: Arc<World>) {
     let mut random = world.simulator.fork_random();
     loop {
@@ -103,6 +103,11 @@ pub(crate) async fn inject_bucket_faults(world: Arc<World>) {
         world.fail_bucket(fault, || if is_partial { random.usize(0..3) } else { bucket_index });
         world.simulator.increment_counter("fault_bucket_outage");
         tokio::time::sleep(Duration::from_millis(random.u64(1000..12_000))).await;
+        // A bucket that returns has the objects whose deletion it has missed.
+        if random.u8(0..3) == 0 {
+            world.buckets.faults.lock().clear();
+            tokio::time::sleep(Duration::from_millis(random.u64(1000..30_000))).await;
+        }
         if random.u8(0..12) == 0 {
             let bucket_index = random.usize(0..3);
             world.buckets.faults.lock().clear();

@@ -44,7 +44,7 @@ struct Arguments {
     /// Starts with the previous protocol version, and upgrades the nodes during the faults.
     #[arg(long, conflicts_with = "manifest_damage")]
     upgrade: bool,
-    /// Stores the archive on three buckets, of which one is always down, hanging, slow or wiped.
+    /// Stores the archive on three buckets, of which one is usually down, hanging, slow or wiped.
     #[arg(long, conflicts_with_all = ["deletions", "manifest_damage", "upgrade"])]
     three_buckets: bool,
     /// Runs each seed twice, and fails if the runs differ.

@@ -76,7 +76,7 @@ pub fn run_deletion_seed(seed: u64) -> Report {
     run_random_faults(seed, settings, random)
 }
 
-/// Like [`run_seed`] or [`run_runtime_seed`], on three buckets of which one always fails.
+/// Like [`run_seed`] or [`run_runtime_seed`], on three buckets of which one usually fails.
 pub fn run_bucket_seed(seed: u64, has_runtime: bool) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
     let generate_settings = if has_runtime { Settings::generate_with_runtime } else { Settings::generate };

@@ -279,10 +279,14 @@ impl BucketSet {
     }
 
     /// Whether `bucket` is probably failing. Only the choice of buckets depends on this, never a result.
-    pub fn is_suspected(&self, bucket: &Bucket) -> bool {
+    fn is_suspected(&self, bucket: &Bucket) -> bool {
         let health = bucket.state.health.lock();
         let wait_duration = health.wait_start_time.map_or(Duration::ZERO, |time| time.elapsed());
         !health.is_member || wait_duration.max(health.last_duration) > DELAY_FACTOR * self.get_hedge_delay()
+    }
+
+    pub fn has_suspected_bucket(&self) -> bool {
+        self.iter().any(|bucket| self.is_suspected(bucket))
     }
 
     /// In the configured order, but with suspected buckets last.

@@ -25,8 +25,11 @@ pub(super) fn is_immutable(path: &str) -> bool {
         && !path.starts_with(CAPABILITY_CHECK_PREFIX)
 }
 
-/// Returns the last of `count` successes of `request`, or `NotFound` once two buckets have returned that. It asks a
-/// further bucket after each error, and after `hedge_delay` without a response.
+/// Returns the last of `count` successes of `request`. It asks a further bucket after each error, and after
+/// `hedge_delay` without a response.
+///
+/// `NotFound` needs that answer from two buckets, and also from the third unless one is suspected. A listing includes
+/// the third under the same condition, and readers take an object that is listed but missing for damage.
 async fn collect_responses<'a, T, F: Future<Output = Result<T>>>(
     buckets: &'a BucketSet,
     count: usize,
@@ -38,7 +41,7 @@ async fn collect_responses<'a, T, F: Future<Output = Result<T>>>(
     for bucket in unused_buckets.by_ref().take(count) {
         pending.push(request(bucket));
     }
-    let (mut success_count, mut not_found_count, mut failures) = (0, 0, Vec::new());
+    let (mut success_count, mut absences, mut failures) = (0, Vec::new(), Vec::new());
     loop {
         match timeout(hedge_delay, pending.next()).await {
             Ok(Some(Ok(response))) if success_count + 1 == count => return Ok(response),
@@ -46,15 +49,15 @@ async fn collect_responses<'a, T, F: Future<Output = Result<T>>>(
                 success_count += 1;
                 continue;
             }
-            Ok(Some(Err(error @ Error::NotFound { .. }))) => {
-                not_found_count += 1;
-                if not_found_count == 2 || Mutation::Q4TrustOneNotFound.is_active() {
-                    return Err(error);
-                }
-            }
+            Ok(Some(Err(error @ Error::NotFound { .. }))) => absences.push(error),
             Ok(Some(Err(error))) => failures.push(error),
             Ok(None) => return Err(create_quorum_error(&failures)),
             Err(_) => {}
+        }
+        if absences.len() >= 2 && (absences.len() + failures.len() == 3 || buckets.has_suspected_bucket())
+            || !absences.is_empty() && Mutation::Q4TrustOneNotFound.is_active()
+        {
+            return Err(absences.remove(0));
         }
         if let Some(bucket) = unused_buckets.next() {
             pending.push(request(bucket));

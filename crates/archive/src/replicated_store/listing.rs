@@ -56,7 +56,7 @@ async fn collect_pages(
             None => return Err(create_quorum_error(&failures)),
         }
     }
-    if !buckets.iter().any(|bucket| buckets.is_suspected(bucket))
+    if !buckets.has_suspected_bucket()
         && let Ok(Some(Ok(page))) = timeout(2 * buckets.get_hedge_delay(), pending.next()).await
     {
         pages.push(page);

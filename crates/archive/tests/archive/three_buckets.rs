@@ -106,6 +106,20 @@ async fn an_old_cell_has_no_vote_on_an_emptied_bucket_that_updates_missing_objec
 }
 
 #[tokio::test(start_paused = true)]
+async fn an_object_that_one_bucket_has_kept_is_listed_readable_and_deletable() {
+    for index in 0..3 {
+        let buckets = create_buckets("set").await;
+        buckets[index].put(&format!("replicated/{}", PATHS[1]).into(), "kept".into()).await.unwrap();
+        let store = open_store(&buckets, "set");
+        assert_eq!(list_paths(&store).await.unwrap(), [PATHS[1]]);
+        assert_eq!(read_text(&store, PATHS[1]).await.unwrap(), "kept");
+        store.delete(&PATHS[1].into()).await.unwrap();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        assert_eq!(list_paths(&*buckets[index]).await.unwrap(), ["identity"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_wrong_bucket_is_excluded_and_two_are_refused() {
     let (buckets, foreign_buckets) = (create_buckets("set").await, create_buckets("foreign").await);
     write_without_third_bucket(&foreign_buckets, "foreign").await;

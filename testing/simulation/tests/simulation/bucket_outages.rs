@@ -60,7 +60,7 @@ fn measure_failovers_and_requests() {
 }
 
 #[test]
-fn random_faults_break_no_promise_while_one_bucket_always_fails() {
+fn random_faults_break_no_promise_while_one_bucket_fails() {
     let mut counter_names = std::collections::BTreeSet::new();
     for seed in 0..20 {
         let report = run_bucket_seed(seed, false);
