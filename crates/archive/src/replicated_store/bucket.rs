@@ -58,8 +58,8 @@ impl Default for View {
 
 #[derive(Default)]
 struct Health {
-    /// Whether the latest read of the marker found it.
-    is_member: bool,
+    /// Whether the latest read of the marker found it, once there has been one.
+    is_member: Option<bool>,
     /// The marker's field of this name.
     updates_missing_objects: bool,
     has_failed_put: bool,
@@ -107,7 +107,7 @@ impl Bucket {
 
     /// Returns the client for the objects, after a check of the marker unless the latest one succeeded.
     pub async fn open_objects(&self) -> Result<&dyn ObjectStore> {
-        if !self.state.health.lock().is_member {
+        if self.state.health.lock().is_member != Some(true) {
             self.check_marker().await?;
         }
         Ok(&*self.objects)
@@ -149,7 +149,7 @@ impl Bucket {
                 Err(_) => Some("holds a cluster with one bucket, or a damaged marker".into()),
             },
         };
-        self.state.health.lock().is_member = problem.is_none();
+        self.state.health.lock().is_member = Some(problem.is_none());
         Ok(problem.map(|problem| format!("bucket {} {problem}", self.get_index())))
     }
 
@@ -182,7 +182,7 @@ impl Bucket {
                 Ok(View { cell, precondition: PutMode::Update(UpdateVersion { e_tag, version: None }) })
             }
             _ => {
-                self.state.health.lock().is_member = false;
+                self.state.health.lock().is_member = None;
                 Err(self.report_error("its cell is damaged or belongs to another bucket", Some(path)))
             }
         }
@@ -282,7 +282,8 @@ impl BucketSet {
     fn is_suspected(&self, bucket: &Bucket) -> bool {
         let health = bucket.state.health.lock();
         let wait_duration = health.wait_start_time.map_or(Duration::ZERO, |time| time.elapsed());
-        !health.is_member || wait_duration.max(health.last_duration) > DELAY_FACTOR * self.get_hedge_delay()
+        health.is_member == Some(false)
+            || wait_duration.max(health.last_duration) > DELAY_FACTOR * self.get_hedge_delay()
     }
 
     pub fn has_suspected_bucket(&self) -> bool {
