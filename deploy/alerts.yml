@@ -123,6 +123,14 @@ groups:
           summary: "More than 5% of object store requests fail."
           runbook: docs/runbooks.md#pindbobjectstoreerrors
 
+      - alert: PindbBucketFailing
+        expr: max by (job, bucket) (pindb_bucket_failing) == 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Bucket {{ $labels.bucket }} of three fails, so the cluster tolerates no further bucket fault."
+          runbook: docs/runbooks.md#pindbbucketfailing
+
       - alert: PindbArchiveMaintenanceFailing
         expr: increase(pindb_archive_job_failures_total[15m]) > 0
         for: 30m

@@ -1,0 +1,51 @@
+# Three buckets
+
+A failover closes a log and claims its partitions in the object store, so during an outage of the store it lasted as long as the outage.
+[The manual](../docs/three-buckets.md) has the rules and the current figures.
+
+## Options
+
+The first three were analysed, not built.
+
+| Option | Verdict |
+|---|---|
+| Takeover by the relays alone | It is the fastest, but adds a second authority on ownership and changes eight rules. Nothing is trimmed or checkpointed meanwhile, so it does not last for hours. |
+| Manifests in a consensus group on the nodes | It solves only ownership. Segments and layers would need a second store, with repair and draining. |
+| Buckets on the nodes' machines | The model loses an acknowledged write with two of those machines and the owner. |
+| **Paxos over the conditional puts of three buckets** | Chosen. No rule of the log changes, since R11 already allows late puts and unknown outcomes. |
+
+`testing/model/src/buckets` checks 12 configurations of up to 13 million states, and finds a counterexample for each of 24 mutations. It also covers a rule Q6,
+which converts a running cluster or replaces one bucket: restart every node so that it needs both of two buckets, run a round on every manifest, copy every
+immutable object, and restart with the new three. **Q6 is not built.** The model does not cover markers; the simulation and `crates/archive/tests/archive/three_buckets.rs` do.
+
+## Contention
+
+Rounds can preempt each other, whereas one of several conditional puts always wins. This was expected to be the main risk, and was not. A process runs one round per
+manifest at a time, rejects a put without a round if a read shows another value, and backs off randomly. These measures were not measured apart.
+With 120 hosts in the fleet simulation, a failover takes about 0.4 s longer. A cold start takes three times as long, and its median of 319 requests per second
+and host is beyond the simulated buckets' request limits.
+
+## Emptied and swapped buckets
+
+The model assumes that a bucket which has lost data is never used again, so something has to detect that.
+
+| Option | Verdict |
+|---|---|
+| Check a marker at start-up and periodically | Until the next check, an emptied bucket and a lagging one agree that a manifest is absent. |
+| Read the marker after every answer | Safe, but doubles every round trip. |
+| **Read it after each answer that an empty bucket could have given** | Chosen. A change of an existing manifest needs no read, since its cell carries the bucket's tag. |
+
+That rests on S3's refusal of `If-Match` on a missing object. MinIO RELEASE.2025-01-20 applies such a put, so a writer's cached cell could have revived an emptied bucket's vote.
+A set's creation therefore probes for this, and such a bucket gets the second option.
+
+The marker is at the path of a single bucket's identity, with another format version. So a node that is configured with one of the three refuses it, even if that
+bucket was down when the cluster's identity was written.
+
+## What failed
+
+| Finding | Cause | Outcome |
+|---|---|---|
+| `pindb chaos --scenario bucket-outage`: `archive verify` reported a missing segment. | The third bucket had missed its deletion. The listing included that bucket, and the read stopped at two absences. The simulation missed it, because one of its buckets was always failing. | A read asks the third bucket under the same condition as a listing. The simulation has healthy periods. |
+| A seed did not replay. | Tokio's watch channel wakes its receivers in a random order. | One oneshot channel for each bucket. |
+| On three buckets, `failover_follows_a_crash_sooner_than_a_silent_death` misses its 600 ms. | Each change of a manifest takes two round trips, to a more distant bucket. | It is the cost. A round could carry the next promise, after another model check. |
+| On three buckets, `splitting_host_answers_reads_until_another_host_claims_a_child` stalls. | The test cuts the owner off after its first put, which is now only the promise, so the split is never stored. Cut off after the accepts, it passes. With one bucket and a cut before the manifest's put, it stalls too. | Not caused by three buckets, and open: an idle owner that loses the object store for good while its split is unrecorded keeps the partition, and accepts no write. |
