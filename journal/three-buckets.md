@@ -22,7 +22,7 @@ immutable object, and restart with the new three. **Q6 is not built.** The model
 
 Rounds can preempt each other, whereas one of several conditional puts always wins. This was expected to be the main risk, and was not. A process runs one round per
 manifest at a time, rejects a put without a round if a read shows another value, and backs off randomly. These measures were not measured apart.
-With 120 hosts in the fleet simulation, a failover takes about 0.4 s longer. A cold start takes three times as long, and its median of 319 requests per second
+With 120 hosts in the fleet simulation, a failover takes about 0.4 s longer. A cold start takes three times as long, and its median of 325 requests per second
 and host is beyond the simulated buckets' request limits.
 
 ## Emptied and swapped buckets
