@@ -2,6 +2,11 @@
 //!
 //! These models have a search of their own, since they need fingerprints that ignore symmetries.
 
+#![expect(
+    clippy::needless_range_loop,
+    reason = "an index is an actor or a bucket, and selects from several arrays"
+)]
+
 mod failover;
 mod layer;
 mod register;
