@@ -52,7 +52,16 @@ impl NodeConfig {
 
     fn parse_table(mut table: Table, overrides: &[String]) -> Result<Self, ConfigError> {
         let defaults = Value::try_from(Self::default()).expect("the default configuration is valid TOML");
+        let has_three_buckets =
+            table.get("object_store").is_some_and(|section| section.get("second").is_some());
         for assignment in overrides {
+            // The replacement would be excluded for its marker, and a restore would read the live cluster's other buckets.
+            if let (key @ ("object_store.bucket" | "object_store.prefix"), _) = split_key(assignment.trim())
+                && has_three_buckets
+            {
+                let reason = "the file names three buckets, and the other two would still be used; edit a copy of the file instead";
+                return Err(ConfigError::Value { key: key.into(), reason: reason.into() });
+            }
             apply_override(&mut table, &defaults, assignment)?;
         }
         serde_path_to_error::deserialize(table).map_err(|error| {
@@ -174,6 +183,17 @@ mod tests {
         assert!(
             load_text(FILE_TEXT, &["node.listen=0.0.0.0:1"]).unwrap_err().contains("node.advertise_host")
         );
+    }
+
+    #[test]
+    fn an_override_cannot_replace_only_the_first_of_three_buckets() {
+        let text = format!("{FILE_TEXT}[object_store.second]\nbucket = \"b\"\n");
+        for setting in ["object_store.bucket=backup", "object_store.prefix=backup"] {
+            assert!(load_text(&text, &[setting]).unwrap_err().contains("names three buckets"));
+            load_text(FILE_TEXT, &[setting]).unwrap();
+        }
+        let config = load_text(&text, &["object_store.second.secret_access_key=123"]).unwrap();
+        assert_eq!(config.object_store.second.unwrap().secret_access_key, "123");
     }
 
     #[test]
