@@ -35,9 +35,20 @@ drizzle-kit 0.31.11 rebuilt a parent table that had one child row:
 | `turso`, `push` and `migrate`; `sqlite`, `migrate` | Rebuilt, row kept | Rebuilt, row kept |
 | `sqlite`, `push` | Refused, row kept | Rebuilt, row kept |
 
-## What it costs
+## A library that discards the refusal
 
-`Connection.executescript` of the Python package `libsql` 0.1.11 discards every error, so it hides this refusal, as it hides a 503.
-Its `execute` and `Cursor.executescript` raise it. A program that sends only the `OFF` that way, and a `DROP TABLE` in a later call, deletes child
-rows; the flag of 0.4.0 refused that `DROP TABLE`. A refusal in a 200 response would make that library keep a baton, which could block the connection until
-an `ON`. That was not built: it would also block every connection that has seen the error and handled it.
+`Connection.executescript` of the Python package `libsql` 0.1.11 hid all 11 failures that a mock server gave it: seven HTTP statuses, errors in a 200
+response with and without a baton, a malformed body and a closed connection. So no kind of refusal reaches its caller. With the status 422, a
+`DROP TABLE` in a later call deleted the child rows in each of the seven programs that sent the `OFF` that way.
+
+| Option | Result |
+|---|---|
+| State it as a limit | A loss under default settings, and a regression from 0.4.0. |
+| Block the connection until an `ON` | A migration that is sent as three scripts is then skipped without any visible error. |
+| **End the connection** | Chosen. All seven programs keep their rows, and their next `execute` raises an error that names the pragma. |
+
+The refusal has the status 200, fails the `close` request too, and returns a constant baton that every later request is refused for. libSQL's Rust client,
+which the Python and Node packages wrap, keeps it. Nodes store nothing, and one of 0.4.0 refuses that baton as malformed. `@libsql/client` drops it, and reports every error.
+The cost is that a program which catches the refusal must connect again.
+
+Two encodings failed. An error for each step of a batch is an unhandled rejection in `@libsql/client`, and the Rust client cannot decode a cursor's `error` entry.

@@ -136,13 +136,46 @@ test("a request that can leave foreign keys off runs no statement", async () => 
   ];
   for (const script of scripts) {
     await assert.rejects(client.executeMultiple(script), REFUSAL);
-    assert.throws(() => database.exec(script), REFUSAL);
+    assert.throws(() => openDatabase("Account/refused").exec(script), REFUSAL);
   }
   await assert.rejects(client.execute(scripts[0]), REFUSAL);
+  await assert.rejects(client.batch([scripts[0], "DELETE FROM parents"], "write"), REFUSAL);
+  const transaction = await client.transaction("write");
+  await transaction.execute("DELETE FROM children");
+  await assert.rejects(transaction.batch([scripts[0], "DELETE FROM parents"]), REFUSAL);
+  transaction.close();
   assert.throws(() => database.pragma("foreign_keys = OFF"), REFUSAL);
+  assert.throws(() => database.exec("DROP TABLE parents"), /an earlier request of this connection/);
   await assert.rejects(client.migrate(["DELETE FROM parents", "ALTER TABLE parents ADD id"]), /duplicate/);
-  database.exec("DELETE FROM parents WHERE id = 1");
+  openDatabase("Account/refused").exec("DELETE FROM parents WHERE id = 1");
   assert.deepEqual(await cluster.selectRows("Account/refused", "SELECT id FROM children"), [[2], [3]]);
+});
+
+test("a connection that discards the refusal of its pragma cannot drop a parent table", async () => {
+  openDatabase("Account/discarded").exec(FAMILY_TABLES);
+  const url = `${cluster.listLiveNodes()[0].url}/v1/entities/Account/discarded/v3/pipeline`;
+  const headers = { authorization: `Bearer ${cluster.getToken()}` };
+  let baton: string | null;
+  // Like Connection.executescript of the Python package libsql, which keeps its baton unless its stream has closed.
+  const executeScript = async (sql: string, isInTransaction: boolean): Promise<string> => {
+    const requests = [{ type: "sequence", sql }, ...(isInTransaction ? [] : [{ type: "close" }])];
+    const response = await fetch(url, { method: "POST", headers, body: JSON.stringify({ baton, requests }) });
+    const text = await response.text();
+    if (response.ok) {
+      const body = JSON.parse(text) as { baton: string | null; results: { type: string }[] };
+      baton = body.results.at(1)?.type === "ok" ? null : body.baton;
+    }
+    return text;
+  };
+  for (const isInTransaction of [false, true]) {
+    baton = null;
+    if (isInTransaction) await executeScript("BEGIN; DELETE FROM children", true);
+    const responses: string[] = [];
+    for (const sql of ["PRAGMA foreign_keys = OFF", "DROP TABLE parents", "COMMIT"])
+      responses.push(await executeScript(sql, isInTransaction));
+    assert.deepEqual(await cluster.selectRows("Account/discarded", "SELECT count(*) FROM children"), [[3]]);
+    for (const response of responses) assert.match(response, REFUSAL);
+  }
 });
 
 test("stored SQL and a cursor cannot leave foreign keys off", async () => {

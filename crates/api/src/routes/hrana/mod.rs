@@ -17,7 +17,7 @@ use axum::{Json, Router, middleware};
 use pindb_flow_control::MemoryCharge;
 use pindb_protocol::Sequence;
 use pindb_runtime::{
-    CallError, ErrorCode, Operation, SqlStep, SqlStreamRequest, SqlStreamResponse,
+    CallError, ErrorCode, Operation, SqlCommand, SqlStep, SqlStreamRequest, SqlStreamResponse,
     check_foreign_keys_restored, starts_with_rollback,
 };
 use serde::de::DeserializeOwned;
@@ -84,6 +84,11 @@ async fn execute_pipeline<const HAS_FOREIGN_KEYS: bool>(
     let mut pipeline = Pipeline::new(body.baton, HAS_FOREIGN_KEYS, node.http_config.max_body_mib << 20)?;
     let kinds: Vec<_> =
         body.requests.into_iter().map(|request| pipeline.add_request(request)).collect::<ApiResult<_>>()?;
+    if let Some(error) = refuse_lost_pragma(&node, &target, &mut pipeline).await? {
+        let encode = move || responses::encode_refused_pipeline(error, kinds.len());
+        let response = responses::create_response(version, encode, node.memory.charge_bytes(0)).await;
+        return Ok(([("content-type", "application/json")], response).into_response());
+    }
     let (results, sequence, memory) = run_steps(&node, &target, &mut pipeline).await?;
     let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });
     let headers = [("content-type", "application/json".into()), ("pindb-sequence", sequence.to_string())];
@@ -100,6 +105,9 @@ async fn execute_cursor<const HAS_FOREIGN_KEYS: bool>(
     let body: CursorBody = parse_body(&node, body)?;
     let mut pipeline = Pipeline::new(body.baton, HAS_FOREIGN_KEYS, node.http_config.max_body_mib << 20)?;
     pipeline.add_request(StreamRequest::Batch { batch: body.batch })?;
+    if let Some(error) = refuse_lost_pragma(&node, &target, &mut pipeline).await? {
+        return Ok(responses::encode_refused_cursor(error).into_response());
+    }
     let (results, _, memory) = run_steps(&node, &target, &mut pipeline).await?;
     let head = json!({ "baton": pipeline.encode_baton(), "base_url": null });
     let headers = [("content-type", "text/plain; charset=utf-8")];
@@ -119,9 +127,6 @@ async fn run_steps(
     pipeline: &mut Pipeline,
 ) -> ApiResult<(Vec<StepResult>, Sequence, MemoryCharge)> {
     target.permissions.require_scope(Scope::SqlRead)?;
-    if pipeline.has_foreign_keys {
-        check_foreign_keys_restored(&pipeline.steps)?;
-    }
     let request = Arc::new(SqlStreamRequest {
         stream_id: pipeline.stream.id,
         is_in_transaction: pipeline.stream.is_in_transaction,
@@ -144,6 +149,26 @@ async fn run_steps(
     let results = pipeline.apply_response(SqlStreamResponse::decode_with_row_type(&response)?);
     let memory = node.memory.charge_bytes(response.body.len() + responses::count_overhead_bytes(&results));
     Ok((results, response.sequence, memory))
+}
+
+/// Returns an error if `pipeline` can leave foreign keys off, after rolling back its stream's transaction.
+///
+/// A library can discard that error and continue its migration. So the response has the status 200 and fails the `close`
+/// request too. libSQL's Rust client then sends [`pipeline::REFUSED_BATON`] with each later request of its connection.
+async fn refuse_lost_pragma(
+    node: &Node,
+    target: &EntityTarget,
+    pipeline: &mut Pipeline,
+) -> ApiResult<Option<CallError>> {
+    target.permissions.require_scope(Scope::SqlRead)?;
+    let refusal =
+        pipeline.has_foreign_keys.then(|| check_foreign_keys_restored(&pipeline.steps).err()).flatten();
+    if refusal.is_some() && pipeline.stream.is_in_transaction {
+        pipeline.steps.splice(1.., [SqlStep { condition: None, command: SqlCommand::Close }]);
+        // If this rollback fails, the transaction's timeout ends it.
+        _ = run_steps(node, target, pipeline).await;
+    }
+    Ok(refusal)
 }
 
 #[cfg(test)]

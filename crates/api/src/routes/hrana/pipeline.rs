@@ -17,6 +17,9 @@ use crate::routes::opaque_token::{decode_token, encode_token};
 /// unreadable to nodes of protocol version 3 during a rolling upgrade.
 const CHECKPOINT_ID: i32 = i32::MIN;
 
+/// The baton of a connection that has been refused `PRAGMA foreign_keys = OFF`. No encoded [`StreamState`] has a dot.
+pub(super) const REFUSED_BATON: &str = "refused.foreign-keys";
+
 /// The content of a baton.
 #[derive(Serialize, Deserialize)]
 pub(super) struct StreamState {
@@ -56,6 +59,13 @@ impl Pipeline {
     /// `has_foreign_keys` is the setting with which a new stream starts.
     pub fn new(baton: Option<String>, has_foreign_keys: bool, max_sql_bytes: usize) -> ApiResult<Self> {
         let stream: StreamState = match baton {
+            Some(baton) if baton == REFUSED_BATON => {
+                return Err(ApiError::new(
+                    ErrorCode::SqlError,
+                    "an earlier request of this connection contained PRAGMA foreign_keys = OFF and did not run; open \
+                     a new connection, and to send that pragma append foreign-keys-off/ to the entity's URL",
+                ));
+            }
             Some(baton) => decode_token("baton", &baton)?,
             None => StreamState { id: rand::random(), is_in_transaction: false, stored_sql: BTreeMap::new() },
         };

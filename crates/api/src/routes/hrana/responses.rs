@@ -10,11 +10,11 @@ use axum::http::{HeaderMap, Version, header};
 use axum::response::{IntoResponse, Response};
 use pindb_flow_control::MemoryCharge;
 use pindb_runtime::rusqlite::ffi;
-use pindb_runtime::{EncodedRows, SqlColumn, SqlValue, StepError, StepOutput};
+use pindb_runtime::{CallError, EncodedRows, SqlColumn, SqlValue, StepError, StepOutput};
 use serde::Serialize;
 use serde_json::{Value, json};
 
-use super::pipeline::ResponseKind;
+use super::pipeline::{REFUSED_BATON, ResponseKind};
 use super::requests::TaggedValue;
 
 const CHUNK_BYTES: usize = 64 << 10;
@@ -163,6 +163,27 @@ pub(super) fn encode_cursor(head: &Value, results: Vec<StepResult>) -> Fragments
     };
     let entries = results.into_iter().enumerate().filter_map(encode_entries).flatten();
     Box::new(create_fragment(head).chain(entries).map(|line| line + "\n"))
+}
+
+/// Returns the head of a refusal's response, and the result of each of its requests.
+fn create_refusal(error: CallError) -> [Value; 2] {
+    [
+        json!({ "baton": REFUSED_BATON, "base_url": null }),
+        json!({ "type": "error", "error": encode_error(error.into()) }),
+    ]
+}
+
+/// A batch fails as a whole, since `@libsql/client` leaves the errors of all its steps but one unhandled.
+pub(super) fn encode_refused_pipeline(error: CallError, request_count: usize) -> Fragments {
+    let [head, result] = create_refusal(error);
+    extend_object(&head, "results", join_array(iter::repeat_n(result, request_count).map(create_fragment)))
+}
+
+/// libSQL's Rust client cannot decode the error of a whole cursor, so the first step's error precedes it.
+pub(super) fn encode_refused_cursor(error: CallError) -> String {
+    let [head, result] = create_refusal(error);
+    let step_error = json!({ "type": "step_error", "step": 0, "error": result["error"] });
+    format!("{head}\n{step_error}\n{result}\n")
 }
 
 pub(super) fn encode_error(StepError { error, sqlite_code }: StepError) -> Value {
