@@ -21,6 +21,10 @@ Keys have up to 1,024 bytes, so *n* can exceed any real *b*. The three ways out 
 | A filter of expired keys, which errs towards refusing | Its false positives rise towards 1 as it fills, so eventually it refuses every new request. |
 | **Keys that are ordered, so that one number describes all forgotten ones** | It needs the client's cooperation, so it covers generated keys, and chosen keys that adopt the form. |
 
+**Another model's attempt to refute it.** The bucket is not bounded like a database, so expired keys could move there. That is the first way out at a lower price: storage still grows
+for ever, and each new key needs a lookup in it. State that the caller holds, such as a signed receipt, needs its cooperation, and a lost response leaves it without one. The time at which a
+node first saw a key is again state for each key. Verdict: it holds for any bound on an entity's storage. That there is a bound is a choice.
+
 ## Timed keys
 
 A timed key is `pindb:<13 digits of Unix milliseconds>:<unique text>`. UUIDv7 was rejected: programs already use an old order's UUIDv7 as a key, and would be refused.
@@ -39,6 +43,7 @@ The argument assumes that cluster time does not go back, and that *L* is not rai
 Nodes of 0.4.0 remove rows without a watermark, so the guarantee covers keys from after the upgrade.
 
 `no_timed_key_runs_twice_in_a_random_history` checks the argument with wrong clocks, deletions, restores and failovers. Its first seed fails if step 4 omits the 10 s.
+That other model sent 35,790 requests with 16,923 timed keys to a cluster with a lifetime of 12 s, during deletions, imports, restores, erasures and 14 faults. 3,713 got `key_expired`, and no key ran twice.
 
 A client knows that no attempt ran only if no proxy can have repeated one. Behind another proxy, a client with a wrong clock therefore reports the first refusal to its caller.
 

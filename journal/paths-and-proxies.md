@@ -18,6 +18,11 @@ matches no route gets a 404 that names `~base64url`.
 and resolves the path. That happens before the node receives a byte, and adds no header, so both send the same bytes over the same route. A must
 be served, so B is. Only a token whose name prefix excludes `y` tells them apart, and that gets 403.
 
+**Another model's attempt to refute it.** A marker that only a direct caller of `y` can send fails, since the name can contain the marker: `x/../../Class~base64url/eQ`
+resolves to the encoded form, and `y/foreign-keys-off` to that route. A second copy of the name in a header or the body would work, but A must then send it too,
+which libSQL's clients and existing HTTP callers do not. Behind a proxy that decoded and resolved paths, the clients and the command reached `x/../y`.
+Verdict: it holds for callers that send the name only in the path.
+
 ## A proxy that repeats a request
 
 A node's `not_applied` describes the copy that it has received. In 0.4.0 the clients distrusted only a 503 or 504 from a proxy, so a 401, a 429 or an
@@ -35,3 +40,8 @@ The cost is `unknown` where no route has been loaded, as with an invalid token o
 **What a node cannot know.** It receives a keyed request that fails, and later the same bytes again. Either a direct caller retries after
 `not_applied`, or a proxy's delayed first copy arrives. A proxy need not add a header. The first must run, so the second does. The caller's
 bytes are the same in both cases too, so a client learns that a proxy repeats only from its user. The same holds for a proxy at a node's own advertised URL.
+
+**Another model's attempt to refute it.** The premise of equal bytes can be broken: a caller can number its attempts, so that only a proxy repeats a number. The conclusion survives.
+The node that refuses a copy with 401, 429 or 503 may reach neither the owner nor the relays, so it can neither learn that the other copy has run nor keep it from running later.
+It could only answer `unknown` to every caller. Behind a proxy that applied one copy and returned a refusal of the second, the clients and the command reported `unknown`, and did not
+repeat the call with a new key after `key_expired`. Verdict: it holds, for this stronger reason.
