@@ -39,7 +39,7 @@ fn purge_tables(connection: &Connection) -> rusqlite::Result<()> {
 /// no leaf that such a deletion has edited.
 fn lower_fts5_versions(connection: &Connection) -> rusqlite::Result<()> {
     let table_names: Vec<String> = connection
-        .prepare("SELECT name FROM pragma_table_list() WHERE type = 'shadow' AND name GLOB '*_config'")?
+        .prepare("SELECT name FROM temp.pragma_table_list() WHERE type = 'shadow' AND name GLOB '*_config'")?
         .query_map([], |row| row.get(0))?
         .collect::<rusqlite::Result<_>>()?;
     table_names.iter().try_for_each(|name| {

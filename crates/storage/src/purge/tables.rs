@@ -42,11 +42,11 @@ impl TableCursor {
 
     /// Does a bounded amount of work. Returns the next position, or `None` after the last table.
     pub fn run_step(self, connection: &Connection) -> rusqlite::Result<Option<Self>> {
-        // The suffix of a shadow table tells its virtual table's module.
+        // The suffix of a shadow table tells its virtual table's module. With `temp`, no application's table hides the pragma.
         const FIND_TABLE: &str = "SELECT name, rootpage FROM sqlite_schema
             WHERE type = 'table' AND rootpage >= max(?1, 1) AND (name GLOB 'sqlite_stat[234]'
                 OR (name LIKE '%!_idx' ESCAPE '!' OR name LIKE '%!_segdir' ESCAPE '!' OR ?2 AND name LIKE '%!_node' ESCAPE '!')
-                    AND name IN (SELECT name FROM pragma_table_list() WHERE type = 'shadow'))
+                    AND name IN (SELECT name FROM temp.pragma_table_list() WHERE type = 'shadow'))
             ORDER BY rootpage LIMIT 1";
         let table: Option<(String, u32)> = connection
             .query_row(FIND_TABLE, (self.root_page, self.includes_rtrees), |row| row.try_into())

@@ -362,6 +362,26 @@ fn a_purge_erases_the_terms_of_an_index_whose_content_table_is_gone() {
 }
 
 #[test]
+fn no_table_name_keeps_an_index_from_being_purged() {
+    for (module, hidden_column) in [("fts3", "docid"), ("fts4", "docid"), ("fts5", "rank")] {
+        let setup = format!(
+            "CREATE TABLE pragma_table_list (value); CREATE VIRTUAL TABLE notes USING {module}(body);
+             INSERT INTO notes VALUES ('{MARKER}'), ('second')"
+        );
+        let entity = TestEntity::with_sql(&create_storage(8 << 20), &setup);
+        let flags = commit_sql(&entity, "DELETE FROM notes WHERE rowid = 1");
+        for name in ["BODY", hidden_column] {
+            let result = entity.begin().execute_batch(&format!("ALTER TABLE notes RENAME TO {name}"));
+            assert!(result.unwrap_err().to_string().contains("the name of one of its columns"));
+        }
+        assert_ne!(count_matches(&entity.export(), MARKER), 0);
+        assert_eq!(count_matches(&read_export(&entity, "SELECT 1"), MARKER), 0);
+        run_purge(&entity, flags);
+        assert_eq!(count_matches(&entity.export(), MARKER), 0);
+    }
+}
+
+#[test]
 fn a_purge_works_in_a_full_database_and_keeps_the_change_counters() {
     let config = StorageConfig { max_database_bytes: 3 << 20, ..StorageConfig::default() };
     for seed in [0, 4] {
