@@ -35,6 +35,12 @@ drizzle-kit 0.31.11 rebuilt a parent table that had one child row:
 | `turso`, `push` and `migrate`; `sqlite`, `migrate` | Rebuilt, row kept | Rebuilt, row kept |
 | `sqlite`, `push` | Refused, row kept | Rebuilt, row kept |
 
+## A rolling upgrade
+
+A wrong guess was that the receiving node's check suffices. A node of 0.4.0 leaves the check to the owner, so a request that it forwarded to an upgraded owner
+met neither: `OFF` and then `DROP TABLE` deleted the child rows in three of three programs. Until the protocol version is 4, the owner therefore checks too.
+A field of the checkpoint exempts the streams of `foreign-keys-off/`.
+
 ## A library that discards the refusal
 
 `Connection.executescript` of the Python package `libsql` 0.1.11 hid all 11 failures that a mock server gave it: seven HTTP statuses, errors in a 200

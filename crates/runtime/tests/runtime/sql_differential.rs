@@ -450,6 +450,23 @@ async fn an_accepted_request_leaves_foreign_keys_on() {
 }
 
 #[tokio::test]
+async fn in_a_mixed_cluster_the_owner_refuses_to_leave_foreign_keys_off() {
+    let (host, mut stream) = (start_host_with_tables(), Stream::new("a"));
+    *host.cluster_version.lock() = pindb_protocol::ProtocolVersion::V3;
+    stream.execute_sql(&host, "PRAGMA foreign_keys = OFF").await.unwrap().unwrap_err();
+    stream.execute_sql(&host, "DROP TABLE parent").await.unwrap_err();
+
+    let SqlCommand::Describe(checkpoint) = SqlStep::open_stream_without_foreign_keys().command else {
+        panic!("the first step has no checkpoint")
+    };
+    let mut stream = Stream { checkpoint, ..Stream::new("a") };
+    for sql in ["PRAGMA foreign_keys = ON", "PRAGMA foreign_keys = OFF", "DROP TABLE parent"] {
+        stream.execute_sql(&host, sql).await.unwrap().unwrap();
+    }
+    assert_eq!(count_child_rows(&host).await, 2);
+}
+
+#[tokio::test]
 async fn no_statement_of_an_aborted_transaction_commits() {
     let (host, mut stream) = (start_host_with_tables(), Stream::new("a"));
     for (begin, end, is_end_accepted) in [
