@@ -381,6 +381,19 @@ fn no_table_name_keeps_an_index_from_being_purged() {
     }
 }
 
+/// A known issue: earlier releases accepted this rename, after which SQLite cannot open the table.
+#[test]
+#[should_panic(expected = "vtable constructor failed")]
+fn an_index_with_the_name_of_its_column_is_purged() {
+    let entity = install_plain_database(&format!(
+        "CREATE VIRTUAL TABLE body USING fts5(text); INSERT INTO body VALUES ('{MARKER}'), ('second');
+         DELETE FROM body WHERE rowid = 1; PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET sql = 'CREATE VIRTUAL TABLE body USING fts5(body)' WHERE name = 'body'"
+    ));
+    run_purge(&entity, CommitFlags::PURGE);
+    assert_eq!(count_matches(&entity.export(), MARKER), 0);
+}
+
 #[test]
 fn a_purge_works_in_a_full_database_and_keeps_the_change_counters() {
     let config = StorageConfig { max_database_bytes: 3 << 20, ..StorageConfig::default() };
