@@ -283,3 +283,4 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | The audit's export, and its final errors | It exports a killed cluster with `--archived-only`, and treats `result_erased` like `call_interrupted`. | As strict |
 | The cases `endless_loop_fails_other_entities` and `store_outage_during_move_stops_writes` | They depend on a race, and run only with `--all`, since an unexpected pass now fails the script. | They are expected failures, so no promise has lost a check. |
 | scripts/test and nextest's profiles | Two complementary filters divide the Rust tests, which are all built with the feature `mutations`. | No test is skipped. Only clippy compiles the code without that feature. |
+| libsql.test.ts: `a request that can leave foreign keys off runs no statement` | It reused a `libsql` connection after its refusals. That connection [now ends](libsql-foreign-keys.md#a-library-that-discards-the-refusal), so the test opens new ones and requires the old one to fail. It also refuses a batch inside and outside a transaction. | Unchecked |
