@@ -47,8 +47,12 @@ pub(crate) async fn sweep_partitions(
     previous: Option<PreviousOwnership>,
 ) {
     let membership = &cluster.membership;
-    let is_restart = previous.map(|previous| start_reclaiming(&cluster, &owned, previous)).is_some();
-    wait_for_hosts(&cluster, is_restart).await;
+    // Without registered partitions, the hosts reclaim few. The wait would take the claims that calls cause for reclaims.
+    let expects_reclaims = previous.as_ref().is_some_and(|previous| !previous.partitions.is_empty());
+    if let Some(previous) = previous {
+        start_reclaiming(&cluster, &owned, previous);
+    }
+    wait_for_hosts(&cluster, expects_reclaims).await;
     owned.tasks.spawn(register_partitions(cluster.clone(), owned.clone()));
     // The time of each partition's next attempt, and the delay after that.
     let mut due_times: BTreeMap<(PartitionId, Epoch), (Duration, Duration)> = BTreeMap::new();
@@ -132,7 +136,7 @@ pub(super) async fn wait_for_seeding_turn(membership: &Membership) {
 }
 
 /// Keeps the first hosts of a starting cluster from claiming everything, or what others are about to reclaim.
-async fn wait_for_hosts(cluster: &Cluster, is_restart: bool) {
+async fn wait_for_hosts(cluster: &Cluster, expects_reclaims: bool) {
     let membership = &cluster.membership;
     let startup_wait = Duration::from_millis(membership.config.startup_wait_ms);
     let is_settled = || {
@@ -152,7 +156,7 @@ async fn wait_for_hosts(cluster: &Cluster, is_restart: bool) {
         if std::mem::replace(&mut previous_counts, counts) != counts {
             progress_time = now;
         }
-        is_restart && counts.0 > 0 && now < progress_time + RECLAIM_TIMEOUT
+        expects_reclaims && counts.0 > 0 && now < progress_time + RECLAIM_TIMEOUT
     };
     while is_reclaiming() || !is_settled() {
         tokio::time::sleep(startup_wait / 30).await;

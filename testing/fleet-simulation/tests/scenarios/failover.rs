@@ -196,6 +196,38 @@ fn hosts_of_a_small_cluster_reclaim_their_partitions_although_a_host_is_missing(
     });
 }
 
+/// The registrations of 0.2.0 name no partitions either.
+#[test]
+fn sparse_calls_do_not_postpone_the_claims_of_unregistered_partitions_after_a_restart() {
+    run_in_virtual_time(async {
+        let mut fleet = Fleet::start(build_config(6, 6, 0)).await;
+        fleet.set_writing(false);
+        let is_ready = |fleet: &Fleet| (0..6).all(|index| fleet.get_cluster(index).is_ready());
+        assert_within(&fleet, 6, "the cold start", is_ready).await;
+        (0..6).for_each(|index| fleet.crash_node(index));
+        fleet.start_nodes(0..6).await;
+        let look_up_routes = async {
+            for index in 0.. {
+                let key = EntityKey::new("Flight", &index.to_string()).unwrap();
+                let cluster = fleet.get_cluster(0).clone();
+                tokio::spawn(async move {
+                    let start_time = tokio::time::Instant::now();
+                    while matches!(cluster.get_route(&key), Route::Unknown) {
+                        _ = cluster.refresh_route(&key, &Route::Unknown, start_time).await;
+                        sleep(Duration::from_millis(50)).await;
+                    }
+                });
+                sleep(Duration::from_millis(500)).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = assert_within(&fleet, 8, "the restart", is_ready) => {}
+            () = look_up_routes => {}
+        }
+    });
+}
+
 #[test]
 fn site_replaces_a_failed_coordinator_before_the_node_timeout() {
     run_scenario(12, 3, async |fleet| {
