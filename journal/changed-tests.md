@@ -253,8 +253,8 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | web_sockets.rs, three tests; `instance_with_stale_fields_accepts_a_callback_from_another_node` | A rollback ends an unfinished handshake and a socket with listeners on a shared instance. The former assertions hold with an instance per call. | As strict. Only a joining socket on a shared instance is gone, and its end is asserted. |
 | `random_programs` | Its programs changed: they also have read-only and durable calls, refused commits, backpressure and cached values, on four kinds of instance. Every former check remains. | Stricter. Every former assertion remains, and four are new. |
 | The audit's `Ledger` | It got an instance per call, since a deploy refuses its `ctx.step` otherwise. | Was weaker: no shared instance ran under faults. Deployments now alternate between both kinds. That repair is unchecked. |
-| `check_waiting_call`, two tests of instance_per_call.rs, and one each of outcomes.rs and refused_commits.rs | With an instance per call, an exception after a wait or with a pending promise was `not_applied` beside another call, and is now `unknown`. Rows and other calls' results are asserted as before. A new test keeps `not_applied` for settled and freed promises. | Unchecked |
-| `own_promise_that_a_rolled_back_transaction_fulfills_stays_usable`; one input of `helper_that_is_not_awaited_fails_the_call_whose_transaction_it_shares`; `random_class_shares_exactly_if_its_calls_can_observe_each_other` | The first let a call succeed without the write, and now expects the turn to fail. The second settles its signal before the transaction. The third counts in a `Map`, since a `WeakMap` makes every class share. | Unchecked |
+| `check_waiting_call`, two tests of instance_per_call.rs, and one each of outcomes.rs and refused_commits.rs | With an instance per call, an exception after a wait or with a pending promise was `not_applied` beside another call, and is now `unknown`. Rows and other calls' results are asserted as before. A new test keeps `not_applied` for settled and freed promises. | As strict: each outcome is exact. The new rule promises less. |
+| `own_promise_that_a_rolled_back_transaction_fulfills_stays_usable`; one input of `helper_that_is_not_awaited_fails_the_call_whose_transaction_it_shares`; `random_class_shares_exactly_if_its_calls_can_observe_each_other` | The first let a call succeed without the write, and now expects the turn to fail. The second settles its signal before the transaction. The third counts in a `Map`, since a `WeakMap` makes every class share. | The first is stricter, and the others are as strict. A `WeakMap` has a test of its own. |
 | Seven tests of lost pragmas in sql_differential.rs, six in libsql.test.ts, and the cases `other_connection_clears_lost_pragma` and `failed_script_ends_foreign_keys_pragma` | An accepted `OFF` blocked later cascades; now the request is refused. `an_accepted_request_leaves_foreign_keys_on` and three tests in libsql.test.ts replace them. | As strict about the refusal. They were eight in sql_differential.rs. |
 | "a table rebuild keeps child rows, and an infinite REAL arrives" | Its script and batch get the new refusal, and the script runs on `foreign-keys-off/`. The child row must still remain. | As strict |
 | `expired_stream_keeps_pragmas_and_reports_lost_counters` | A new stream starts with `PRAGMA foreign_keys = ON`, and the mock reports the expiry as a step's error. | As strict |
@@ -278,9 +278,11 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | The case `read_only_call_runs_writing_constructor` | It passes, and is deleted. `read_only_constructors` asserts the right value for random requests. | As strict |
 | `callers_are_forwarded_only_in_an_upgraded_cluster` | No node sends the list of callers any more. `request_with_the_callers_of_protocol_3_is_decoded` checks that it is still accepted. | As strict |
 | The cases `relay_snapshot_loses_write`, `known_recovery_blocks_after_relay_restart`, `backup_omits_writes_of_crashed_nodes` and `edited_row_migration_is_not_detected` | Deleted. The second is a limit by design. `an_undetected_snapshot_beside_two_lost_disks_*`, `a_backup_of_paused_or_crashed_nodes_*` and `a_database_without_hashes_*` assert the right values of the others. | As strict |
-| The chaos runs' healing | After a fault that damages two disks beside a restart, it confirms the recoveries that wait for that reason. | As strict for the data |
+| The chaos runs' healing | A run failed under the new R7. After a fault that damages two disks beside a restart, it confirms the recoveries that wait for that reason. | As strict for the data |
 | The two tests of repeated_failures.rs | Deleted with that code, since every rollback now ends the instance. | Rightly deleted |
 | The audit's export, and its final errors | It exports a killed cluster with `--archived-only`, and treats `result_erased` like `call_interrupted`. | As strict |
 | The cases `endless_loop_fails_other_entities` and `store_outage_during_move_stops_writes` | They depend on a race, and run only with `--all`, since an unexpected pass now fails the script. | They are expected failures, so no promise has lost a check. |
 | scripts/test and nextest's profiles | Two complementary filters divide the Rust tests, which are all built with the feature `mutations`. | No test is skipped. Only clippy compiles the code without that feature. |
 | libsql.test.ts: `a request that can leave foreign keys off runs no statement` | It reused a `libsql` connection after its refusals. That connection [now ends](libsql-foreign-keys.md#a-library-that-discards-the-refusal), so the test opens new ones and requires the old one to fail. It also refuses a batch inside and outside a transaction. | Unchecked |
+| `a_missing_predecessor_is_identified_by_its_fields` | It failed after the code for peers of 0.2.0 was deleted, and lost its two assertions on their refusal. | Rightly deleted: 0.4.0 sends and matches the fields, which it still asserts. |
+| The audit's Ledger | It shared an instance, and then got one per call. Every second deployment now shares again. | As strict, except in a run that starts on 0.4.0, which has only instances per call after the upgrade. |

@@ -46,6 +46,8 @@ What failed or is open:
 
 - With reclaiming alone, route lookups gave some partitions to random hosts, since a relay had closed the log 0.8 s before the owner's own recovery
   had copied a tail of 4.5 MB. Such a claim now goes to the node that the manifest names.
+- The sweep waits while partitions gain owners, and calls cause claims too. Without registered partitions, as after a crash of 0.2.0, eight clients kept six nodes
+  from becoming ready for 51 s. A host without any now sweeps at once, as a new host does, and they were ready within 3 s.
 - The first row's runs were eased by accident. Creating the flights [saturated](saturated-hosts.md) the owner, which moved ten partitions away.
   `scripts/compare-builds` now turns that off.
 - One host of a fresh cluster had once not become ready in 120 s. That did not recur in about 35 fresh clusters, and reading the code found no cause.
