@@ -283,6 +283,6 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | The audit's export, and its final errors | It exports a killed cluster with `--archived-only`, and treats `result_erased` like `call_interrupted`. | As strict |
 | The cases `endless_loop_fails_other_entities` and `store_outage_during_move_stops_writes` | They depend on a race, and run only with `--all`, since an unexpected pass now fails the script. | They are expected failures, so no promise has lost a check. |
 | scripts/test and nextest's profiles | Two complementary filters divide the Rust tests, which are all built with the feature `mutations`. | No test is skipped. Only clippy compiles the code without that feature. |
-| libsql.test.ts: `a request that can leave foreign keys off runs no statement` | It reused a `libsql` connection after its refusals. That connection [now ends](libsql-foreign-keys.md#a-library-that-discards-the-refusal), so the test opens new ones and requires the old one to fail. It also refuses a batch inside and outside a transaction. | Unchecked |
+| libsql.test.ts: `a request that can leave foreign keys off runs no statement` | It reused a `libsql` connection after its refusals. That connection [now ends](libsql-foreign-keys.md#a-library-that-discards-the-refusal), so the test opens new ones and requires the old one to fail. It also refuses a batch inside and outside a transaction. | Stricter |
 | `a_missing_predecessor_is_identified_by_its_fields` | It failed after the code for peers of 0.2.0 was deleted, and lost its two assertions on their refusal. | Rightly deleted: 0.4.0 sends and matches the fields, which it still asserts. |
 | The audit's Ledger | It shared an instance, and then got one per call. Every second deployment now shares again. | As strict, except in a run that starts on 0.4.0, which has only instances per call after the upgrade. |
