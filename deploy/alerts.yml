@@ -83,6 +83,14 @@ groups:
           summary: "Some sites cannot reach each other."
           runbook: docs/runbooks.md#pindbsiteunreachable
 
+      - alert: PindbNodeSlow
+        expr: max by (job, suspect, symptom) (pindb_cluster_slow_node_latency_seconds) > 0
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.suspect }} is slow as a {{ $labels.symptom }}, with a latency of {{ $value }} s."
+          runbook: docs/runbooks.md#pindbnodeslow
+
       - alert: PindbRelaysDegraded
         expr: pindb_log_healthy_relays < 5 and pindb_cluster_owned_partitions > 0
         for: 10m

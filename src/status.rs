@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use pindb_client::Method;
-use pindb_cluster::{FailoverEvent, HostLoad, NodeState, NodeStatus, PinTarget, StandbyStatus};
+use pindb_cluster::{FailoverEvent, HostLoad, NodeState, NodeStatus, PinTarget, SlowNode, StandbyStatus};
 use pindb_protocol::NodeId;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -33,6 +33,9 @@ pub struct ClusterStatus {
     loads: BTreeMap<NodeId, HostLoad>,
     standbys: BTreeMap<NodeId, StandbyStatus>,
     pins: Vec<Pin>,
+    /// Absent from the status of a node of the previous release.
+    #[serde(default)]
+    slow_nodes: Vec<SlowNode>,
     failovers: Vec<FailoverEvent>,
 }
 
@@ -65,6 +68,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let status: ClusterStatus = serde_json::from_value(response)?;
     print_summary(&status);
     print_nodes(&status);
+    let slow_nodes = status.slow_nodes.iter().map(|slow| {
+        let [latency, peer_latency] =
+            [slow.latency_ms, slow.peer_latency_ms].map(|time| format!("{time} ms"));
+        [
+            slow.node.to_string(),
+            slow.symptom.as_str().into(),
+            slow.observer.to_string(),
+            latency,
+            peer_latency,
+        ]
+    });
+    print_section(["SLOW NODE", "SYMPTOM", "OBSERVER", "LATENCY", "PEER LATENCY"], slow_nodes.collect());
     print_busiest_entities(&status);
     let pins = status.pins.iter().map(|Pin { class, name, target }| {
         let target = match target {

@@ -79,8 +79,10 @@ define_catalog! {
     Counter pindb_cluster_manifest_lookups_total: "Routes that had to be read from the object store.";
     Histogram pindb_cluster_move_seconds: "The duration of a partition's planned move.";
     Gauge pindb_cluster_owned_partitions: "Partitions that this host serves.";
+    Counter pindb_cluster_probations_total: "Probations that this host started for a slow relay or for itself.";
     Gauge pindb_cluster_protocol_version: "The protocol version that every node of the cluster understands.";
     Counter pindb_cluster_saturation_moves_total: "Partitions that this host moved away because its cores were saturated.";
+    Gauge pindb_cluster_slow_node_latency_seconds{suspect, symptom}: "The latency for which this host has a node on probation, or 0 once that has ended.";
     Counter pindb_cluster_splits_total: "Partitions that this host split.";
     Gauge pindb_cluster_unowned_partitions: "Partitions without a serving owner, in this node's routing table.";
     Gauge pindb_cluster_unreachable_sites: "Sites that this site's coordinator cannot reach.";

@@ -34,6 +34,8 @@ use crate::retry::retry_until_success;
 use crate::route_waiters::RouteWaiters;
 use crate::routing::RecentLookups;
 use crate::service::register_service;
+use crate::slow_nodes::detector::SlowNodeDetector;
+use crate::slow_nodes::monitor::detect_slow_nodes;
 use crate::standby::follower::{Followers, maintain_followers};
 use crate::status::update_gauges;
 
@@ -72,6 +74,7 @@ pub struct Cluster {
     pub(crate) route_waiters: RouteWaiters,
     pub(crate) is_shutting_down: AtomicBool,
     pub(crate) drain_reasons: Mutex<DrainReasons>,
+    pub(crate) slow_node_detector: Mutex<SlowNodeDetector>,
     joined: SetOnce<()>,
 }
 
@@ -81,6 +84,8 @@ impl Cluster {
         let ClusterOptions { context, clock, archive, description, host, relay, config, log_config } =
             options;
         let context = NodeContext { tasks: context.tasks.child(), ..context };
+        let slow_latency = Duration::from_millis(config.slow_latency_ms);
+        let slow_node_detector = SlowNodeDetector::new(context.instance.node_id.clone(), slow_latency);
         let cluster = Arc::new(Self {
             membership: Arc::new(Membership::new(context, config)),
             clock,
@@ -99,6 +104,7 @@ impl Cluster {
             route_waiters: RouteWaiters::default(),
             is_shutting_down: AtomicBool::new(false),
             drain_reasons: Mutex::default(),
+            slow_node_detector: Mutex::new(slow_node_detector),
             joined: SetOnce::new(),
         });
         register_service(&cluster);
@@ -165,6 +171,9 @@ impl Cluster {
             let partitions = registration.partitions;
             let previous = (!recoveries.is_empty()).then_some(PreviousOwnership { partitions, recoveries });
             tasks.spawn(run_host(self.clone(), host, previous));
+            if membership.config.slow_latency_ms > 0 {
+                tasks.spawn(detect_slow_nodes(self.clone()));
+            }
         }
         tasks.spawn(maintain_followers(self.clone()));
         tasks.spawn(sweep_logs(self.clone()));

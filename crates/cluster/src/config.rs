@@ -29,6 +29,9 @@ pub struct ClusterConfig {
     /// A host whose cores are busier than this for `rebalance_delay_ms` moves partitions to less busy hosts. With 100 it
     /// never does, which suits nodes that share their cores.
     pub saturation_percent: u8,
+    /// A node whose latency exceeds its distance by this much can count as slow, if its peers are four times as fast. With
+    /// 0 no node does.
+    pub slow_latency_ms: u64,
     /// The number of hosts over which the standbys of this host's partitions are spread. With 0, a successor reads
     /// all data from the object store after the failure.
     pub standby_hosts: usize,
@@ -49,6 +52,7 @@ impl Default for ClusterConfig {
             rebalance_interval_ms: 2_000,
             hot_entity_calls_per_second: 2_000.0,
             saturation_percent: 75,
+            slow_latency_ms: 100,
             standby_hosts: 8,
             shutdown_timeout_ms: 20_000,
         }

@@ -12,6 +12,7 @@ use crate::fact::{BUCKET_COUNT, Fact, FailoverEvent, PinList, RouteFact, Standby
 use crate::node_record::{NodeRecord, NodeState};
 use crate::routing::CallPath;
 use crate::routing_table::{RouteEntry, RoutingTable};
+use crate::slow_nodes::{SlowNode, SlowNodeList};
 
 const MAX_FAILOVER_EVENTS: usize = 200;
 
@@ -78,6 +79,8 @@ pub(crate) struct Directory {
     /// Each host's latest list, by its id and by the list's log.
     standby_lists: BTreeMap<NodeId, Arc<StandbyList>>,
     standby_lists_by_log: FxHashMap<LogId, Arc<StandbyList>>,
+    /// Each observer's latest list.
+    slow_node_lists: BTreeMap<NodeId, Arc<SlowNodeList>>,
     /// The latest events. Several nodes can report one failover.
     failovers: BTreeSet<Arc<FailoverEvent>>,
     site_view: Arc<SiteView>,
@@ -109,6 +112,14 @@ impl Directory {
                         || self.failovers.pop_first().as_ref() != Some(event))
             }
             Fact::Standbys(list) => self.insert_standby_list(list),
+            Fact::SlowNodes(list) => {
+                let is_newer =
+                    self.slow_node_lists.get(&list.observer).is_none_or(|known| known.version < list.version);
+                if is_newer {
+                    self.slow_node_lists.insert(list.observer.clone(), list.clone());
+                }
+                is_newer
+            }
             Fact::Pins(pins) => {
                 let is_newer = pins.version > self.pins.version;
                 if is_newer {
@@ -281,6 +292,16 @@ impl Directory {
         self.get_node(node_id).is_some_and(|entry| entry.is_available() && entry.available_since > time)
     }
 
+    /// Omits the lists of processes that have ended, which nothing would update.
+    pub fn iter_slow_nodes(&self) -> impl Iterator<Item = &SlowNode> {
+        let is_current = |list: &&Arc<SlowNodeList>| {
+            self.get_node(&list.observer).is_some_and(|entry| {
+                entry.record.incarnation == list.version.0 && entry.get_state().is_running()
+            })
+        };
+        self.slow_node_lists.values().filter(is_current).flat_map(|list| &list.nodes)
+    }
+
     pub fn iter_failovers(&self) -> impl Iterator<Item = &FailoverEvent> {
         self.failovers.iter().map(Arc::as_ref)
     }
@@ -388,6 +409,7 @@ impl Directory {
         }
         self.failovers.iter().cloned().map(Fact::Failover).for_each(&mut visit);
         self.standby_lists.values().cloned().map(Fact::Standbys).for_each(&mut visit);
+        self.slow_node_lists.values().cloned().map(Fact::SlowNodes).for_each(&mut visit);
         if self.pins.version > 0 {
             visit(Fact::Pins(self.pins.clone()));
         }

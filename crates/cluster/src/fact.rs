@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::node_record::NodeRecord;
 use crate::placement::successors::Assignment;
+use crate::slow_nodes::SlowNodeList;
 
 /// Two directories are compared by one digest per bucket of facts.
 pub(crate) const BUCKET_COUNT: usize = 512;
@@ -18,13 +19,24 @@ pub(crate) const BUCKET_COUNT: usize = 512;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Fact {
     Node(Arc<NodeRecord>),
-    LogClosed { node_id: NodeId, log_id: LogId },
-    Group { group: PlacementGroup, root_count: u32 },
+    LogClosed {
+        node_id: NodeId,
+        log_id: LogId,
+    },
+    Group {
+        group: PlacementGroup,
+        root_count: u32,
+    },
     Route(RouteFact),
-    Version { topic: String, version: u64 },
+    Version {
+        topic: String,
+        version: u64,
+    },
     Pins(Arc<PinList>),
     Failover(Arc<FailoverEvent>),
     Standbys(Arc<StandbyList>),
+    /// Published only from protocol version 4.
+    SlowNodes(Arc<SlowNodeList>),
 }
 
 /// The standbys of the partitions on one host's log.
@@ -99,6 +111,7 @@ impl Fact {
             Self::Group { .. } | Self::Version { .. } | Self::Pins(_) => 0,
             Self::Failover(_) => 1,
             Self::Standbys(list) => compute_hash(&list.owner),
+            Self::SlowNodes(list) => compute_hash(&list.observer),
         };
         (hash % BUCKET_COUNT as u64) as usize
     }
@@ -113,6 +126,7 @@ impl Fact {
             Self::Pins(list) => compute_hash((5, list.version)),
             Self::Failover(event) => compute_hash((6, event)),
             Self::Standbys(list) => compute_hash((7, &list.owner, list.version)),
+            Self::SlowNodes(list) => compute_hash((8, &list.observer, list.version)),
         }
     }
 }

@@ -16,6 +16,7 @@ use crate::directory::SiteView;
 use crate::fact::Fact;
 use crate::node_record::NodeRecord;
 use crate::placement::partition_sizes::PartitionSizes;
+use crate::slow_nodes::detector::HostReport;
 use crate::standby::StandbyStatus;
 use crate::status::HostLoad;
 
@@ -76,6 +77,7 @@ define_requests! {
     GetStandbyStatus on Control -> StandbyStatus;
     ConfirmUnserved on Calls -> bool;
     EndSplitReads on Control -> BootId;
+    GetHostReport on Control -> HostReport;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -314,6 +316,10 @@ pub(crate) struct ReserveCapacity {
     pub demands: Vec<Demand>,
     pub donor_idle_cores: f64,
 }
+
+/// Sent only from protocol version 4.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetHostReport;
 
 /// Asks for the time of the recipient's own wall clock, in microseconds since the Unix epoch.
 #[derive(Serialize, Deserialize)]

@@ -126,7 +126,7 @@ fn handle_request(
         }
         Request::WarmUp(request) => {
             let owned = cluster
-                .get_accepting_log()
+                .get_receiving_log()
                 .filter(|owned| !owned.should_decline_warm_up.load(Ordering::Relaxed));
             let reply = owned.map(|owned| start_warm_up(&cluster, &owned, request.partitions));
             send_reply::<messages::WarmUp>(responder, reply.ok_or(NotAccepting));
@@ -206,6 +206,10 @@ fn handle_request(
         }
         Request::GetStandbyStatus(_) => {
             send_reply::<messages::GetStandbyStatus>(responder, cluster.get_standby_status())
+        }
+        Request::GetHostReport(_) => {
+            let report = cluster.slow_node_detector.lock().get_report(membership.get_time());
+            send_reply::<messages::GetHostReport>(responder, report);
         }
         Request::GetLoad(_) => send_reply::<messages::GetLoad>(responder, cluster.get_load()),
     }

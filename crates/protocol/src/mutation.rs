@@ -32,6 +32,7 @@ pub enum Mutation {
     Q4StoreOneCopy,
     Q4TrustOneNotFound,
     Q5TrustEmptiedBucket,
+    IgnorePeerLatency,
     /// This one and the following are in the entity runtime.
     R1ReleaseUnconfirmedOutputs,
     R6AnswerWithoutLease,

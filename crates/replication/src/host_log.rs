@@ -11,7 +11,7 @@ use pindb_archive::{Archive, ArchiveError};
 use pindb_executor::Environment;
 use pindb_protocol::{
     AppendRefusal, BatchIndex, CommitLog, ConfirmCallback, Ensemble, EntityKey, LogEnded, LogId, LogManifest,
-    LogRecord, LogWriter, NodeInstance, RelayMessage, WriterAction,
+    LogRecord, LogWriter, NodeInstance, RelayLatency, RelayMessage, WriterAction,
 };
 use pindb_transport::{NodeContext, Service};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -122,6 +122,10 @@ impl HostLog {
 
     pub fn watch_ensemble(&self) -> watch::Receiver<Ensemble> {
         self.ensemble.subscribe()
+    }
+
+    pub fn get_relay_latencies(&self) -> Vec<RelayLatency> {
+        self.writer.lock().get_relay_latencies()
     }
 
     /// A record that is appended after this call has a higher index.

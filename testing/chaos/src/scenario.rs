@@ -167,6 +167,18 @@ pub const SCENARIOS: &[Scenario] = &[
         .with_requirements(&[NoFailover, NoFailedCall]),
     define_scenario("short-pause", "The owner pauses for 400 ms", &[&[PauseOwnerBriefly]])
         .with_requirements(&[NoFailover, NoFailedCall]),
+    define_scenario(
+        "slow-machines",
+        "The owner is delayed or paused repeatedly, or three relays have slow disks",
+        &[&[DelayOwner], &[PauseOwnerRepeatedly], &[DelayThreeDisks]],
+    )
+    .with_requirements(&[NoFailedCall, PositiveMetric("pindb_cluster_probations_total")]),
+    define_scenario(
+        "partial-partition",
+        "The link between the owner and one node fails",
+        &[&[BlockOwnerLink]],
+    )
+    .with_requirements(&[NoFailover]),
     define_scenario("site-crash", "Every node of a site is killed", &[&[KillSite]]),
     define_scenario("cluster-crash", "Every node and the object store are killed", &[&[KillCluster]]),
     define_scenario(

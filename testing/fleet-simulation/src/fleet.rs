@@ -271,6 +271,15 @@ impl Fleet {
         self.topology.lock().max_jitter = max_jitter;
     }
 
+    /// Delays each message that the node sends to another.
+    pub fn set_node_delay(&self, index: usize, delay: Duration) {
+        self.topology.lock().node_delays.insert(index, delay);
+    }
+
+    pub fn set_sync_delay(&self, index: usize, delay: Duration) {
+        self.nodes[index].disk.set_sync_delay(delay);
+    }
+
     pub fn set_store_latency(&self, median_latency: Duration) {
         *self.bucket.median_latency.lock() = median_latency;
     }

@@ -1,5 +1,6 @@
 //! Delays and partitions between nodes, and a count of what each node sends and receives.
 
+use std::collections::BTreeMap;
 use std::f64::consts::TAU;
 use std::time::Duration;
 
@@ -28,6 +29,8 @@ pub(crate) struct Topology {
     pub is_blocked: LinkFilter,
     /// The upper bound of a random delay that is added to each message.
     pub max_jitter: Duration,
+    /// Added to each message that a node sends to another.
+    pub node_delays: BTreeMap<usize, Duration>,
     pub usage: Vec<NodeUsage>,
 }
 
@@ -45,7 +48,13 @@ pub(crate) fn format_site(index: usize) -> SiteId {
 
 impl Topology {
     pub fn new(site_count: usize) -> Self {
-        Self { site_count, is_blocked: Box::new(|_, _| false), max_jitter: Duration::ZERO, usage: Vec::new() }
+        Self {
+            site_count,
+            is_blocked: Box::new(|_, _| false),
+            max_jitter: Duration::ZERO,
+            node_delays: BTreeMap::new(),
+            usage: Vec::new(),
+        }
     }
 
     /// Sites lie on a circle, 10 ms from their neighbours. Of 40 sites, opposite ones are 127 ms apart.
@@ -77,6 +86,7 @@ impl Topology {
             }
         }
         let mut delay = self.compute_round_trip(sender, recipient) / 2;
+        delay += self.node_delays.get(&sender).copied().filter(|_| sender != recipient).unwrap_or_default();
         if !self.max_jitter.is_zero() {
             delay += self.max_jitter.mul_f64(environment.generate_random() as f64 / u64::MAX as f64);
         }

@@ -38,7 +38,8 @@ impl MovePreparation<'_> {
     /// Archives the log and has the successors read what is new, in rounds. The last round is short, so it leaves
     /// little to upload and to read while calls wait. Returns its duration, or `None` if there is nothing to move.
     pub async fn catch_up_successors(&mut self) -> Option<Duration> {
-        let (deadline, mut was_caught_up) = (Instant::now() + PHASE_TIMEOUT, false);
+        // No round of a slow host is short, and its calls are slow until the move.
+        let (deadline, mut was_caught_up) = (Instant::now() + PHASE_TIMEOUT, self.cluster.is_on_probation());
         while !self.assignment.is_empty() {
             let start_time = Instant::now();
             self.owned.log.archive_all().await.ok()?;

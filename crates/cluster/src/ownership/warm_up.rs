@@ -169,7 +169,7 @@ pub(crate) async fn prepare_standby(
     cluster: &Arc<Cluster>,
     request: PrepareStandby,
 ) -> Result<bool, NotAccepting> {
-    cluster.get_accepting_log().ok_or(NotAccepting)?;
+    cluster.get_receiving_log().ok_or(NotAccepting)?;
     let PrepareStandby { update, is_urgent } = request;
     let partitions = Vec::from_iter(update.partitions.iter().map(|followed| followed.manifest.partition));
     apply_update(cluster, update, if is_urgent { CatchUpMode::Move } else { CatchUpMode::Background });

@@ -100,7 +100,7 @@ fn compute_required_cores(config: &ClusterConfig, usage: CpuUsage, donor_idle_co
 }
 
 fn get_cpu_usage(cluster: &Cluster) -> Result<CpuUsage, NotAccepting> {
-    Ok(cluster.get_accepting_log().ok_or(NotAccepting)?.host.get_cpu_usage())
+    Ok(cluster.get_receiving_log().ok_or(NotAccepting)?.host.get_cpu_usage())
 }
 
 /// The idle cores that are not reserved.

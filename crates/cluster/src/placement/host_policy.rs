@@ -51,7 +51,7 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
                 && !list_hot_entities(&owned, config.hot_entity_calls_per_second / 2.0).is_empty();
         membership.update_own_record(|record| record.has_hot_entity = has_hot_entity);
         let pin_version = membership.read_directory().pins().version;
-        let is_active = membership.is_active();
+        let is_active = should_keep_partitions(&cluster);
         let mut has_split = false;
         if is_active {
             let stable_time = now.saturating_sub(config.get_rebalance_delay());
@@ -81,7 +81,8 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
             hand_off_partitions(&cluster, &owned).await;
         }
         let is_changed = |directory: &Directory| {
-            (directory.pins().version != pin_version || membership.is_active() != is_active).then_some(())
+            (directory.pins().version != pin_version || should_keep_partitions(&cluster) != is_active)
+                .then_some(())
         };
         // A task is cancelled only while it waits, and every other step of this loop can be ready at once.
         tokio::time::sleep(Duration::from_millis(1)).await;
@@ -96,12 +97,16 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
     }
 }
 
-/// Moves every partition away, for as long as some host accepts them and the node is not undrained.
+fn should_keep_partitions(cluster: &Cluster) -> bool {
+    cluster.membership.is_active() && !cluster.is_on_probation()
+}
+
+/// Moves every partition away, for as long as some host accepts them and the node is drained or on probation.
 pub(crate) async fn hand_off_partitions(cluster: &Arc<Cluster>, owned: &Arc<OwnedLog>) {
     let membership = &cluster.membership;
     let mut plan =
         SuccessorPlan::new(membership.node_id().clone(), owned.log_id(), measure_partitions(owned));
-    while !owned.tasks.is_cancelled() && (cluster.is_shutting_down() || !membership.is_active()) {
+    while !owned.tasks.is_cancelled() && (cluster.is_shutting_down() || !should_keep_partitions(cluster)) {
         let has_locked_partitions = owned.count_locked_partitions() > 0;
         let partitions = owned.list_served_partitions();
         for &partition in &partitions {

@@ -1,5 +1,6 @@
 //! Chooses a host's relays by site, round trip and load.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,6 +22,7 @@ pub(crate) struct DirectorySelector(pub Arc<Cluster>);
 impl RelaySelector for DirectorySelector {
     fn select_relays(&self, current: &[NodeInstance], excluded: &[NodeInstance]) -> Vec<NodeInstance> {
         let membership = &self.0.membership;
+        let slow_nodes = self.0.slow_node_detector.lock().list_slow_nodes(membership.get_time());
         let selection = Selection {
             directory: &membership.read_directory(),
             host: membership.node_id(),
@@ -28,7 +30,8 @@ impl RelaySelector for DirectorySelector {
             current,
             excluded,
         };
-        selection.select_relays(membership.get_stable_time())
+        let slow_relays = slow_nodes.into_iter().map(|slow| slow.node).collect();
+        selection.select_fast_relays(membership.get_stable_time(), slow_relays)
     }
 
     /// An absent node counts as a relay, since its roles are unknown.
@@ -45,6 +48,7 @@ impl RelaySelector for DirectorySelector {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(crate) struct Selection<'a> {
     pub directory: &'a Directory,
     pub host: &'a NodeId,
@@ -64,6 +68,44 @@ struct SiteOption<'a> {
 }
 
 impl<'a> Selection<'a> {
+    /// Avoids each of `slow_relays` whose absence leaves the ensemble as large, and as tolerant of a site's loss. Slow
+    /// members stay while a quorum does not need them.
+    fn select_fast_relays(&self, stable_time: Duration, slow_relays: Vec<NodeId>) -> Vec<NodeInstance> {
+        let is_member = |node_id: &NodeId| self.current.iter().any(|member| member.node_id == *node_id);
+        let (mut slow_members, slow_candidates): (Vec<_>, Vec<_>) =
+            slow_relays.into_iter().partition(is_member);
+        if self.current.len() >= slow_members.len() + WRITE_QUORUM {
+            slow_members.clear();
+        }
+        let mut relays = self.select_relays(stable_time);
+        let (mut current, mut excluded) = (self.current.to_vec(), self.excluded.to_vec());
+        // Candidates come first, so that no slow member is replaced by another slow relay.
+        for entry in slow_candidates.iter().chain(&slow_members).filter_map(|id| self.directory.get_node(id))
+        {
+            let (mut next_current, mut next_excluded) = (current.clone(), excluded.clone());
+            next_current.retain(|member| member.node_id != *entry.record.node_id());
+            next_excluded.push(entry.record.instance.clone());
+            let selection = Selection { current: &next_current, excluded: &next_excluded, ..*self };
+            let next_relays = selection.select_relays(stable_time);
+            if next_relays.len() >= relays.len()
+                && self.rate_site_risk(&next_relays) <= self.rate_site_risk(&relays)
+            {
+                (relays, current, excluded) = (next_relays, next_current, next_excluded);
+            }
+        }
+        relays
+    }
+
+    /// Whether the host's own site has a quorum of `relays`, and the largest count of a site that has one.
+    fn rate_site_risk(&self, relays: &[NodeInstance]) -> (bool, Option<usize>) {
+        let mut counts = BTreeMap::new();
+        for entry in relays.iter().filter_map(|relay| self.directory.get_node(&relay.node_id)) {
+            *counts.entry(&entry.record.site).or_default() += 1;
+        }
+        counts.retain(|_, count| *count >= WRITE_QUORUM);
+        (counts.contains_key(self.host_site), counts.into_values().max())
+    }
+
     /// A relay that became available after `stable_time` fills a vacancy, but displaces no member.
     pub fn select_relays(&self, stable_time: Duration) -> Vec<NodeInstance> {
         let has_vacancy = self.iter_retained_members().count() < ENSEMBLE_SIZE;

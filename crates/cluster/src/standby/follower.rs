@@ -110,6 +110,7 @@ pub(crate) fn apply_update(
     let usage = cluster.get_owned_log().map(|owned| owned.host.get_cpu_usage()).unwrap_or_default();
     let idle_cores = if usage == CpuUsage::default() { f64::INFINITY } else { usage.idle_cores };
     cluster.archive.adapt_download_rate(idle_cores);
+    let is_on_probation = cluster.is_on_probation();
     let follow_partition = |partition: Arc<FollowedPartition>| {
         let (id, epoch) = (partition.manifest.partition, partition.manifest.epoch);
         if cluster.get_owned_log().and_then(|owned| owned.get_served_epoch(id)) > Some(epoch) {
@@ -135,7 +136,9 @@ pub(crate) fn apply_update(
         let progress = *follower.progress.borrow();
         StandbyReport {
             is_seeded: progress.has_caught_up && follower.standby.is_seeded(),
-            is_overloaded: idle_cores < MIN_IDLE_CORES || follower.standby.has_disk_failed(),
+            is_overloaded: idle_cores < MIN_IDLE_CORES
+                || is_on_probation
+                || follower.standby.has_disk_failed(),
             lag: now.saturating_sub(progress.behind_since.unwrap_or(now)),
         }
     };

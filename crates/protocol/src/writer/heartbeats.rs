@@ -57,8 +57,10 @@ impl<T> LogWriter<T> {
 
     pub(super) fn send_due_heartbeat(&mut self, now: Duration) {
         if self.next_heartbeat_time <= now {
+            let lateness = now - self.next_heartbeat_time;
             self.next_heartbeat_time = now + Duration::from_millis(self.config.heartbeat_interval_ms);
             for member in &mut self.membership.members {
+                member.sample_latency(now, lateness, &self.tail, &self.config);
                 member.handle_heartbeat_interval(self.tail.get_last_index(), &self.config);
             }
             if Mutation::R3ReuseBatchIndexes.is_active()

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use super::LogWriterConfig;
+use super::latency::LatencyMeter;
 use super::tail::Tail;
 use crate::{BatchIndex, Generation, HeartbeatRound, NodeInstance, RelayProgress};
 
@@ -34,6 +35,7 @@ pub(super) struct Member {
     /// The generation that the relay's failure detector uses.
     pub known_generation: Generation,
     pub next_catch_up_time: Duration,
+    pub latency: LatencyMeter,
     /// The gap that was last answered. One lost append causes a report for each append behind it.
     answered_gap: Option<BatchIndex>,
     /// The time left until the member counts as unresponsive.
@@ -61,6 +63,7 @@ impl Member {
             granted_round: HeartbeatRound::default(),
             known_generation: Generation(0),
             next_catch_up_time: Duration::ZERO,
+            latency: LatencyMeter::default(),
             answered_gap: None,
             response_timeout_ms: config.relay_timeout_ms,
             stalled_heartbeat_count: 0,
@@ -96,13 +99,16 @@ impl Member {
         self.sent_index = self.sent_index.max(durable_index);
     }
 
-    pub fn handle_progress(&mut self, progress: RelayProgress, tail: &Tail) {
+    pub fn handle_progress(&mut self, now: Duration, progress: RelayProgress, tail: &Tail) {
         let durable_index = progress.durable_index.max(tail.get_archived_index());
         if !(self.durable_index..=tail.get_last_index()).contains(&durable_index) {
             return;
         }
         if durable_index > self.durable_index {
             self.stalled_heartbeat_count = 0;
+            if let Some(creation_time) = tail.get_creation_time(self.durable_index.next()) {
+                self.latency.handle_acknowledgement(now, creation_time);
+            }
         }
         self.advance_durable_index(durable_index);
         self.is_full = progress.credit_bytes < MIN_CREDIT_BYTES;
@@ -110,13 +116,21 @@ impl Member {
             tail.get_end_offsets(durable_index).total.saturating_add(progress.credit_bytes);
     }
 
-    pub fn handle_lease(&mut self, round: HeartbeatRound, generation: Generation, config: &LogWriterConfig) {
+    pub fn handle_lease(
+        &mut self,
+        now: Duration,
+        round: HeartbeatRound,
+        generation: Generation,
+        config: &LogWriterConfig,
+    ) {
         if round > self.granted_round {
             if !self.is_responsive() {
                 self.sent_index = self.durable_index;
                 self.stalled_heartbeat_count = 0;
                 self.lag_heartbeat_count = 0;
+                self.latency = LatencyMeter::default();
             }
+            self.latency.handle_lease(now, round);
             self.granted_round = round;
             self.known_generation = generation;
             self.response_timeout_ms = config.relay_timeout_ms;
@@ -128,6 +142,25 @@ impl Member {
             && self.answered_gap.replace(received_index) != Some(received_index)
         {
             self.sent_index = self.sent_index.min(received_index);
+        }
+    }
+
+    /// `lateness` is the time since the next heartbeat was due.
+    pub fn sample_latency(
+        &mut self,
+        now: Duration,
+        lateness: Duration,
+        tail: &Tail,
+        config: &LogWriterConfig,
+    ) {
+        if self.granted_round.number > 0 && self.is_responsive() {
+            let interval = Duration::from_millis(config.heartbeat_interval_ms);
+            self.latency.sample_heartbeats(
+                now.saturating_sub(self.granted_round.send_time),
+                lateness,
+                interval,
+            );
+            self.latency.sample_appends(now, self.durable_index, tail);
         }
     }
 

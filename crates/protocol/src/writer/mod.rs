@@ -6,6 +6,7 @@ mod config;
 mod fair_queue;
 mod fragment_window;
 mod heartbeats;
+mod latency;
 mod member;
 mod membership;
 mod pacing;
@@ -19,6 +20,7 @@ use self::archiving::Archiver;
 pub use self::config::{InvalidLogConfig, LogWriterConfig};
 use self::fair_queue::FairQueue;
 use self::fragment_window::FragmentWindow;
+pub use self::latency::{LatencyRange, RelayLatency};
 use self::membership::Membership;
 use self::pacing::Pacer;
 use self::tail::Tail;
@@ -177,7 +179,14 @@ impl<T> LogWriter<T> {
         }
     }
 
-    pub fn handle_message(&mut self, _now: Duration, sender: &NodeInstance, message: WriterMessage) {
+    /// The recent latencies of the recorded members that answer heartbeats.
+    pub fn get_relay_latencies(&self) -> Vec<RelayLatency> {
+        let members =
+            self.membership.members.iter().filter(|member| member.is_recorded && member.is_responsive());
+        members.map(|member| member.latency.summarize(member.instance.node_id.clone())).collect()
+    }
+
+    pub fn handle_message(&mut self, now: Duration, sender: &NodeInstance, message: WriterMessage) {
         if message.log_id != self.log_id || self.state == State::Ended {
             return;
         }
@@ -188,14 +197,16 @@ impl<T> LogWriter<T> {
         });
         match (message.response, member) {
             (RelayResponse::Sealed, _) => self.end(),
-            (RelayResponse::Appended(progress), Some(member)) => member.handle_progress(progress, &self.tail),
+            (RelayResponse::Appended(progress), Some(member)) => {
+                member.handle_progress(now, progress, &self.tail)
+            }
             (RelayResponse::Gap { received_index }, Some(member)) => member.handle_gap(received_index),
             (RelayResponse::LeaseGranted { round, generation, progress }, Some(member))
                 if round <= self.round =>
             {
                 let is_first_lease = member.granted_round.number == 0;
-                member.handle_progress(progress, &self.tail);
-                member.handle_lease(round, generation, &self.config);
+                member.handle_progress(now, progress, &self.tail);
+                member.handle_lease(now, round, generation, &self.config);
                 if is_first_lease {
                     self.announce_short_leases(sender);
                 }

@@ -24,6 +24,25 @@ impl Injection<'_> {
         self.apply_temporarily(&[self.relays[0], self.relays[1]], faults).await
     }
 
+    pub(super) async fn delay_owner(&mut self) -> Result<()> {
+        let delay_ms = self.random.random_range(150..300);
+        self.apply_temporarily(&[self.owner], json!({ "delay_ms": delay_ms })).await
+    }
+
+    /// Each pause is shorter than the failure timeout.
+    pub(super) async fn pause_owner_repeatedly(&mut self) -> Result<()> {
+        for _ in 0..self.random.random_range(10..20) {
+            self.pause_owner(250..400).await?;
+            self.sleep_for_random_time(30..50).await;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn delay_three_disks(&mut self) -> Result<()> {
+        let faults = json!({ "fsync_delay_ms": self.random.random_range(100..300) });
+        self.apply_temporarily(&{ self.relays }[..3], faults).await
+    }
+
     pub(super) async fn stall_disks(&mut self) -> Result<()> {
         self.apply_temporarily(&[self.owner, self.relays[0]], json!({ "fsync_delay_ms": 6000 })).await
     }

@@ -52,6 +52,10 @@ pub(crate) enum Fault {
     DeployMigration,
     KillOwnerWithoutBucket,
     EraseBucket,
+    DelayOwner,
+    PauseOwnerRepeatedly,
+    DelayThreeDisks,
+    BlockOwnerLink,
 }
 
 /// A ledger and the nodes that serve it.
@@ -134,6 +138,10 @@ impl Injection<'_> {
             Fault::DrainOwner => self.drain_owner().await,
             Fault::MoveLedger => self.move_ledger().await,
             Fault::DeployMigration => self.deploy_migration().await,
+            Fault::DelayOwner => self.delay_owner().await,
+            Fault::PauseOwnerRepeatedly => self.pause_owner_repeatedly().await,
+            Fault::DelayThreeDisks => self.delay_three_disks().await,
+            Fault::BlockOwnerLink => self.block_owner_link().await,
         }
     }
 }

@@ -70,6 +70,14 @@ impl Injection<'_> {
         Ok(())
     }
 
+    pub(super) async fn block_owner_link(&mut self) -> Result<()> {
+        let others = self.injector.list_nodes_except(&[self.owner]);
+        let blocked_node = others.choose(&mut self.random);
+        self.injector.set_faults(self.owner, json!({ "blocked_nodes": [blocked_node] })).await?;
+        self.sleep_for_random_time(PARTITION_DURATION_MS).await;
+        Ok(())
+    }
+
     /// Leaves the owner two of its relays and no replacement for the other three. No group has a quorum.
     pub(super) async fn remove_quorum(&mut self) -> Result<()> {
         let injector = self.injector;

@@ -7,5 +7,6 @@ mod membership;
 mod outages;
 mod placement;
 mod saturation;
+mod slow_nodes;
 mod support;
 mod three_buckets;

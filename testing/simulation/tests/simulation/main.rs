@@ -12,6 +12,7 @@ mod mutations;
 mod relay_faults;
 mod runtime;
 mod seeds;
+mod slow_nodes;
 mod stalled_claims;
 mod stalled_moves;
 mod standby_support;
