@@ -17,7 +17,6 @@ use crate::error::{ArchiveError, Result};
 use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
 use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
-use crate::store::prepared_updates::PreparedManifests;
 use crate::store::read_cache::ReadCache;
 use crate::store::throttling::Throttling;
 use crate::store::transfers::Transfers;
@@ -71,7 +70,6 @@ pub(crate) struct SharedState {
     pub throttling: Throttling,
     pub transfers: Transfers,
     pub manifests: ManifestCache,
-    pub prepared_manifests: PreparedManifests,
     pub version_bounds: VersionBounds,
     /// The replicas that the next batched delete removes.
     pub obsolete_replicas: parking_lot::Mutex<Vec<object_store::path::Path>>,
@@ -135,7 +133,6 @@ impl Archive {
             throttling: Throttling::default(),
             transfers: Transfers::default(),
             manifests: ManifestCache::default(),
-            prepared_manifests: PreparedManifests::default(),
             version_bounds: VersionBounds::default(),
             obsolete_replicas: parking_lot::Mutex::default(),
             write_fence: Default::default(),

@@ -23,7 +23,7 @@ use crate::messages::{
 };
 use crate::placement::successors::{Assignment, SuccessorPlan};
 
-/// A plan of this age is dropped, unless its writer is down and its log has still to be closed.
+/// A plan whose log was not closed within this time was a false suspicion.
 const PLAN_LIFETIME: Duration = Duration::from_secs(5);
 /// A relay waits this long for the suspicions of the relays before it, one of which would plan the failover.
 const PLANNER_DELAY: Duration = Duration::from_millis(150);
@@ -47,7 +47,6 @@ type SharedRecovery = Shared<BoxFuture<'static, Option<Arc<LogManifest>>>>;
 
 /// What the warm-up learned about the successors of one log, for the claims that follow.
 struct Plan {
-    writer: NodeId,
     start_time: Duration,
     suspecting_relays: Mutex<BTreeSet<NodeId>>,
     successors: tokio::sync::Mutex<SuccessorPlan>,
@@ -135,7 +134,6 @@ async fn announce_tail(cluster: Arc<Cluster>, predicted_log: Arc<LogManifest>) {
 /// Asks successors to claim the partitions of a closed log.
 pub(crate) async fn fail_over(cluster: Arc<Cluster>, log: Arc<LogManifest>) {
     let (node_id, log_id) = (&log.writer.node_id, log.log_id);
-    let plan = get_plan(&cluster, node_id, log_id);
     publish_closed_log(&cluster.membership, node_id, log_id);
     let partitions = cluster.membership.read_directory().routes().list_partitions(log_id);
     if partitions.is_empty() {
@@ -144,6 +142,7 @@ pub(crate) async fn fail_over(cluster: Arc<Cluster>, log: Arc<LogManifest>) {
     let partition_count = partitions.len();
     tracing::info!(host = %node_id, %log_id, partition_count, "failing over the partitions of a closed log");
     metrics::counter!("pindb_cluster_failovers_total").increment(1);
+    let plan = get_plan(&cluster, node_id, log_id);
     let report = report_failover(cluster.clone(), log.clone(), partitions, plan.start_time);
     cluster.membership.context.tasks.spawn(report);
     let build_claim = |partitions| Claim { partitions, previous_log: Some(log.clone()), release: None };
@@ -173,7 +172,7 @@ async fn spread_new_routes(membership: &Membership, log: &LogManifest, mut parti
     }
 }
 
-pub(crate) fn is_routed_to_log(directory: &Directory, partition: &PartitionId, log_id: LogId) -> bool {
+fn is_routed_to_log(directory: &Directory, partition: &PartitionId, log_id: LogId) -> bool {
     let entry = directory.routes().find_entry(partition.group, partition.first_hash);
     entry.is_some_and(|entry| entry.log_id() == Some(log_id))
 }
@@ -202,16 +201,10 @@ async fn report_failover(
 
 fn get_plan(cluster: &Cluster, writer: &NodeId, log_id: LogId) -> Arc<Plan> {
     let (mut plans, now) = (cluster.failover.plans.lock(), cluster.membership.get_time());
-    let is_failover_pending = |log_id: LogId, plan: &Plan| {
-        let directory = cluster.membership.read_directory();
-        let entry = directory.get_node(&plan.writer);
-        entry.is_some_and(|entry| !entry.get_state().is_running() && entry.get_open_log() == Some(log_id))
-    };
-    plans.retain(|&log_id, plan| now < plan.start_time + PLAN_LIFETIME || is_failover_pending(log_id, plan));
+    plans.retain(|_, plan| now < plan.start_time + PLAN_LIFETIME);
     let create_plan = || {
         let successors = SuccessorPlan::new(writer.clone(), log_id, cluster.reported_sizes.get_sizes(log_id));
         Arc::new(Plan {
-            writer: writer.clone(),
             start_time: now,
             suspecting_relays: Mutex::default(),
             successors: successors.into(),

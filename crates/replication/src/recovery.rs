@@ -7,7 +7,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pindb_archive::{Archive, ArchiveError};
 use pindb_protocol::{
-    LogChange, LogId, LogManifest, LogRejection, Recovery, RecoveryAction, RecoveryBlocked, RecoveryConfig,
+    LogId, LogManifest, LogRejection, Recovery, RecoveryAction, RecoveryBlocked, RecoveryConfig,
     RecoveryReply, RecoveryRequest, RequestId, SegmentReference, WRITE_QUORUM, WireMessage,
 };
 use pindb_transport::{Lane, NodeContext, Service};
@@ -93,7 +93,7 @@ async fn wait_until_closed(archive: &Archive, log_id: LogId) -> LogManifest {
 }
 
 /// `manifest` may be stale, because the put that closes the log checks the ensemble again. If the recovery uploads
-/// segments beyond `prepared_tail`, or finds no tail, it calls `on_tail_uploaded` with the expected result of that put.
+/// segments beyond `prepared_tail`, it calls `on_tail_uploaded` with the expected result of that put.
 pub(crate) async fn run_recovery(
     context: &NodeContext,
     archive: &Archive,
@@ -108,7 +108,6 @@ pub(crate) async fn run_recovery(
     let (start_time, mut expedite_guard) = (get_time(), None);
     let writer = manifest.writer.node_id.clone();
     tracing::info!(%log_id, %writer, "recovering a log");
-    let _prepared_close = archive.prepare_log_change(log_id);
     let mut decisions = OperatorDecisions::default();
     let mut recovery =
         Recovery::new(RecoveryConfig::default(), log_id, decisions.get_recovery_options(log_id));
@@ -176,9 +175,7 @@ pub(crate) async fn run_recovery(
                 }
                 RecoveryAction::ChangeManifest(change) => {
                     until_tail_uploaded = get_time() - start_time;
-                    let has_no_tail =
-                        matches!(&change, LogChange::Close { segments, .. } if segments.is_empty());
-                    if (copied_bytes > 0 || has_no_tail)
+                    if copied_bytes > 0
                         && let Ok(predicted_manifest) = change.apply(&manifest)
                     {
                         on_tail_uploaded(predicted_manifest);

@@ -5,8 +5,6 @@
 //! deleted only after its put has lost or a later one has applied. So the replicas with the highest version belong to
 //! the last applied put, or to pending puts on top of it, which R11 allows to apply at any time.
 //!
-//! A put may instead follow a [reservation](super::prepared_updates), which prevents every repair until the replica is stored.
-//!
 //! The first version with `is_replicated` gets its replica after its put has applied. Until then the writer cannot know
 //! that no later version without a replica exists.
 
@@ -100,19 +98,15 @@ impl Archive {
     /// Stores the replica of an applied put that had none.
     pub(super) fn spawn_replica_upload(&self, replica_path: Path, payload: PutPayload) {
         let archive = self.clone();
-        self.shared.tasks.spawn(async move { archive.upload_replica(&replica_path, &payload).await });
-    }
-
-    /// Retries for as long as the object store is unavailable.
-    pub(super) async fn upload_replica(&self, replica_path: &Path, payload: &PutPayload) -> Result<()> {
-        let mut failure_count = 0_u32;
-        loop {
-            match self.send_put(replica_path, payload, PutMode::Overwrite).await {
-                Err(ArchiveError::Unavailable(_)) => self.wait_for_backoff(failure_count).await,
-                result => return result.map(drop),
+        self.shared.tasks.spawn(async move {
+            let mut failure_count = 0_u32;
+            while let Err(ArchiveError::Unavailable(_)) =
+                archive.send_put(&replica_path, &payload, PutMode::Overwrite).await
+            {
+                archive.wait_for_backoff(failure_count).await;
+                failure_count = failure_count.saturating_add(1);
             }
-            failure_count = failure_count.saturating_add(1);
-        }
+        });
     }
 
     /// Deletes `obsolete_path`, once the manifest at `path` is known to have reached `version`.
@@ -146,7 +140,7 @@ impl Archive {
     }
 
     /// The call that adds the first path of a batch sends its request.
-    pub(super) async fn enqueue_replica_delete(&self, replica_path: Path) -> Result<()> {
+    async fn enqueue_replica_delete(&self, replica_path: Path) -> Result<()> {
         {
             let mut batch = self.shared.obsolete_replicas.lock();
             batch.push(replica_path);
@@ -167,7 +161,6 @@ impl Archive {
             if !self.manages_replicas(&path) {
                 return Ok(false);
             }
-            self.cancel_reservation(&path);
             // A 412 means that another node, or a duplicate of the put, has repaired it. The next attempt sees that.
             self.retry_request(|| self.attempt_repair(&path)).await
         })

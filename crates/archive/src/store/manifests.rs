@@ -264,22 +264,15 @@ impl Archive {
         let replica_path = find_replica_path(path, &envelope, version).filter(|_| envelope.is_replicated);
         let base_replica_path = find_replica_path(path, &envelope, version - 1);
         let required_replica_path = replica_path.as_ref().filter(|_| is_base_replicated);
-        let superseded_sender = match required_replica_path {
-            Some(replica_path) => self.use_reservation(path, version, replica_path, &payload).await,
-            None => None,
-        };
-        let required_replica_path = required_replica_path.filter(|_| superseded_sender.is_none());
         let outcome = self.put_envelope(path, base, envelope, &payload, required_replica_path).await?;
         match (&outcome, replica_path) {
             (PutOutcome::Applied, _) if is_base_replicated => {
                 self.spawn_replica_cleanup(path, version, base_replica_path);
             }
             (PutOutcome::Applied, Some(replica_path)) => self.spawn_replica_upload(replica_path, payload),
-            (PutOutcome::Superseded(_), replica_path) if is_base_replicated => match superseded_sender {
-                // The replica's upload may still be running, and its delete must follow it.
-                Some(sender) => _ = sender.send(()),
-                None => self.spawn_replica_cleanup(path, version, replica_path),
-            },
+            (PutOutcome::Superseded(_), replica_path) if is_base_replicated => {
+                self.spawn_replica_cleanup(path, version, replica_path);
+            }
             _ => {}
         }
         Ok(outcome)
@@ -401,24 +394,13 @@ impl Archive {
 
     fn get_cached_manifest(&self, path: &Path) -> Option<StoredManifest> {
         let (expiry_time, stored) = self.shared.manifests.0.lock().remove(path)?;
-        (self.get_monotonic_time() < expiry_time || self.is_update_prepared(path)).then_some(stored)
-    }
-
-    /// The cached version of the manifest at `path`, if the put of its next version needs a replica.
-    pub(super) fn get_cached_replicated_version(&self, path: &Path) -> Option<u64> {
-        let manifests = self.shared.manifests.0.lock();
-        let envelope = &manifests.get(path)?.1.envelope;
-        (envelope.is_replicated && self.manages_replicas(path)).then_some(envelope.version)
-    }
-
-    pub(super) fn evict_expired_manifests(&self) {
-        let (now, mut manifests) = (self.get_monotonic_time(), self.shared.manifests.0.lock());
-        manifests.retain(|path, (expiry_time, _)| now < *expiry_time || self.is_update_prepared(path));
+        (self.get_monotonic_time() < expiry_time).then_some(stored)
     }
 
     fn cache_manifest(&self, path: &Path, stored: StoredManifest, lifetime: Duration) {
-        self.evict_expired_manifests();
-        let (now, mut manifests) = (self.get_monotonic_time(), self.shared.manifests.0.lock());
+        let now = self.get_monotonic_time();
+        let mut manifests = self.shared.manifests.0.lock();
+        manifests.retain(|_, (expiry_time, _)| now < *expiry_time);
         if manifests.len() < MAX_CACHED_MANIFESTS || manifests.contains_key(path) {
             manifests.insert(path.clone(), (now + lifetime, stored));
         }

@@ -13,7 +13,6 @@ mod manifest_replicas;
 pub mod manifests;
 pub mod objects;
 pub mod partition_manifests;
-pub mod prepared_updates;
 pub mod read_cache;
 pub mod segments;
 pub mod throttling;

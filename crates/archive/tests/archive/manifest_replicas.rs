@@ -121,63 +121,6 @@ async fn a_pending_put_that_a_repair_completes_applies_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_prepared_update_waits_for_neither_a_read_nor_its_replica() {
-    let (store, _, archive) = create_counter().await;
-    let _update = archive.prepare_manifest_change(COUNTER_PATH);
-    sleep_seconds(600).await;
-    *store.state.lock() = Default::default();
-    store.state.lock().slow_prefix = Some("replicas/");
-    tokio::select! {
-        result = add_to_counter(&archive, 10) => assert_eq!(result, Ok(11)),
-        () = sleep_seconds(1) => panic!("the update waited for its replica"),
-    }
-    assert_eq!(store.state.lock().get_count, 0);
-    store.state.lock().slow_prefix = None;
-    sleep_seconds(60).await;
-    assert_eq!(store.list_objects("replicas").await.len(), 1);
-    damage_counter(&store).await;
-    assert_eq!(archive.read_manifest(COUNTER_PATH).await, Ok(Some(11)));
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_reservation_prevents_a_repair_from_the_previous_replica() {
-    let (store, cluster, archive) = create_counter().await;
-    let previous_path = store.list_objects("replicas").await.remove(0).location;
-    let previous_content = store.read_object(&previous_path).await;
-    let _update = archive.prepare_manifest_change(COUNTER_PATH);
-    sleep_seconds(1).await;
-    let reserved = store.list_objects("replicas").await;
-    assert_eq!(add_to_counter(&archive, 10).await, Ok(11));
-    // The state after a crash of the writer, whose put has applied and whose replica is not stored.
-    for object in store.list_objects("replicas").await {
-        if reserved.iter().all(|known| known.location != object.location) {
-            write_object(&store, &object.location, None).await;
-        }
-    }
-    write_object(&store, &previous_path, Some(previous_content)).await;
-    damage_counter(&store).await;
-    let result = create_node_archive(&cluster).read_manifest::<u64>(COUNTER_PATH).await;
-    assert!(result.as_ref().is_err_and(|error| error.is_damage()), "{result:?}");
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_reservation_that_is_unused_or_whose_put_loses_is_deleted() {
-    for is_used in [false, true] {
-        let (store, cluster, archive) = create_counter().await;
-        let update = archive.prepare_manifest_change(COUNTER_PATH);
-        add_to_counter(&create_node_archive(&cluster), 10).await.unwrap();
-        if is_used {
-            archive.update_manifest(COUNTER_PATH, |count: &u64| Ok::<_, ()>(*count.max(&5))).await.unwrap();
-        }
-        drop(update);
-        sleep_seconds(5).await;
-        assert_eq!(store.list_objects("replicas").await.len(), 1, "is_used {is_used}");
-        damage_counter(&store).await;
-        assert_eq!(archive.read_manifest(COUNTER_PATH).await, Ok(Some(11)));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn two_replicas_of_the_latest_version_prevent_a_repair() {
     let (store, cluster, archive) = create_counter().await;
     interrupt_addition(&store, &cluster, 10).await;

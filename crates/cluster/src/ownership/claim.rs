@@ -166,7 +166,6 @@ impl ClaimBatch {
         let Self { cluster, owned, .. } = self;
         let membership = &cluster.membership;
         let start_time = membership.get_time();
-        let _prepared_claim = cluster.archive.prepare_claim(partition);
         // Duplicate requests would only add to the load of a congested cluster.
         let is_expedited = cluster.followers.is_seeded(partition) && !membership.is_congested();
         let _guard = is_expedited.then(|| cluster.archive.expedite_requests());

@@ -1,21 +1,19 @@
 //! Reads what a claim will need before the partition can be claimed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join, try_join_all};
 use pindb_archive::{Archive, CatchUpMode};
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
-use pindb_protocol::{LogId, LogManifest, NodeId, PartitionId};
+use pindb_protocol::{LogManifest, PartitionId};
 
 use super::owned_log::OwnedLog;
 use crate::Cluster;
-use crate::failover::is_routed_to_log;
 use crate::messages::{NotAccepting, Ping, PrepareStandby, WarmUpTail, send_request};
 use crate::standby::follower::apply_update;
 
-/// The lifetime of a manifest that no failover is waiting for, and the interval between checks of whether one still is.
 const MANIFEST_LIFETIME: Duration = Duration::from_secs(3);
 /// A host warms up one partition per `WARM_UP_INTERVAL`, after a burst. In an overloaded cluster every log is
 /// suspected, and unlimited speculative reads would add to the overload.
@@ -35,8 +33,6 @@ const MOVE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct WarmManifests {
     /// With the time of the request. `None` means that the manifest is still being read.
     manifests: BTreeMap<PartitionId, (Duration, Option<PartitionManifest>)>,
-    /// The partitions whose owners are suspected. Their manifests do not expire.
-    suspected_partitions: BTreeSet<PartitionId>,
     /// The predicted logs that arrived while their partition's manifest was being read.
     early_tails: BTreeMap<PartitionId, Arc<LogManifest>>,
     /// When a warm-up or a claim of each partition last exceeded `SPECULATIVE_READ_PERIOD`.
@@ -47,9 +43,7 @@ pub(crate) struct WarmManifests {
 
 impl WarmManifests {
     fn remove_expired(&mut self, now: Duration) {
-        self.manifests.retain(|partition, (time, _)| {
-            now < *time + MANIFEST_LIFETIME || self.suspected_partitions.contains(partition)
-        });
+        self.manifests.retain(|_, (time, _)| now < *time + MANIFEST_LIFETIME);
         self.early_tails.retain(|partition, _| self.manifests.contains_key(partition));
     }
 
@@ -92,71 +86,36 @@ pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions
     let now = cluster.membership.get_time();
     let mut warm = cluster.warm_manifests.lock();
     warm.remove_expired(now);
-    let mut suspicions = Vec::new();
     for partition in partitions {
         if warm.refill_time < now + WARM_UP_BURST * WARM_UP_INTERVAL
             && !warm.manifests.contains_key(&partition)
-            && warm.suspected_partitions.insert(partition)
         {
             warm.refill_time = warm.refill_time.max(now) + WARM_UP_INTERVAL;
             warm.manifests.insert(partition, (now, None));
-            suspicions.push(Suspicion { cluster: cluster.clone(), partition });
-        }
-    }
-    drop(warm);
-    for suspicion in suspicions {
-        owned.tasks.spawn(async move {
-            warm_up_while_silent(&suspicion.cluster, suspicion.partition).await;
-            drop(suspicion);
-        });
-    }
-}
-
-/// Removes its partition from `suspected_partitions` when the warm-up ends or is cancelled.
-struct Suspicion {
-    cluster: Arc<Cluster>,
-    partition: PartitionId,
-}
-
-impl Drop for Suspicion {
-    fn drop(&mut self) {
-        self.cluster.warm_manifests.lock().suspected_partitions.remove(&self.partition);
-    }
-}
-
-async fn is_writer_alive(cluster: &Cluster, node_id: &NodeId, log_id: LogId) -> bool {
-    let reply = send_request(&cluster.membership.context, node_id, Ping, MANIFEST_LIFETIME).await;
-    matches!(reply, Ok(Some(record)) if record.log_id == Some(log_id))
-}
-
-/// Returns once no claim of `partition` is to be expected any more: its owner answers, it has another owner, or the
-/// claims that followed the close of `log_id` went to other hosts.
-async fn wait_for_suspicion_end(cluster: &Cluster, partition: PartitionId, node_id: &NodeId, log_id: LogId) {
-    let membership = &cluster.membership;
-    loop {
-        let was_log_open = membership.read_directory().is_log_open(log_id);
-        tokio::time::sleep(MANIFEST_LIFETIME).await;
-        let is_pending = was_log_open && is_routed_to_log(&membership.read_directory(), &partition, log_id);
-        if !is_pending || is_writer_alive(cluster, node_id, log_id).await {
-            return;
+            let cluster = cluster.clone();
+            owned.tasks.spawn(async move { warm_up_while_silent(&cluster, partition).await });
         }
     }
 }
 
-/// Reads until the partition's owner answers, and keeps the manifest for as long as a claim may follow.
+/// Ends as soon as the partition's owner answers.
 async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
-    let _prepared_claim = cluster.archive.prepare_claim(partition);
     let data_read_time = tokio::time::Instant::now() + DATA_READ_DELAY;
     let start_time = cluster.membership.get_time();
     let record_reads =
         || cluster.warm_manifests.lock().record_reads(partition, start_time, cluster.membership.get_time());
     let Some(manifest) = read_manifest(cluster, partition).await else { return };
     record_reads();
-    let Ownership::Owned { node_id, log_id } = &manifest.ownership else { return };
-    let early_tail = cluster.warm_manifests.lock().early_tails.remove(&partition);
-    if early_tail.is_some() {
-        cluster.archive.reserve_claim_replica(partition);
+    if cluster.followers.is_seeded(partition) {
+        // A standby needs only the manifest's ETag, so that its claim is a single put.
+        return;
     }
+    let Ownership::Owned { node_id, log_id } = &manifest.ownership else { return };
+    let is_owner_alive = async {
+        let reply = send_request(&cluster.membership.context, node_id, Ping, MANIFEST_LIFETIME).await;
+        matches!(reply, Ok(Some(record)) if record.log_id == Some(*log_id))
+    };
+    let early_tail = cluster.warm_manifests.lock().early_tails.remove(&partition);
     let known_logs = Vec::from_iter(early_tail.map(Arc::unwrap_or_clone));
     let warm_up = async {
         if let Ok(read_data) = cluster.archive.warm_up_partition(&manifest, &known_logs).await
@@ -166,17 +125,11 @@ async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
             read_data.await;
         }
     };
-    let read_while_silent = async {
-        // A standby needs only the manifest's ETag, so that its claim is a single put.
-        if !cluster.followers.is_seeded(partition) {
-            tokio::select! {
-                biased;
-                true = is_writer_alive(cluster, node_id, *log_id) => {}
-                () = warm_up => {}
-            }
-        }
-    };
-    futures::join!(read_while_silent, wait_for_suspicion_end(cluster, partition, node_id, *log_id));
+    tokio::select! {
+        biased;
+        true = is_owner_alive => {}
+        () = warm_up => {}
+    }
 }
 
 /// Downloads the tail for the partitions of which this host is the standby, and continues the other warm-ups that
@@ -187,12 +140,6 @@ pub(crate) fn start_tail_warm_up(
 ) {
     let mut warm = cluster.warm_manifests.lock();
     for partition in partitions {
-        match warm.manifests.get(&partition) {
-            // The log is about to be closed, and the reservation is stored meanwhile.
-            Some((_, Some(_))) => cluster.archive.reserve_claim_replica(partition),
-            Some((_, None)) => drop(warm.early_tails.insert(partition, predicted_log.clone())),
-            None => {}
-        }
         if let Some(standby) = cluster.followers.get_standby(partition).filter(|standby| standby.is_seeded())
         {
             let predicted_log = predicted_log.clone();
@@ -203,11 +150,15 @@ pub(crate) fn start_tail_warm_up(
                 .spawn(async move { standby.download_tail(&predicted_log).await });
             continue;
         }
-        if let Some((_, Some(manifest))) = warm.manifests.get(&partition) {
-            let known_logs = vec![LogManifest::clone(&predicted_log)];
-            let now = cluster.membership.get_time();
-            let read = read_speculatively(cluster.clone(), manifest.clone(), known_logs, now);
-            cluster.membership.context.tasks.spawn(read);
+        match warm.manifests.get(&partition) {
+            Some((_, Some(manifest))) => {
+                let known_logs = vec![LogManifest::clone(&predicted_log)];
+                let now = cluster.membership.get_time();
+                let read = read_speculatively(cluster.clone(), manifest.clone(), known_logs, now);
+                cluster.membership.context.tasks.spawn(read);
+            }
+            Some((_, None)) => drop(warm.early_tails.insert(partition, predicted_log.clone())),
+            None => {}
         }
     }
 }
