@@ -6,13 +6,13 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
 
 use super::CONCURRENT_REQUESTS;
-use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::{
     EPOCH_DIRECTORY, LAYER_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, REPLICA_DIRECTORY, ROOT_NAMES,
     SEGMENT_DIRECTORY, VERSION_DIRECTORY, format_log_path, format_partition_path, parse_layer_path,
     parse_log_path, parse_partition_path,
 };
+use crate::{Archive, replicated_store};
 
 fn get_directory(path: &str) -> &str {
     path.split_once('/').map_or("", |(directory, _)| directory)
@@ -48,7 +48,8 @@ impl Archive {
                 Err(ArchiveError::NotFound(_)) => Ok(()),
                 content => {
                     let content = content.inspect(|bytes| report_progress(bytes.len() as u64))?;
-                    match is_immutable(&path) {
+                    // Only a put shows that two of three buckets have an immutable object. A read needs one copy.
+                    match replicated_store::is_immutable(&path) {
                         true => {
                             target.check_write_fence().await?;
                             target.put_object(&path, content).await
@@ -66,7 +67,7 @@ impl Archive {
                 .try_collect::<()>()
                 .await
         };
-        let missing_paths = self.list_missing_paths(target, "").await?;
+        let missing_paths = self.list_uncopied_paths(target).await?;
         copy_paths(missing_paths.into_iter().filter(|path| is_immutable(path)).collect()).await?;
         let mutable_paths = self.list_paths("").await?.into_iter().filter(|path| !is_immutable(path));
         // An epoch or version record is a lower bound on its manifest, so none may be copied after the manifests.
@@ -100,7 +101,7 @@ impl Archive {
             copy_paths(manifests.iter().map(|manifest| format_partition_path(manifest.partition)).collect())
                 .await?;
         }
-        let mut paths = self.list_missing_paths(target, "").await?;
+        let mut paths = self.list_uncopied_paths(target).await?;
         paths.retain(|path| {
             ![EPOCH_DIRECTORY, VERSION_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY]
                 .contains(&get_directory(path))
@@ -155,6 +156,14 @@ impl Archive {
         let (mut paths, copied_paths) =
             futures::try_join!(self.list_paths(directory), target.list_paths(directory))?;
         paths.retain(|path| copied_paths.binary_search(path).is_err());
+        Ok(paths)
+    }
+
+    /// The paths that `target` lacks, or has on only one of its three buckets.
+    async fn list_uncopied_paths(&self, target: &Self) -> Result<Vec<String>> {
+        let (mut paths, mut copies) = futures::try_join!(self.list_paths(""), target.list_objects("", None))?;
+        copies.retain(|copy| !replicated_store::has_single_copy(copy));
+        paths.retain(|path| copies.binary_search_by(|copy| copy.location.as_ref().cmp(path)).is_err());
         Ok(paths)
     }
 

@@ -20,7 +20,7 @@ const IMMUTABLE_DIRECTORIES: [&str; 5] =
 /// An upload that is slower than this also goes to the third bucket.
 const MIN_UPLOAD_BYTES_PER_MS: u64 = 4 << 10;
 
-pub(super) fn is_immutable(path: &str) -> bool {
+pub(crate) fn is_immutable(path: &str) -> bool {
     IMMUTABLE_DIRECTORIES.iter().any(|directory| path.starts_with(directory))
         && !path.starts_with(CAPABILITY_CHECK_PREFIX)
 }

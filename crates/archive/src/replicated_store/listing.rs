@@ -21,6 +21,13 @@ use super::{create_error, create_quorum_error};
 /// The size of S3's pages.
 const PAGE_LENGTH: usize = 1000;
 const CONCURRENT_READS: usize = 32;
+/// The `version` of a listed immutable object that only one bucket has shown.
+const SINGLE_COPY_VERSION: &str = "pindb-single-copy";
+
+/// Whether the listed `object` may be on one bucket only, as after an interrupted put. It is readable, but not stored (Q4).
+pub(crate) fn has_single_copy(object: &ObjectMeta) -> bool {
+    object.version.as_deref() == Some(SINGLE_COPY_VERSION)
+}
 
 async fn list_bucket_page(
     bucket: &Bucket,
@@ -88,10 +95,15 @@ async fn list_page(
             objects.entry(object.location.clone()).or_insert((object, 0)).1 += 1;
         }
     }
-    let confirmations = stream::iter(objects.into_values()).map(|(object, copy_count)| async move {
-        let is_present = copy_count >= 2
-            || is_immutable(object.location.as_ref())
-            || registers.read_value(buckets, &object.location).await?.is_some();
+    let confirmations = stream::iter(objects.into_values()).map(|(mut object, copy_count)| async move {
+        let is_present = if copy_count >= 2 {
+            true
+        } else if is_immutable(object.location.as_ref()) {
+            object.version = Some(SINGLE_COPY_VERSION.into());
+            true
+        } else {
+            registers.read_value(buckets, &object.location).await?.is_some()
+        };
         Result::<_>::Ok(is_present.then_some(object))
     });
     let objects: Vec<_> = confirmations.buffered(CONCURRENT_READS).boxed().try_collect().await?;

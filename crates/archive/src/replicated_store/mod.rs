@@ -33,7 +33,8 @@ use xxhash_rust::xxh3::xxh3_128;
 pub(crate) use self::bucket::is_marker;
 use self::bucket::{BucketSet, OBJECT_DIRECTORY};
 use self::cell::Cell;
-use self::immutable_objects::is_immutable;
+pub(crate) use self::immutable_objects::is_immutable;
+pub(crate) use self::listing::has_single_copy;
 use self::registers::Registers;
 
 /// S3 deletes this many objects with one request.

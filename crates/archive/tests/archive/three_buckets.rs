@@ -190,3 +190,26 @@ async fn a_listing_merges_the_pages_of_buckets_with_different_objects() {
         assert!(objects.iter().all(|object| object.size == 5));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_resumed_backup_completes_the_objects_that_reached_only_one_bucket() {
+    let open_archive = |store: Arc<dyn ObjectStore>| {
+        Archive::new(store, ArchiveConfig::default(), Arc::new(SeededEnvironment::new(0)), TaskScope::new())
+    };
+    let paths = ["application/bundles/a", "layers/a", "segments/a"];
+    for index in 0..3 {
+        let (source, buckets) = (open_archive(create_bucket()), create_buckets("set").await);
+        for path in paths {
+            source.put_object(path, "data").await.unwrap();
+            // An earlier run ended between the two puts of the object.
+            buckets[index].put(&format!("replicated/{path}").into(), "data".into()).await.unwrap();
+        }
+        let target = open_archive(Arc::new(open_store(&buckets, "set")));
+        source.copy_objects(&target, "identity", |_| {}).await.unwrap();
+        wipe_bucket(&*buckets[index]).await;
+        for path in paths {
+            let text = read_text(&open_store(&buckets, "set"), path).await;
+            assert_eq!(text.ok().as_deref(), Some("data"), "{path} after the loss of bucket {index}");
+        }
+    }
+}
