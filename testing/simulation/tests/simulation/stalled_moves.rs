@@ -86,11 +86,19 @@ fn paused_former_owner_answers_no_read_after_its_successor_has_served() {
 }
 
 async fn stall_split(world: &World, target: &Target) {
+    stall_split_at_put(world, target, &format_manifest_path(target)).await;
+}
+
+/// The object store fails after the split's first put to a path that starts with `path_prefix`.
+async fn stall_split_at_put(world: &World, target: &Target, path_prefix: &str) {
     *world.traffic.lock() = None;
     sleep_ms(3000).await;
     target.call_owner(WRITE).await.unwrap();
     sleep_ms(20_000).await;
-    let split = pause_owner_at_manifest_put(target);
+    let (path_prefix, owner_index) = (path_prefix.to_owned(), target.owner.node_index);
+    let split = world.simulator.pause_at_step(move |node_index, step| {
+        node_index == owner_index && matches!(step, Step::Put(put) if put.starts_with(&path_prefix))
+    });
     let (key, pin) = (target.key.clone(), PinTarget::Node(target.owner.context.instance.node_id.clone()));
     let set_pin =
         target.owner.run_on_cluster(async move |cluster| cluster.set_entity_pin(&key, Some(pin)).await);
@@ -124,6 +132,17 @@ fn splitting_host_answers_reads_until_another_host_claims_a_child() {
         world.write_until_confirmed(&target.key).await;
         assert!(!target.is_log_closed());
         target.assert_owner_answers_none(&[Operation::ReadOnlyCall]).await;
+    });
+}
+
+#[test]
+#[should_panic(expected = "accepts no write")]
+fn idle_owner_that_loses_the_store_before_its_split_is_recorded_is_replaced() {
+    check_scenario(create_runtime_settings(), async |world, target| {
+        stall_split_at_put(world, target, "replicas/partitions-").await;
+        world.store_faults.lock().blocked_nodes.insert(target.owner.node_index);
+        world.store_faults.lock().error_fraction = 0.0;
+        world.write_until_confirmed(&target.key).await;
     });
 }
 
