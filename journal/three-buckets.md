@@ -46,6 +46,7 @@ bucket was down when the cluster's identity was written.
 | Finding | Cause | Outcome |
 |---|---|---|
 | `pindb chaos --scenario bucket-outage`: `archive verify` reported a missing segment. | The third bucket had missed its deletion. The listing included that bucket, and the read stopped at two absences. The simulation missed it, because one of its buckets was always failing. | A read asks the third bucket under the same condition as a listing. The simulation has healthy periods. |
+| A resumed backup to three buckets left an object on one of them, and a fork would lose it with that bucket. | The rerun skipped every listed object, and a listing needs one copy. | A listing marks the objects that one bucket has shown, and the backup puts those again. |
 | A seed did not replay. | Tokio's watch channel wakes its receivers in a random order. | One oneshot channel for each bucket. |
 | On three buckets, `failover_follows_a_crash_sooner_than_a_silent_death` misses its 600 ms. | Each change of a manifest takes two round trips, to a more distant bucket. | It is the cost. A round could carry the next promise, after another model check. |
 | On three buckets, `splitting_host_answers_reads_until_another_host_claims_a_child` stalls. | The test cuts the owner off after its first put, which is now only the promise, so the split is never stored. Cut off after the accepts, it passes. With one bucket and a cut before the manifest's put, it stalls too. | Not caused by three buckets, and open: an idle owner that loses the object store for good while its split is unrecorded keeps the partition, and accepts no write. |
