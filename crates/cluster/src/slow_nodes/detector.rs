@@ -17,7 +17,9 @@ const SLOWNESS_FACTOR: u32 = 4;
 /// No node is slow on the evidence of fewer peers or observers.
 const MIN_WITNESS_COUNT: usize = 2;
 /// One in this many of a site's hosts may be on probation, and at least one.
-const HOSTS_PER_PROBATION: usize = 4;
+const SITE_HOSTS_PER_PROBATION: usize = 4;
+/// The same for all peers. In small sites, the limit of each site would leave no host to take the partitions.
+const NEARBY_HOSTS_PER_PROBATION: usize = 2;
 /// A slow coordinator inflates the measured round trips of its site, so the lowest one counts for this long.
 const DISTANCE_LIFETIME: Duration = Duration::from_secs(3600);
 
@@ -50,6 +52,15 @@ pub(crate) struct SlowNodeDetector {
 
 fn subtract_distance(range: LatencyRange, distance: Duration) -> LatencyRange {
     LatencyRange { low: range.low.saturating_sub(distance), high: range.high.saturating_sub(distance) }
+}
+
+/// Whether one in `hosts_per_probation` of this host and its `peers`, and at least one, is already suspected.
+fn is_probation_limit_reached<'a>(
+    peers: impl ExactSizeIterator<Item = &'a PeerReport>,
+    hosts_per_probation: usize,
+) -> bool {
+    let max_suspected_count = ((peers.len() + 1) / hosts_per_probation).max(1);
+    peers.filter(|peer| peer.report.is_none_or(|report| report.is_suspected)).count() >= max_suspected_count
 }
 
 impl SlowNodeDetector {
@@ -146,10 +157,9 @@ impl SlowNodeDetector {
     pub fn finish_comparison(&mut self, now: Duration, disk_reports: &[SlowNode], peers: &[PeerReport]) {
         self.is_comparing = false;
         let site_peers = Vec::from_iter(peers.iter().filter(|peer| peer.is_in_site));
-        let suspected_count =
-            site_peers.iter().filter(|peer| peer.report.is_none_or(|report| report.is_suspected)).count();
-        let max_suspected_count = ((site_peers.len() + 1) / HOSTS_PER_PROBATION).max(1);
-        if !self.is_on_probation(now) && suspected_count >= max_suspected_count {
+        let is_at_limit = is_probation_limit_reached(site_peers.iter().copied(), SITE_HOSTS_PER_PROBATION)
+            || is_probation_limit_reached(peers.iter(), NEARBY_HOSTS_PER_PROBATION);
+        if !self.is_on_probation(now) && is_at_limit {
             return;
         }
         // Most of the site and most of all peers must be faster. A peer without a latency counts as slow.

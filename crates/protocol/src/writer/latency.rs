@@ -22,7 +22,7 @@ pub struct RelayLatency {
     pub node_id: NodeId,
     /// From the time at which a heartbeat is due, so it includes the writer's own pauses.
     pub heartbeats: LatencyRange,
-    /// Covers only the intervals in which the relay had a batch to sync.
+    /// Covers only the intervals in which the relay had a batch to sync. A whole window without one resets it.
     pub appends: LatencyRange,
 }
 
@@ -58,6 +58,8 @@ enum CatchUp {
 pub(super) struct LatencyMeter {
     heartbeats: LatencyWindow,
     appends: LatencyWindow,
+    /// The intervals since the latest sample of `appends`.
+    idle_interval_count: usize,
     round_trip: Duration,
     /// The creation time of the oldest batch that was acknowledged in this interval, and the time of that.
     acknowledgement: Option<(Duration, Duration)>,
@@ -96,6 +98,11 @@ impl LatencyMeter {
                 let latencies = periods.map(|(time, end_time)| end_time.saturating_sub(time.max(start_time)));
                 if let Some(latency) = latencies.max() {
                     self.appends.push_sample(latency);
+                    self.idle_interval_count = 0;
+                } else if self.idle_interval_count < SAMPLE_COUNT {
+                    self.idle_interval_count += 1;
+                } else {
+                    self.appends = LatencyWindow::default();
                 }
             }
         }

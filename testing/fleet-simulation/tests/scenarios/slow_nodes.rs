@@ -67,6 +67,23 @@ fn host_with_a_slow_disk_hands_its_partitions_over() {
 }
 
 #[test]
+fn probation_of_a_repaired_disk_ends_if_its_observers_stop_writing() {
+    run_scenario(9, 3, async |fleet| {
+        wait_for_stable_ensembles().await;
+        fleet.set_sync_delay(4, DELAY);
+        assert_within(fleet, 5, "the hand-over", |fleet| is_relieved(fleet, 4)).await;
+        fleet.set_writing(false);
+        fleet.set_sync_delay(4, Duration::ZERO);
+        // The host's own probation ends 30 s after those of its observers.
+        assert_within(fleet, 75, "the end of the probation", |fleet| {
+            fleet.get_cluster(0).list_slow_nodes().is_empty()
+        })
+        .await;
+        fleet.set_writing(true);
+    });
+}
+
+#[test]
 fn slow_relays_are_replaced_once_they_delay_the_quorum() {
     for set_delay in [Fleet::set_sync_delay, Fleet::set_node_delay] {
         run_scenario(9, 9, async |fleet| {
@@ -157,6 +174,21 @@ fn few_hosts_of_a_site_are_relieved_and_none_if_most_are_slow() {
             assert_eq!((0..24).filter(|&index| list_owned_keys(fleet, index).is_empty()).count(), expected);
         });
     }
+}
+
+#[test]
+fn at_most_half_of_the_nearby_hosts_are_on_probation() {
+    // Each host is alone in its site, and is fast again long before its probation ends.
+    run_scenario(7, 7, async |fleet| {
+        let mut max_count = 0;
+        for index in 1..7 {
+            fleet.set_node_delay(index, DELAY);
+            sleep(Duration::from_secs(5)).await;
+            fleet.set_node_delay(index, Duration::ZERO);
+            max_count = max_count.max((0..7).filter(|&index| is_named(fleet, index, Symptom::Host)).count());
+        }
+        assert_eq!(max_count, 3);
+    });
 }
 
 #[test]
