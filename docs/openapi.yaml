@@ -1339,7 +1339,7 @@ components:
         relayed_log_count: { type: integer }
     ClusterStatus:
       type: object
-      required: [node, is_isolated, partition_count, unowned_partition_count, nodes, loads, standbys, round_trips_ms, pins, failovers]
+      required: [node, is_isolated, partition_count, unowned_partition_count, nodes, loads, standbys, round_trips_ms, pins, slow_nodes, failovers]
       properties:
         node: { type: string }
         is_isolated: { type: boolean, description: "No other node answered a probe, so the other fields may be outdated." }
@@ -1381,6 +1381,18 @@ components:
               class: { type: string }
               name: { type: string }
               target: { $ref: "#/components/schemas/PinTarget" }
+        slow_nodes:
+          description: The nodes on probation, each with the evidence of one observer
+          type: array
+          items:
+            type: object
+            required: [node, observer, symptom, latency_ms, peer_latency_ms]
+            properties:
+              node: { type: string }
+              observer: { type: string }
+              symptom: { enum: [host, relay, disk] }
+              latency_ms: { type: integer }
+              peer_latency_ms: { type: integer }
         failovers:
           type: array
           items:

@@ -7,6 +7,8 @@ Got: it fails, because the last node's log is not closed.
 Cause: a host that has lost its quorum and its coordinators ends its log without closing it, as an isolated host does.
 """
 
+# run: timing: the last node must lose its quorum before it closes its log
+
 import signal
 
 from harness import Verdict, require_condition, run_case, start_cluster, wait_until
