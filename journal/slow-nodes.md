@@ -27,7 +27,7 @@ Latency counts as normal from the first half second after which every median is 
 | What is a host's latency? | Its fastest relay's heartbeats | Its commits: large ones are slow on every host, so the load would be passed from host to host. |
 | How does a host leave? | A probation that refuses moves | The state `draining` also leaves every ensemble, which shrinks them in a small cluster. A seal fails the calls in flight, and each measured hand-over finished without one. |
 | When is a relay replaced? | Once the quorum needs a slow member | At once: each change copies the tail, and a distant relay lags during any large import. |
-| How are a site's probations bounded? | A host counts as suspected before it asks the others | An order by id is not exclusive: the lower id can begin while the higher one waits for its replies. |
+| How are a site's probations bounded? | A host is a candidate before it asks the others, and among candidates the lowest ids stay | An order by id alone is not exclusive: the lower id can begin while the higher one waits for its replies. |
 
 The rejected options were reasoned about, not built. The writer's stall and lag timeouts stay. They are absolute, so they also cover four or five slow members,
 and they decide when writes wait for the archive in a cluster of two sites.
@@ -38,4 +38,6 @@ and they decide when writes wait for the archive in a cluster of two sites.
   below 100 ms. Neither paused owner was found. Each now counts with the whole pause, and one pause fills at most a third of the window.
 - **A window of 3 s missed the target of 5 s.** In the simulated fleet, the host was found after 3 s, and two rounds of preparation took it 1.8 s. The real
   cluster needed 4.5 s. The window is now 2.4 s, a slow host prepares in one round, and each step wakes the next instead of being polled.
+- **Jitter was to separate candidates that count each other.** A slow host's comparison lasts long, so they kept colliding while their backoff grew. Of three hosts
+  that became slow together, two were on probation after 6.1 to 20.9 s in 40 seeds, and a scenario failed. With precedence by id, it takes 3.5 to 4.3 s.
 - **A slow disk under the owner does not slow its writes,** since they wait only for other nodes' disks. It is found through the hosts that use the node as a relay.

@@ -28,11 +28,29 @@ const DISTANCE_LIFETIME: Duration = Duration::from_secs(3600);
 pub(crate) struct HostReport {
     /// The upper tercile of its fastest relay's heartbeats. `None` without a quorum of measured relays.
     pub latency: Option<Duration>,
-    /// Whether the host is on probation, or may be about to start one.
-    pub is_suspected: bool,
+    pub is_on_probation: bool,
+    /// Whether the host may be about to start a probation.
+    pub is_candidate: bool,
+}
+
+/// A host's part in the competition for its site's limited number of probations.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Candidacy {
+    None,
+    Announced,
+    /// Others take precedence. The host goes on comparing, but its peers do not count it.
+    Withdrawn,
+}
+
+#[derive(PartialEq, Eq)]
+pub(crate) enum Comparison {
+    Finished,
+    /// The host is slow and may get a probation, so it compares again without backoff.
+    Pending,
 }
 
 pub(crate) struct PeerReport {
+    pub node_id: NodeId,
     pub is_in_site: bool,
     /// `None` if the peer did not answer.
     pub report: Option<HostReport>,
@@ -46,21 +64,12 @@ pub(crate) struct SlowNodeDetector {
     distances: BTreeMap<SiteId, (Duration, Duration)>,
     /// That of the fastest relay, since a slow host delays the heartbeats of all.
     own_latency: Option<LatencyRange>,
-    is_comparing: bool,
+    candidacy: Candidacy,
     probations: BTreeMap<NodeId, (Probation, SlowNode)>,
 }
 
 fn subtract_distance(range: LatencyRange, distance: Duration) -> LatencyRange {
     LatencyRange { low: range.low.saturating_sub(distance), high: range.high.saturating_sub(distance) }
-}
-
-/// Whether one in `hosts_per_probation` of this host and its `peers`, and at least one, is already suspected.
-fn is_probation_limit_reached<'a>(
-    peers: impl ExactSizeIterator<Item = &'a PeerReport>,
-    hosts_per_probation: usize,
-) -> bool {
-    let max_suspected_count = ((peers.len() + 1) / hosts_per_probation).max(1);
-    peers.filter(|peer| peer.report.is_none_or(|report| report.is_suspected)).count() >= max_suspected_count
 }
 
 impl SlowNodeDetector {
@@ -70,7 +79,7 @@ impl SlowNodeDetector {
             min_latency,
             distances: BTreeMap::new(),
             own_latency: None,
-            is_comparing: false,
+            candidacy: Candidacy::None,
             probations: BTreeMap::new(),
         }
     }
@@ -145,23 +154,59 @@ impl SlowNodeDetector {
     /// Returns whether this host may be slow. If so, the caller asks its peers and calls `finish_comparison`.
     /// `disk_reports` are the other hosts' findings about this node's disk.
     ///
-    /// The host reports itself as suspected from now on. Of two hosts that compare at once, at least one thus counts the
-    /// other.
+    /// A host starts a probation only if it was a candidate throughout its comparison. Of two hosts that compare at once,
+    /// at least one thus counts the other.
     pub fn begin_comparison(&mut self, disk_reports: &[SlowNode]) -> bool {
-        self.is_comparing = disk_reports.len() >= MIN_WITNESS_COUNT
+        let is_suspected = disk_reports.len() >= MIN_WITNESS_COUNT
             || self.own_latency.is_some_and(|latency| latency.low >= self.min_latency);
-        self.is_comparing
+        self.candidacy = match self.candidacy {
+            _ if !is_suspected => Candidacy::None,
+            Candidacy::None => Candidacy::Announced,
+            candidacy => candidacy,
+        };
+        is_suspected
     }
 
     /// `peers` are all other hosts of this site, and some nearby ones.
-    pub fn finish_comparison(&mut self, now: Duration, disk_reports: &[SlowNode], peers: &[PeerReport]) {
-        self.is_comparing = false;
-        let site_peers = Vec::from_iter(peers.iter().filter(|peer| peer.is_in_site));
-        let is_at_limit = is_probation_limit_reached(site_peers.iter().copied(), SITE_HOSTS_PER_PROBATION)
-            || is_probation_limit_reached(peers.iter(), NEARBY_HOSTS_PER_PROBATION);
-        if !self.is_on_probation(now) && is_at_limit {
-            return;
+    pub fn finish_comparison(
+        &mut self,
+        now: Duration,
+        disk_reports: &[SlowNode],
+        peers: &[PeerReport],
+    ) -> Comparison {
+        let candidacy = std::mem::replace(&mut self.candidacy, Candidacy::None);
+        let Some(evidence) = self.find_evidence(disk_reports, peers) else { return Comparison::Finished };
+        if !self.is_on_probation(now) {
+            let site_peers = Vec::from_iter(peers.iter().filter(|peer| peer.is_in_site));
+            let groups =
+                [(site_peers, SITE_HOSTS_PER_PROBATION), (Vec::from_iter(peers), NEARBY_HOSTS_PER_PROBATION)];
+            let is_at_limit = |counts_candidate: &dyn Fn(&NodeId) -> bool| {
+                let is_rival = |peer: &PeerReport| {
+                    peer.report.is_none_or(|report| {
+                        report.is_on_probation || report.is_candidate && counts_candidate(&peer.node_id)
+                    })
+                };
+                groups.iter().any(|(peers, hosts_per_probation)| {
+                    let max_count = ((peers.len() + 1) / hosts_per_probation).max(1);
+                    peers.iter().filter(|peer| is_rival(peer)).count() >= max_count
+                })
+            };
+            // Lower ids take precedence, so that candidates which count each other do not all withdraw.
+            if is_at_limit(&|node_id| *node_id < self.own_id) {
+                self.candidacy = Candidacy::Withdrawn;
+                return Comparison::Finished;
+            }
+            if candidacy != Candidacy::Announced || is_at_limit(&|_| true) {
+                self.candidacy = Candidacy::Announced;
+                return Comparison::Pending;
+            }
         }
+        self.renew_probation(now, self.own_id.clone(), Symptom::Host, evidence);
+        Comparison::Finished
+    }
+
+    /// Returns this host's latency and its peers', if the host is slow.
+    fn find_evidence(&self, disk_reports: &[SlowNode], peers: &[PeerReport]) -> Option<(Duration, Duration)> {
         // Most of the site and most of all peers must be faster. A peer without a latency counts as slow.
         let compute_median = |peers: &mut dyn Iterator<Item = &PeerReport>| {
             let latencies = peers.map(|peer| peer.report.and_then(|report| report.latency));
@@ -169,20 +214,14 @@ impl SlowNodeDetector {
             latencies.sort_unstable();
             latencies.get(latencies.len() / 2).map_or(Some(Duration::ZERO), |&(_, latency)| latency)
         };
-        let medians = compute_median(&mut site_peers.into_iter()).zip(compute_median(&mut peers.iter()));
-        let Some((site_median, median)) = medians.filter(|_| peers.len() >= MIN_WITNESS_COUNT) else {
-            return;
-        };
+        let site_median = compute_median(&mut peers.iter().filter(|peer| peer.is_in_site))?;
+        let median = compute_median(&mut peers.iter()).filter(|_| peers.len() >= MIN_WITNESS_COUNT)?;
         let (latency, peer_latency) = (self.own_latency.unwrap_or_default().low, site_median.max(median));
-        let evidence = if self.is_slower(latency, peer_latency) {
-            Some((latency, peer_latency))
-        } else {
-            let report = disk_reports.get(MIN_WITNESS_COUNT - 1);
-            report.map(|report| [report.latency_ms, report.peer_latency_ms].map(Duration::from_millis).into())
-        };
-        if let Some(evidence) = evidence {
-            self.renew_probation(now, self.own_id.clone(), Symptom::Host, evidence);
+        if self.is_slower(latency, peer_latency) {
+            return Some((latency, peer_latency));
         }
+        let report = disk_reports.get(MIN_WITNESS_COUNT - 1)?;
+        Some([report.latency_ms, report.peer_latency_ms].map(Duration::from_millis).into())
     }
 
     pub fn is_on_probation(&self, now: Duration) -> bool {
@@ -192,7 +231,8 @@ impl SlowNodeDetector {
     pub fn get_report(&self, now: Duration) -> HostReport {
         HostReport {
             latency: self.own_latency.map(|latency| latency.high),
-            is_suspected: self.is_comparing || self.is_on_probation(now),
+            is_on_probation: self.is_on_probation(now),
+            is_candidate: self.candidacy == Candidacy::Announced,
         }
     }
 

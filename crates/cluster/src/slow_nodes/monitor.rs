@@ -7,7 +7,7 @@ use futures::future::join_all;
 use pindb_protocol::ProtocolVersion;
 use tokio::sync::Notify;
 
-use super::detector::PeerReport;
+use super::detector::{Comparison, PeerReport};
 use super::{SlowNode, SlowNodeList, Symptom};
 use crate::Cluster;
 use crate::fact::Fact;
@@ -127,11 +127,13 @@ async fn compare_with_peers(cluster: &Cluster, observed: &Notify, compared: &Not
             continue;
         }
         let peers = fetch_peer_reports(cluster).await;
-        cluster.slow_node_detector.lock().finish_comparison(membership.get_time(), &disk_reports, &peers);
-        compared.notify_one();
-        // The jitter separates two hosts that have counted each other as suspected.
-        membership.sleep_with_jitter(delay).await;
-        delay = MAX_COMPARISON_DELAY.min(2 * delay);
+        let comparison =
+            cluster.slow_node_detector.lock().finish_comparison(membership.get_time(), &disk_reports, &peers);
+        if comparison == Comparison::Finished {
+            compared.notify_one();
+            membership.sleep_with_jitter(delay).await;
+            delay = MAX_COMPARISON_DELAY.min(2 * delay);
+        }
     }
 }
 
@@ -149,7 +151,7 @@ async fn fetch_peer_reports(cluster: &Cluster) -> Vec<PeerReport> {
         // A slow host needs several of its own delays for a handshake.
         let timeout = membership.get_reply_timeout(host.node_id()).max(membership.config.get_node_timeout());
         let report = send_request(&membership.context, host.node_id(), GetHostReport, timeout).await.ok();
-        PeerReport { is_in_site: host.site == *own_site, report }
+        PeerReport { node_id: host.node_id().clone(), is_in_site: host.site == *own_site, report }
     });
     join_all(requests).await
 }

@@ -177,6 +177,16 @@ fn few_hosts_of_a_site_are_relieved_and_none_if_most_are_slow() {
 }
 
 #[test]
+fn hosts_that_become_slow_together_do_not_block_each_others_probations() {
+    run_scenario(24, 3, async |fleet| {
+        [1, 4, 7].into_iter().for_each(|index| fleet.set_node_delay(index, DELAY));
+        let count_relieved =
+            |fleet: &Fleet| [1, 4, 7].into_iter().filter(|&index| is_relieved(fleet, index)).count();
+        assert_within(fleet, 7, "two hand-overs", |fleet| count_relieved(fleet) == 2).await;
+    });
+}
+
+#[test]
 fn at_most_half_of_the_nearby_hosts_are_on_probation() {
     // Each host is alone in its site, and is fast again long before its probation ends.
     run_scenario(7, 7, async |fleet| {
