@@ -81,7 +81,7 @@ without the feature. The script has three stages:
 That is one run of 16.4 minutes, with dependencies already compiled, 8 jobs for cargo, and other builds that kept the load
 average between 20 and 80. Two chaos tests failed in it after 352 s; a passing one takes 63 s. The run lacked the build
 of 0.4.0, which ends stage 2 and took 59 s alone, and the rolling upgrade, which follows the cases and took 87 s. The old script was not timed on this machine.
-A later run of the whole script in a fresh clone, with those steps and beside other builds, took 12.1 minutes and 104 CPU minutes.
+A later run of the whole script in a fresh clone, with those steps and beside other builds, took 12.1 minutes and 104 CPU minutes, and one without other builds 10.2 minutes.
 
 No compiler runs beside a cluster, and each cluster still has 3 cores, or 2 in the cases. Below 12 cores, the steps run in sequence.
 Running the files of `npm test` concurrently would not shorten stage 3, and two of them use the default ports.

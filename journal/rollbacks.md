@@ -128,3 +128,14 @@ None of these five was built.
 `random_programs` runs on both kinds of instance. `read_only_constructors` interleaves reads, writes and SQL at random, and the log's tests compare `check_admission` with the appends that follow it.
 Each of three mutations, applied by an edit, failed its test: write access for a read's constructor and an assumed commit of 0 bytes at seed 0, and ignoring busy neighbors in
 `timeout_in_a_module_level_limiter_is_not_reported_as_not_applied`.
+
+## The seat hold on a cluster
+
+Four alternating runs of 872f9f56, which has the new rules but no detector of slow nodes, with the commands of [Performance](../docs/performance.md#on-one-machine).
+Each median is within the range of 0.4.0.
+
+| Median (worst run) | 0.4.0 | 872f9f56 |
+|---|---|---|
+| Hold p99 at peak: hot flight; cold flights, ms | 14.66 (14.84); 13.89 (14.12) | 14.72 (14.92); 13.98 (14.23) |
+| CPU time per write at peak, µs | 790 (819) | 790 (814) |
+| Holds per second at saturation | 24,326 (23,512) | 25,490 (24,781) |
