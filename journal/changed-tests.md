@@ -286,4 +286,4 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | libsql.test.ts: `a request that can leave foreign keys off runs no statement` | It reused a `libsql` connection after its refusals. That connection [now ends](libsql-foreign-keys.md#a-library-that-discards-the-refusal), so the test opens new ones and requires the old one to fail. It also refuses a batch inside and outside a transaction. | Stricter |
 | `a_missing_predecessor_is_identified_by_its_fields` | It failed after the code for peers of 0.2.0 was deleted, and lost its two assertions on their refusal. | Rightly deleted: 0.4.0 sends and matches the fields, which it still asserts. |
 | The audit's Ledger | It shared an instance, and then got one per call. Every second deployment now shares again. | As strict, except in a run that starts on 0.4.0, which has only instances per call after the upgrade. |
-| The case `backup_fails_after_sequential_shutdown` | It passed unexpectedly in a run of `scripts/test`, and showed its bug in three of four further runs. It is marked as a race, so it runs only with `--all`. | Unchecked |
+| The case `backup_fails_after_sequential_shutdown` | It passed unexpectedly in a run of `scripts/test`, and showed its bug in three of four further runs. It is marked as a race, so it runs only with `--all`. | Justified. Its control, a backup after a simultaneous shutdown, remains in `a_cluster_that_was_shut_down_is_backed_up_whole`. |
