@@ -4,6 +4,7 @@
 //! metadata = sequence, page_count, checksum, variant, commit_time_ms
 //! variant  = 0 | 1, alarm            (format 1)
 //!          | 2, flags, alarm option  (format 2)
+//!          | 3, flags, alarm option, merged_count  (format 2, for a record with several commits)
 //! ```
 //!
 //! Each value names its own format, and keeps it in every batch, segment, layer and index into which it is copied. So
@@ -66,6 +67,9 @@ impl MetadataFormat {
 #[serde(into = "EncodedMetadata", try_from = "EncodedMetadata")]
 pub struct EntityMetadata {
     pub sequence: Sequence,
+    /// The number of earlier commits that share this commit's record, and so its time. Their states are not stored.
+    /// It is 0 in format 1, for a key store and for a deletion.
+    pub merged_count: u32,
     /// The database size in pages. It is 0 after a deletion, which keeps `sequence` rising.
     pub page_count: u32,
     /// The rolling checksum: the XOR of the checksums of all pages.
@@ -79,6 +83,11 @@ pub struct EntityMetadata {
 }
 
 impl EntityMetadata {
+    /// The sequence of the first commit in this commit's record.
+    pub fn get_first_sequence(&self) -> Sequence {
+        Sequence(self.sequence.0 - u64::from(self.merged_count))
+    }
+
     /// Whether this commit of `key` deletes the pages of a key store.
     pub fn clears_key_store(&self, key: &EntityKey) -> bool {
         key.is_key_store() && self.page_count == 0
@@ -91,9 +100,9 @@ impl EntityMetadata {
             || key.is_key_store() && self.flags.contains(CommitFlags::CREATES_KEY_STORE)
     }
 
-    /// Whether this commit of `key` can be applied to the state at sequence `previous`.
+    /// Whether this commit's record of `key` can be applied to the state at sequence `previous`.
     pub fn can_follow(&self, key: &EntityKey, previous: Sequence) -> bool {
-        self.sequence == previous.next() || self.sequence > previous && self.resets_key_store(key)
+        self.get_first_sequence() == previous.next() || self.sequence > previous && self.resets_key_store(key)
     }
 
     /// Whether the entity has a database.
@@ -141,17 +150,27 @@ enum Variant {
     Format1WithoutAlarm,
     Format1(u64),
     Format2 { flags: u64, alarm_time_ms: Option<u64> },
+    Format2Range { flags: u64, alarm_time_ms: Option<u64>, merged_count: u32 },
 }
 
 impl From<EntityMetadata> for EncodedMetadata {
     fn from(metadata: EntityMetadata) -> Self {
-        let EntityMetadata { sequence, page_count, checksum, alarm_time_ms, commit_time_ms, flags, format } =
-            metadata;
-        let variant = match format {
+        let EntityMetadata {
+            sequence,
+            merged_count,
+            page_count,
+            checksum,
+            alarm_time_ms,
+            commit_time_ms,
+            ..
+        } = metadata;
+        let flags = metadata.flags.bits().into();
+        let variant = match metadata.format {
             MetadataFormat::V1 => Format1Metadata::from(metadata)
                 .alarm_time_ms
                 .map_or(Variant::Format1WithoutAlarm, Variant::Format1),
-            MetadataFormat::V2 => Variant::Format2 { flags: flags.bits().into(), alarm_time_ms },
+            MetadataFormat::V2 if merged_count == 0 => Variant::Format2 { flags, alarm_time_ms },
+            MetadataFormat::V2 => Variant::Format2Range { flags, alarm_time_ms, merged_count },
         };
         Self { sequence, page_count, checksum, variant, commit_time_ms }
     }
@@ -165,16 +184,32 @@ impl TryFrom<EncodedMetadata> for EntityMetadata {
         let decode_format_1 = |alarm_time_ms| {
             Format1Metadata { sequence, page_count, checksum, alarm_time_ms, commit_time_ms }.into()
         };
-        match variant {
-            Variant::Format1WithoutAlarm => Ok(decode_format_1(None)),
-            Variant::Format1(alarm) => Ok(decode_format_1(Some(alarm))),
-            Variant::Format2 { flags: bits, alarm_time_ms } => {
-                let flags = u16::try_from(bits).ok().and_then(CommitFlags::from_bits).ok_or_else(|| {
-                    format!("the commit with sequence {sequence} has the flags {bits:#x}, of which this build does not know all")
-                })?;
-                let format = MetadataFormat::V2;
-                Ok(Self { sequence, page_count, checksum, alarm_time_ms, commit_time_ms, flags, format })
+        let (bits, alarm_time_ms, merged_count) = match variant {
+            Variant::Format1WithoutAlarm => return Ok(decode_format_1(None)),
+            Variant::Format1(alarm) => return Ok(decode_format_1(Some(alarm))),
+            Variant::Format2 { flags, alarm_time_ms } => (flags, alarm_time_ms, 0),
+            Variant::Format2Range { merged_count, .. } if u64::from(merged_count) >= sequence.0 => {
+                return Err(format!(
+                    "the commit with sequence {sequence} cannot have {merged_count} predecessors"
+                ));
             }
-        }
+            Variant::Format2Range { flags, alarm_time_ms, merged_count } => {
+                (flags, alarm_time_ms, merged_count)
+            }
+        };
+        let flags = u16::try_from(bits).ok().and_then(CommitFlags::from_bits).ok_or_else(|| {
+            format!("the commit with sequence {sequence} has the flags {bits:#x}, of which this build does not know all")
+        })?;
+        let format = MetadataFormat::V2;
+        Ok(Self {
+            sequence,
+            merged_count,
+            page_count,
+            checksum,
+            alarm_time_ms,
+            commit_time_ms,
+            flags,
+            format,
+        })
     }
 }

@@ -1,4 +1,4 @@
-//! One commit of one entity.
+//! One commit of one entity, or consecutive commits with one set of page deltas.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -17,6 +17,6 @@ pub struct LogRecord {
     pub partition: PartitionId,
     pub epoch: Epoch,
     pub metadata: EntityMetadata,
-    /// Encoded byte-range page deltas against the previous sequence, after the commit's events if it has any.
+    /// Encoded byte-range page deltas against the previous record, after the commits' events if they have any.
     pub deltas: Bytes,
 }

@@ -141,17 +141,13 @@ fn parse_cursor(text: &str, cluster_id: &str, shard: Option<Shard>) -> ApiResult
 fn format_page(page: &ChangePage, cluster_id: &str) -> std::io::Result<Vec<u8>> {
     let mut json = Vec::with_capacity(page.changes.iter().map(|change| change.events.len() + 128).sum());
     json.extend(br#"{"changes":["#);
-    for Change { key, metadata, events } in &page.changes {
+    for Change { key, sequence, metadata, events } in &page.changes {
         let kind = if metadata.exists() { "commit" } else { "deletion" };
         write!(json, r#"{{"type":"{kind}","class":"#)?;
         write_json_string(&mut json, key.class());
         json.extend(br#","name":"#);
         write_json_string(&mut json, key.name());
-        write!(
-            json,
-            r#","sequence":{},"commit_time_ms":{},"events":["#,
-            metadata.sequence, metadata.commit_time_ms
-        )?;
+        write!(json, r#","sequence":{sequence},"commit_time_ms":{},"events":["#, metadata.commit_time_ms)?;
         json.extend(events);
         json.extend(b"]},");
     }

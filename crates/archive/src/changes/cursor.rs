@@ -88,14 +88,15 @@ pub(super) struct SectionOffset {
     /// The section's first batch, last batch and size. A duplicate upload can replace it by a different section.
     identity: (BatchIndex, BatchIndex, u64),
     pub block_offset: u64,
-    pub piece_index: usize,
+    /// Counts each piece of the block once for each commit of its record.
+    pub commit_index: usize,
 }
 
 impl SectionOffset {
-    pub fn new(section: &Section, block_offset: u64, piece_index: usize) -> Self {
+    pub fn new(section: &Section, block_offset: u64, commit_index: usize) -> Self {
         let Section { header, blocks, .. } = section;
         let identity = (header.first_batch, header.last_batch, blocks.end.saturating_sub(blocks.start));
-        Self { identity, block_offset, piece_index }
+        Self { identity, block_offset, commit_index }
     }
 
     pub fn is_in_section(&self, section: &Section) -> bool {

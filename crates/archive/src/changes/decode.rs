@@ -1,10 +1,11 @@
 //! Turns the blocks of sections into changes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
-use pindb_protocol::commit_events::{MAX_EVENT_PREFIX_BYTES, split_events};
+use pindb_protocol::commit_events::{MAX_EVENT_PREFIX_BYTES, iterate_commit_events, split_events};
 use pindb_protocol::partition_manifest::LogPosition;
-use pindb_protocol::{BatchIndex, EntityFilter, EntityKey};
+use pindb_protocol::{BatchIndex, EntityFilter, EntityKey, Sequence};
 
 use super::cursor::{Position, SectionOffset};
 use super::plan::{Planner, SectionRead};
@@ -19,7 +20,7 @@ use crate::store::read_cache::ReadMode;
 #[derive(Clone, Copy)]
 pub(super) struct Capacity {
     pub change_count: usize,
-    /// For keys and events. The last change may exceed it.
+    /// For keys and events. The last record may exceed it.
     pub byte_count: usize,
 }
 
@@ -31,8 +32,9 @@ impl Capacity {
 
 pub(super) struct DecodedChanges {
     pub changes: Vec<Change>,
-    /// The index of each change whose first fragment precedes the read, with the last batch of its section.
-    pub without_events: Vec<(usize, BatchIndex)>,
+    /// The indexes of the changes of each record whose first fragment precedes the read, with the last batch of its
+    /// section.
+    pub without_events: Vec<(Range<usize>, BatchIndex)>,
     /// It has an offset if `capacity` or the content ran out before the end of the read.
     pub end: Position,
     pub capacity: Capacity,
@@ -42,6 +44,17 @@ pub(super) struct DecodedChanges {
 
 fn extract_events(key: &EntityKey, deltas_prefix: &[u8]) -> Result<Vec<u8>> {
     Ok(split_events(deltas_prefix).map_err(|error| ArchiveError::from_damage(key, error))?.0.to_vec())
+}
+
+/// Gives consecutive `changes` of one record their parts of the record's `events`.
+pub(super) fn assign_events(changes: &mut [Change], events: &[u8]) {
+    let Some(Change { sequence, metadata, .. }) = changes.first() else { return };
+    let skipped_count = (sequence.0 - metadata.get_first_sequence().0) as usize;
+    for (events, change) in
+        iterate_commit_events(events, metadata.merged_count).skip(skipped_count).zip(changes)
+    {
+        change.events = events.to_vec();
+    }
 }
 
 /// `content` is a prefix of the bytes of `read`. A commit counts at its last fragment, so one that the end of its
@@ -72,7 +85,7 @@ pub(super) fn decode_changes(
             && object_offset < section.blocks.end
         {
             let block_offset = object_offset.saturating_sub(section.blocks.start);
-            let first_index = decoded.end.offset.map_or(0, |offset| offset.piece_index);
+            let first_index = decoded.end.offset.map_or(0, |offset| offset.commit_index);
             decoded.end.next.batch = decoded.end.next.batch.max(section.header.first_batch);
             decoded.end.offset = Some(SectionOffset::new(section, block_offset, first_index));
             let pieces = match take_frame(&mut content) {
@@ -80,9 +93,13 @@ pub(super) fn decode_changes(
                 frame => frame.and_then(decode_block).map_err(report_damage)?,
             };
             decoded.block_bytes += content_end - content.len() as u64 - object_offset;
-            for (index, Piece { key, metadata, kind, data }) in
-                pieces.into_iter().enumerate().skip(first_index)
-            {
+            let mut end_index = 0;
+            for Piece { key, metadata, kind, data } in pieces {
+                let index = end_index.max(first_index);
+                end_index += metadata.merged_count as usize + 1;
+                if index >= end_index {
+                    continue;
+                }
                 let PieceKind::Fragment { offset, is_last } = kind else {
                     return Err(ArchiveError::from_damage(&read.segment.path, "a segment holds a chunk"));
                 };
@@ -109,15 +126,31 @@ pub(super) fn decode_changes(
                     Some((_, prefix)) => Some(extract_events(&key, &prefix)?),
                     None => None,
                 };
-                if events.is_none() {
-                    decoded.without_events.push((decoded.changes.len(), section.header.last_batch));
-                }
                 let max_event_bytes = (offset as usize + data.len()).min(MAX_EVENT_PREFIX_BYTES);
                 let event_bytes = events.as_ref().map_or(max_event_bytes, Vec::len);
                 let Capacity { change_count, byte_count } = &mut decoded.capacity;
-                *change_count -= 1;
-                *byte_count = byte_count.saturating_sub(key.class().len() + key.name().len() + event_bytes);
-                decoded.changes.push(Change { key, metadata, events: events.unwrap_or_default() });
+                let name_bytes = key.class().len() + key.name().len();
+                let commit_count =
+                    (end_index - index).min(*change_count).min(byte_count.div_ceil(name_bytes));
+                *change_count -= commit_count;
+                *byte_count = byte_count.saturating_sub(commit_count * name_bytes + event_bytes);
+                let first_sequence = metadata.sequence.0 - (end_index - index - 1) as u64;
+                let indexes = decoded.changes.len()..decoded.changes.len() + commit_count;
+                decoded.changes.extend((first_sequence..).take(commit_count).map(|sequence| Change {
+                    key: key.clone(),
+                    sequence: Sequence(sequence),
+                    metadata,
+                    events: Vec::new(),
+                }));
+                match events {
+                    Some(events) => assign_events(&mut decoded.changes[indexes], &events),
+                    None => decoded.without_events.push((indexes, section.header.last_batch)),
+                }
+                if index + commit_count < end_index {
+                    decoded.end.offset =
+                        Some(SectionOffset::new(section, block_offset, index + commit_count));
+                    return Ok(decoded);
+                }
             }
             decoded.end.offset = None;
         }
@@ -127,7 +160,7 @@ pub(super) fn decode_changes(
 }
 
 impl Planner {
-    /// Searches the log backwards from `batch` for the first fragments of `change`, and returns its events.
+    /// Searches the log backwards from `batch` for the first fragments of `change`'s record, and returns its events.
     /// Returns `None` if the commit began before the retention window in which the cursor started.
     pub async fn find_events(
         &self,

@@ -76,7 +76,7 @@ impl Archive {
                     if unchecked.get(&key) <= Some(&*sequence) {
                         unchecked.remove(&key);
                     }
-                } else if unchecked.remove(&key).is_some() && metadata.sequence != sequence.next() {
+                } else if unchecked.remove(&key).is_some() && !metadata.can_follow(&key, *sequence) {
                     previous_sequences.insert(key, *sequence);
                 }
             }
@@ -105,7 +105,7 @@ impl Archive {
                 let pieces = blocks.take_pieces(query)?;
                 if !pieces
                     .iter()
-                    .any(|piece| piece.completes_commit() && piece.metadata.sequence == previous.next())
+                    .any(|piece| piece.completes_commit() && piece.metadata.can_follow(&key, previous))
                 {
                     return Err(create_gap_error(&key, previous));
                 }

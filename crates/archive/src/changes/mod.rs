@@ -14,7 +14,9 @@ mod plan;
 use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::{EntityFilter, EntityKey, EntityMetadata, Epoch, LogId, PartitionId, PlacementGroup};
+use pindb_protocol::{
+    EntityFilter, EntityKey, EntityMetadata, Epoch, LogId, PartitionId, PlacementGroup, Sequence,
+};
 use tokio::sync::Semaphore;
 
 pub use self::cursor::{ChangeCursor, Shard};
@@ -33,6 +35,8 @@ const CONCURRENT_RANGE_READS: usize = 64;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Change {
     pub key: EntityKey,
+    pub sequence: Sequence,
+    /// The metadata of the commit's record, which may end with a later commit.
     pub metadata: EntityMetadata,
     /// JSON values, separated by commas.
     pub events: Vec<u8>,

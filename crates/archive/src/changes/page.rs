@@ -10,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::{EntityFilter, PartitionId};
 
 use super::cursor::Position;
-use super::decode::{Capacity, DecodedChanges, decode_changes};
+use super::decode::{Capacity, DecodedChanges, assign_events, decode_changes};
 use super::plan::{Planner, SectionRead, Step};
 use super::{ChangeCursor, ChangeFeedError, ChangePage};
 use crate::error::Result;
@@ -193,12 +193,12 @@ async fn read_changes(
     let mut decoded = planner.feed.archive.get_client().tasks.run_blocking(decode).await?;
     let changes = &decoded.changes;
     let searches = stream::iter(decoded.without_events.clone())
-        .map(|(index, batch)| planner.find_events(read, &changes[index], batch));
+        .map(|(indexes, batch)| planner.find_events(read, &changes[indexes.start], batch));
     let results: Vec<_> = searches.buffered(CONCURRENT_EVENT_SEARCHES).try_collect().await?;
-    for (&(index, _), events) in decoded.without_events.iter().zip(results).rev() {
+    for ((indexes, _), events) in decoded.without_events.iter().zip(results).rev() {
         match events {
-            Some(events) => decoded.changes[index].events = events,
-            None => drop(decoded.changes.remove(index)),
+            Some(events) => assign_events(&mut decoded.changes[indexes.clone()], &events),
+            None => drop(decoded.changes.drain(indexes.clone())),
         }
     }
     Ok(decoded)

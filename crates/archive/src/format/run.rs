@@ -22,9 +22,9 @@ pub(crate) struct RunIndex {
     /// The blocks of one part are stored consecutively, in this order.
     pub blocks: Vec<BlockSummary>,
     pub entities: Vec<IndexedEntity>,
-    /// Commits that have their first fragment in this run, but not their last.
+    /// Records that have their first fragment in this run, but not their last, each by its first sequence.
     pub started_commits: Vec<(EntityKey, Sequence)>,
-    /// Commits that have their last fragment in this run, but not their first.
+    /// Records that have their last fragment in this run, but not their first.
     pub finished_commits: Vec<(EntityKey, Sequence)>,
 }
 
@@ -95,7 +95,7 @@ impl RunIndex {
             entity.metadata = Some(piece.metadata);
         }
         if is_first != is_last {
-            let commit = (piece.key.clone(), piece.metadata.sequence);
+            let commit = (piece.key.clone(), piece.metadata.get_first_sequence());
             if is_first {
                 self.started_commits.push(commit);
             } else if self.started_commits.pop_if(|started| *started == commit).is_none() {

@@ -54,7 +54,8 @@ impl Archive {
     /// Restores `key` from the object store alone; commits that are not archived yet are not seen. `partition`
     /// is the key's partition or an ancestor of it. Pages on demand always have the restored sequence.
     ///
-    /// Fails with `Invalid` if `target` precedes the retention window or is a sequence that is not archived.
+    /// Fails with `Invalid` if `target` precedes the retention window or is a sequence that is not archived or is
+    /// not the last of its record.
     pub async fn restore_entity_at(
         &self,
         partition: PartitionId,
@@ -250,8 +251,15 @@ impl Archive {
         let mut deltas = HistoryDeltas::new(self.clone(), key.clone(), Default::default());
         let is_at_target = |replay: &Replay| target == RestoreTarget::Sequence(replay.metadata.sequence);
         let mut reads = self.stream_log_blocks(view, start, key).await?;
-        let mut is_next_commit_excluded = false;
-        while !is_next_commit_excluded && !is_at_target(&replay) {
+        let mut next_record: Option<EntityMetadata> = None;
+        while !is_at_target(&replay) {
+            if let (Some(record), RestoreTarget::Sequence(sequence)) = (next_record, target) {
+                return Err(ArchiveError::Invalid(format!(
+                    "sequence {sequence} of {key} was committed together with later ones, so its state is not stored; \
+                     the nearest sequences are {} and {}",
+                    replay.metadata.sequence, record.sequence
+                )));
+            }
             let Some((mut blocks, query)) = reads.try_next().await? else {
                 let problem = format!("the commit after sequence {} is missing", replay.metadata.sequence);
                 return Err(ArchiveError::from_damage(key, problem));
@@ -266,12 +274,12 @@ impl Archive {
                     deltas.add_chunks(replay.take_chunk_deltas()?)?;
                 }
                 let next_sequence = replay.metadata.sequence.next();
-                let is_finished = excluded
-                    .iter()
-                    .any(|piece| piece.metadata.sequence == next_sequence && piece.completes_commit());
-                Ok::<_, ArchiveError>((replay, deltas, is_finished))
+                let mut records =
+                    excluded.iter().filter(|piece| piece.completes_commit()).map(|piece| piece.metadata);
+                let next_record = records.find(|record| record.get_first_sequence() == next_sequence);
+                Ok::<_, ArchiveError>((replay, deltas, next_record))
             };
-            (replay, deltas, is_next_commit_excluded) = self.run_decoder(replay_segment).await?;
+            (replay, deltas, next_record) = self.run_decoder(replay_segment).await?;
         }
         Ok((replay.metadata, deltas))
     }

@@ -62,7 +62,7 @@ impl Replay {
 
     /// Makes `piece` the next one, if the replay can go on there without the damaged block.
     fn resume_after_damage(&mut self, piece: &Piece) {
-        let EntityMetadata { sequence, page_count, .. } = piece.metadata;
+        let (sequence, page_count) = (piece.metadata.get_first_sequence(), piece.metadata.page_count);
         self.metadata.sequence = match piece.kind {
             // A page that this layer and the later ones do not define fails its checksum, or is missing.
             PieceKind::Chunk { chunk_index: 0, base_sequence } => base_sequence,
@@ -94,14 +94,15 @@ impl Replay {
                 }
                 self.layer_deltas.push(data);
             }
-            // Replay starts at the first fragment of any incomplete commit, so it can repeat what a layer holds.
-            PieceKind::Fragment { .. } if metadata.sequence <= current => return Ok(()),
+            // Replay starts at the first fragment of any incomplete commit, so it can repeat what a layer holds. The
+            // range of a record that was cut short can end after the commits that have replaced it.
+            PieceKind::Fragment { .. } if metadata.get_first_sequence() <= current => return Ok(()),
             PieceKind::Fragment { offset, is_last } => {
                 // The next epoch reuses the sequence of a commit that the end of a log cut short (R8), and
                 // retained segments can overlap.
                 self.incomplete_commit.truncate(offset as usize);
                 if !metadata.can_follow(&self.key, current) || offset != self.incomplete_commit.len() as u64 {
-                    let sequence = metadata.sequence;
+                    let sequence = metadata.get_first_sequence();
                     return Err(self.report_damage(format!(
                         "offset {offset} of sequence {sequence} follows sequence {current}"
                     )));

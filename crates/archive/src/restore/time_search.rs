@@ -75,7 +75,9 @@ impl TimeSearch {
     /// Fails if the commit after the result has a wrong time, since it may have been made before the target.
     pub fn into_sequence(self, key: &EntityKey) -> Result<Sequence> {
         let EntityMetadata { sequence, commit_time_ms, .. } = self.candidate;
-        let Some(successor) = self.successor.filter(|successor| successor.sequence == sequence.next()) else {
+        let Some(successor) =
+            self.successor.filter(|successor| successor.get_first_sequence() == sequence.next())
+        else {
             return Err(ArchiveError::from_damage(
                 key,
                 format!("the commit after sequence {sequence} is missing"),
@@ -87,7 +89,9 @@ impl TimeSearch {
             return Err(ArchiveError::Invalid(format!(
                 "the state of {key} at Unix time {} ms is unknown, because sequence {} has the time {} ms from a clock \
                  that was ahead; restore by sequence: the last one known to precede the target is {sequence}",
-                self.target_time_ms, successor.sequence, successor.commit_time_ms
+                self.target_time_ms,
+                successor.get_first_sequence(),
+                successor.commit_time_ms
             )));
         }
         Ok(sequence)

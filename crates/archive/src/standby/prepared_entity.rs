@@ -86,7 +86,7 @@ impl PreparedEntity {
         let task_archive = archive.clone();
         let merge = async move {
             let pieces = read_pieces(&task_archive, query).await?;
-            let first_sequence = pieces.first().map_or(0, |piece| piece.metadata.sequence.0);
+            let first_sequence = pieces.first().map_or(0, |piece| piece.metadata.get_first_sequence().0);
             let base_sequence = Sequence(first_sequence.saturating_sub(1));
             let (replay, chunk_deltas) =
                 merge_commits(&task_archive, Replay::new(&key, base_sequence), pieces).await?;

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use pindb_archive::{
     ArchiveConfig, ArchiveError, ChangeCursor, ChangeFeed, ChangeFeedError, PartitionDirectory,
 };
-use pindb_protocol::{EntityKey, EntityMetadata, Epoch, LogId, PartitionId, PlacementGroup};
+use pindb_protocol::{EntityKey, EntityMetadata, Epoch, LogId, PartitionId, PlacementGroup, Sequence};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
@@ -40,6 +40,8 @@ struct Consumer {
     feed: Arc<ChangeFeed>,
     cursor: ChangeCursor,
     histories: Histories,
+    /// The sequence of each entity's latest change.
+    sequences: BTreeMap<EntityKey, Sequence>,
     duplicate_count: usize,
 }
 
@@ -47,7 +49,7 @@ impl Consumer {
     fn new(cluster: &TestCluster, routes: Arc<Routes>, shard: &str) -> Self {
         let feed = ChangeFeed::new(&cluster.create_archive(), routes);
         let cursor = feed.create_earliest_cursor(shard.parse().unwrap());
-        Self { feed, cursor, histories: Histories::new(), duplicate_count: 0 }
+        Self { feed, cursor, histories: Histories::new(), sequences: BTreeMap::new(), duplicate_count: 0 }
     }
 
     /// Returns `has_more`.
@@ -56,14 +58,25 @@ impl Consumer {
         assert!(page.changes.len() <= limit);
         self.cursor = ChangeCursor::decode(&page.cursor.encode()).unwrap();
         for change in page.changes {
-            assert!(change.events == create_events(&change.metadata), "events of {change:?}");
-            let history = self.histories.entry(change.key).or_default();
-            if history.contains(&change.metadata) {
+            assert!(
+                change.events == create_events(&change.metadata, change.sequence),
+                "events of {change:?}"
+            );
+            let history = self.histories.entry(change.key.clone()).or_default();
+            let previous = self.sequences.get(&change.key).copied();
+            if Some(change.sequence) <= previous {
+                assert!(history.contains(&change.metadata));
                 self.duplicate_count += 1;
-            } else {
-                assert!(history.last().is_none_or(|last| last.sequence.next() == change.metadata.sequence));
+                continue;
+            }
+            assert_eq!(
+                change.sequence,
+                previous.map_or(change.metadata.get_first_sequence(), Sequence::next)
+            );
+            if history.last() != Some(&change.metadata) {
                 history.push(change.metadata);
             }
+            self.sequences.insert(change.key, change.sequence);
         }
         Ok(page.has_more)
     }
@@ -72,9 +85,15 @@ impl Consumer {
         loop {
             match self.read_page(limit).await {
                 Ok(true) | Err(ChangeFeedError::Archive(ArchiveError::Unavailable(_))) => {}
-                result => return result.map(drop),
+                Ok(false) => break,
+                Err(error) => return Err(error),
             }
         }
+        let ends_with_whole_record = |(key, history): (_, &Vec<EntityMetadata>)| {
+            history.last().unwrap().sequence == self.sequences[key]
+        };
+        assert!(self.histories.iter().all(ends_with_whole_record));
+        Ok(())
     }
 }
 
@@ -284,7 +303,7 @@ fn create_root_consumer(cluster: &TestCluster, host: &Host) -> Consumer {
     let roots = RootPartitions(host.partitions.keys().copied().collect());
     let feed = ChangeFeed::new(&cluster.create_archive(), Arc::new(roots));
     let cursor = feed.create_earliest_cursor("0/1".parse().unwrap());
-    Consumer { feed, cursor, histories: Histories::new(), duplicate_count: 0 }
+    Consumer { feed, cursor, histories: Histories::new(), sequences: BTreeMap::new(), duplicate_count: 0 }
 }
 
 /// The keys in one of two root partitions.

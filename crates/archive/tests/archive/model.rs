@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use pindb_protocol::commit_events::prepend_events;
+use pindb_protocol::commit_events::{EventListBuilder, prepend_events};
 use pindb_protocol::page_delta::{DeltaBuilder, Page, ZERO_PAGE, compute_image_checksum};
 use pindb_protocol::{
     CommitFlags, EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence,
@@ -16,15 +16,15 @@ pub fn create_key(index: usize) -> EntityKey {
 }
 
 /// The events of a commit in a model that has events. They can be longer than a fragment.
-pub fn create_events(metadata: &EntityMetadata) -> Vec<u8> {
-    let event_count = [0, 40, 1, 2][metadata.sequence.0 as usize % 4];
-    vec![(metadata.checksum ^ metadata.commit_time_ms).to_string(); event_count].join(",").into()
+pub fn create_events(metadata: &EntityMetadata, sequence: Sequence) -> Vec<u8> {
+    let event_count = [0, 40, 1, 2][sequence.0 as usize % 4];
+    vec![(metadata.checksum ^ metadata.commit_time_ms ^ sequence.0).to_string(); event_count].join(",").into()
 }
 
 #[derive(Clone, Default)]
 pub struct ModelEntity {
     pub pages: Vec<Page>,
-    /// The metadata of each commit.
+    /// The metadata of each record.
     pub history: Vec<EntityMetadata>,
 }
 
@@ -40,6 +40,8 @@ pub struct Model {
     pub entities: BTreeMap<EntityKey, ModelEntity>,
     /// Whether new pages are filled with random bytes, so that they cannot be compressed.
     pub has_full_pages: bool,
+    /// Whether some records hold several commits.
+    pub has_ranges: bool,
     has_events: bool,
 }
 
@@ -49,6 +51,7 @@ impl Model {
             random: StdRng::seed_from_u64(seed),
             entities: BTreeMap::new(),
             has_full_pages: false,
+            has_ranges: false,
             has_events: false,
         }
     }
@@ -98,11 +101,18 @@ impl Model {
         match metadata.checksum % 4 {
             0 => metadata = metadata.convert_to_format_1(),
             1 => metadata.flags |= CommitFlags::NEEDS_PURGE,
+            2 if self.has_ranges && page_count > 0 && !key.is_key_store() => {
+                metadata.merged_count = (metadata.checksum >> 2) as u32 % 12;
+                metadata.sequence.0 += u64::from(metadata.merged_count);
+            }
             _ => {}
         }
-        let (events, mut deltas) = (create_events(&metadata), deltas.finish());
-        if self.has_events && !events.is_empty() {
-            deltas = prepend_events(&events, &deltas);
+        let (mut events, mut deltas) = (EventListBuilder::default(), deltas.finish());
+        for sequence in metadata.get_first_sequence().0..=metadata.sequence.0 {
+            events.add_commit(&create_events(&metadata, Sequence(sequence)));
+        }
+        if self.has_events && !events.as_bytes().is_empty() {
+            deltas = prepend_events(events.as_bytes(), &deltas);
         }
         Commit { key: key.clone(), metadata, deltas, pages }
     }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use pindb_archive::{ArchiveConfig, ArchiveError, RestoreTarget};
 use pindb_executor::Environment;
+use pindb_protocol::Sequence;
 use rand::RngExt;
 use rand::seq::{IndexedRandom, IteratorRandom};
 
@@ -56,6 +57,18 @@ async fn assert_history(cluster: &TestCluster, model: &mut Model) {
                 result => assert_commit(&result.unwrap(), &expected).await,
             }
         }
+        let Some(range) = entity.history.iter().rfind(|record| record.merged_count > 0) else { continue };
+        let first_sequence = range.get_first_sequence().0;
+        let target = Sequence(model.random.random_range(first_sequence..range.sequence.0));
+        let result = archive.restore_entity_at(ROOT_PARTITION, key, RestoreTarget::Sequence(target)).await;
+        let Err(ArchiveError::Invalid(message)) = result else {
+            panic!("sequence {target} of {key} is not refused")
+        };
+        let expected_suffix =
+            format!("the nearest sequences are {} and {}", first_sequence - 1, range.sequence);
+        let has_expired = range.commit_time_ms + archive.config().retention_seconds * 1000
+            < cluster.environment.get_wall_time_ms();
+        assert!(message.ends_with(&expected_suffix) || has_expired, "{message}");
     }
 }
 
@@ -71,6 +84,7 @@ async fn run_observed_workload(
     max_pause_ms: u64,
     observe_host: impl Fn(&Host),
 ) -> Model {
+    model.has_ranges = true;
     let mut hosts = vec![cluster.start_first_host(1).await, cluster.start_host().await];
     for _ in 0..step_count {
         for _ in 0..model.random.random_range(0..12) {
@@ -106,8 +120,8 @@ async fn run_observed_workload(
                 let key = create_key(model.random.random_range(0..ENTITY_COUNT));
                 if hosts[index].find_source(&key).is_some() {
                     let restored = hosts[index].restore_entity(&key).await.unwrap();
-                    if let Some(commit_index) = restored.metadata.sequence.0.checked_sub(1) {
-                        assert_eq!(restored.metadata, model.entities[&key].history[commit_index as usize]);
+                    if restored.metadata.sequence > Sequence(0) {
+                        assert!(model.entities[&key].history.contains(&restored.metadata));
                     }
                 }
             }

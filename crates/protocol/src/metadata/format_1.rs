@@ -64,6 +64,7 @@ impl From<Format1Metadata> for EntityMetadata {
         }
         Self {
             sequence,
+            merged_count: 0,
             page_count,
             checksum,
             alarm_time_ms,
@@ -77,6 +78,10 @@ impl From<Format1Metadata> for EntityMetadata {
 impl From<EntityMetadata> for Format1Metadata {
     fn from(metadata: EntityMetadata) -> Self {
         let EntityMetadata { sequence, page_count, checksum, commit_time_ms, flags, .. } = metadata;
+        assert_eq!(
+            metadata.merged_count, 0,
+            "format 1 cannot hold the range that ends at sequence {sequence}"
+        );
         let alarm_time_ms = if flags.contains(CommitFlags::CREATES_KEY_STORE) {
             Some(KEY_STORE_CREATION)
         } else if flags.contains(CommitFlags::HAS_DURABLE_CALLS) {

@@ -31,6 +31,7 @@ fn generate_metadata() -> impl Strategy<Value = EntityMetadata> {
         let (sequence, page_count, checksum, _, commit_time_ms) = fields;
         EntityMetadata {
             sequence: Sequence(sequence),
+            merged_count: 0,
             page_count,
             checksum,
             alarm_time_ms,
@@ -103,6 +104,7 @@ fn stored_bits_of_format_2_are_decoded() {
     for (bit_index, flags) in flags.into_iter().enumerate() {
         let expected = EntityMetadata {
             sequence: Sequence(3),
+            merged_count: 0,
             page_count: 4,
             checksum: 5,
             alarm_time_ms: Some(7),
@@ -111,6 +113,13 @@ fn stored_bits_of_format_2_are_decoded() {
             format: MetadataFormat::V2,
         };
         assert_eq!(decode_versioned(1, &[1, 3, 4, 5, 2, 1 << bit_index, 1, 7, 8]), Ok(expected));
+        let (range_bytes, range) =
+            ([1, 3, 4, 5, 3, 1 << bit_index, 1, 7, 2, 8], EntityMetadata { merged_count: 2, ..expected });
+        assert_eq!(decode_versioned(1, &range_bytes), Ok(range));
+        assert_eq!(
+            (&encode_versioned(1, &range)[..], range.get_first_sequence()),
+            (&range_bytes[..], Sequence(1))
+        );
     }
 }
 
@@ -123,5 +132,7 @@ fn unknown_flags_and_formats_are_rejected() {
         let is_known = bits & u64::from(CommitFlags::all().bits()) != 0;
         assert_eq!(decode(2, bits).is_ok(), is_known, "{bits:#x}");
     }
-    assert!(decode(3, 0).is_err());
+    assert!(decode(4, 0).is_err());
+    // The range would start at sequence 0.
+    assert!(decode_versioned::<EntityMetadata>(1, &[1, 3, 4, 5, 3, 0, 0, 3, 8]).is_err());
 }
