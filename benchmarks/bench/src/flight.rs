@@ -21,6 +21,24 @@ pub const MAX_EXPIRY_DELAY: Duration = Duration::from_secs(120);
 pub const MIN_SEAT_COUNT: u32 = 180;
 const MAX_NEW_SEATS_PER_CALL: u32 = 200_000;
 pub const HOLDS_PER_PAGE: usize = 10_000;
+/// The digits of a ULID, in ascending order.
+const BASE_32_DIGITS: &[u8; 32] = b"0123456789ABCDEFGHJKMNPQRSTVWXYZ";
+/// A hold id has the 26 digits of a ULID: a random prefix of its flight and run, its index, and a random suffix.
+const PREFIX_DIGITS: usize = 7;
+const INDEX_DIGITS: usize = 6;
+const SUFFIX_DIGITS: usize = 13;
+const MAX_HOLD_COUNT: usize = (1 << (5 * INDEX_DIGITS)) - 1;
+
+/// Returns the last `digit_count` digits of `value`.
+fn format_base_32(value: u128, digit_count: usize) -> impl Iterator<Item = char> {
+    (0..digit_count).rev().map(move |index| char::from(BASE_32_DIGITS[(value >> (5 * index)) as usize % 32]))
+}
+
+fn parse_hold_index(hold_id: &str) -> Option<usize> {
+    hold_id.as_bytes().get(PREFIX_DIGITS..PREFIX_DIGITS + INDEX_DIGITS)?.iter().try_fold(0, |index, digit| {
+        Some(32 * index + BASE_32_DIGITS.iter().position(|candidate| candidate == digit)?)
+    })
+}
 
 /// Returns an error that fails the whole run unless `actual` equals `expected`.
 pub fn check_answer<T: PartialEq + std::fmt::Debug>(
@@ -116,7 +134,8 @@ struct Ledger {
 pub struct Flight {
     pub address: EntityAddress,
     pub size_kb: u64,
-    run_id: Arc<str>,
+    /// The seed of the hold ids, names and idempotency keys. It differs for each flight and run.
+    seed: u128,
     /// The seats from here to `last_seat` were free when the run began. The last is never held.
     first_seat: u32,
     last_seat: u32,
@@ -148,22 +167,27 @@ impl Flight {
         if size_kb > 0 {
             session.add_padding(&address, size_kb).await.with_context(describe)?;
         }
-        Ok(Self { address, size_kb, run_id, first_seat, last_seat, hold_ttl, ledger: Mutex::default() })
+        let seed = xxh3_128([&run_id, address.name.as_str()].concat().as_bytes());
+        Ok(Self { address, size_kb, seed, first_seat, last_seat, hold_ttl, ledger: Mutex::default() })
     }
 
-    /// A hold's id rises with its index, as a UUIDv7 would. Its idempotency key is as random as a UUIDv4.
+    /// A hold's id rises with its index, as a ULID would. Its idempotency key is as random as a UUIDv4.
     fn build_request(&self, hold_index: usize) -> HoldRequest {
-        let hold_id = self.format_hold_id(hold_index + 1);
+        let mut hold_id = self.format_hold_id_bound(hold_index);
+        let random_bits = xxh3_128(hold_id.as_bytes()) ^ self.seed;
+        hold_id.extend(format_base_32(random_bits, SUFFIX_DIGITS));
         let seat = self.first_seat + (hold_index % (self.last_seat - self.first_seat) as usize) as u32;
         let ttl_ms = self.hold_ttl.map_or(LONG_TTL_MS, |ttl| ttl.as_millis() as u64);
         let idempotency_key = xxh3_128([self.address.name.as_str(), &hold_id].concat().as_bytes());
-        let passenger = format!("passenger-{:08x}", idempotency_key as u32);
+        let passenger = format!("passenger-{:08x}", (random_bits >> 96) as u32);
         HoldRequest { hold: Hold { seat, hold_id, passenger }, ttl_ms, idempotency_key }
     }
 
-    /// Returns the id of the last of the first `hold_count` holds.
-    fn format_hold_id(&self, hold_count: usize) -> String {
-        format!("{}-{hold_count:010}", self.run_id)
+    /// Returns the start of a hold's id, which sorts between that id and those of all earlier holds.
+    fn format_hold_id_bound(&self, hold_index: usize) -> String {
+        format_base_32(self.seed, PREFIX_DIGITS)
+            .chain(format_base_32(hold_index as u128, INDEX_DIGITS))
+            .collect()
     }
 
     fn may_have_expired(&self, sent_at: Instant) -> bool {
@@ -242,7 +266,7 @@ impl Flight {
         let mut verification = match self.hold_ttl {
             Some(_) => self.verify_new_holds(session, Duration::ZERO).await,
             None => {
-                let stored = self.list_holds(session, 0, u32::MAX as usize).await.with_context(describe)?;
+                let stored = self.list_holds(session, 0, MAX_HOLD_COUNT).await.with_context(describe)?;
                 self.compare_holds(0, &self.ledger.lock().states, &stored)
             }
         };
@@ -287,7 +311,7 @@ impl Flight {
         hold_count: usize,
     ) -> Result<Vec<Hold>, Error> {
         let [after_id, before_id] =
-            [first_index, first_index + hold_count + 1].map(|count| self.format_hold_id(count));
+            [first_index, first_index + hold_count].map(|index| self.format_hold_id_bound(index));
         let mut stored = Vec::<Hold>::new();
         loop {
             let after_id = stored.last().map_or(&after_id, |hold| &hold.hold_id);
@@ -305,7 +329,7 @@ impl Flight {
         let (name, mut verification) = (&self.address.name, Verification::default());
         let mut is_stored = vec![false; states.len()];
         let find_offset = |hold: &Hold| {
-            let hold_index = hold.hold_id.rsplit_once('-')?.1.parse::<usize>().ok()?.checked_sub(1)?;
+            let hold_index = parse_hold_index(&hold.hold_id)?;
             hold_index.checked_sub(first_index).filter(|_| *hold == self.build_request(hold_index).hold)
         };
         for hold in stored {
@@ -341,7 +365,7 @@ mod tests {
         let flight = Flight {
             address: EntityAddress::new("Flight", "MF1"),
             size_kb: 0,
-            run_id: "run".into(),
+            seed: 1,
             first_seat: 10,
             last_seat: 20,
             hold_ttl: None,

@@ -72,6 +72,9 @@ impl Verification {
 /// What the servers used during the measured interval.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ServerUsage {
+    /// The payloads of batches, to all relays together.
+    #[serde(default)]
+    pub log_sent_bytes: u64,
     /// All nodes, and the object store of a local cluster.
     pub cpu_seconds: f64,
     /// The loaded hosts' part of `cpu_seconds`.

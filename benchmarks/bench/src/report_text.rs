@@ -111,12 +111,18 @@ impl Report {
             count => writeln!(output, " (nodes left out because they did not answer: {count})")?,
         }
         writeln!(output, "Peak memory of any node: {} MiB", usage.peak_resident_bytes >> 20)?;
+        let divide_by_writes = |bytes: u64| bytes as f64 / (writes_per_second * duration_seconds);
+        writeln!(output, "Sent to relays: {:.0} B per write", divide_by_writes(usage.log_sent_bytes))?;
         let Some((store, put_rate)) = usage.object_store.zip(self.object_store_puts_per_1000_writes) else {
             return Ok(());
         };
         let [put_mb, get_mb, stored_mb] =
             [store.put_bytes, store.get_bytes, store.stored_bytes].map(|bytes| bytes as f64 / 1e6);
-        write!(output, "Object store: {put_rate:.2} PUTs per 1,000 writes; ")?;
+        let uploaded_bytes = divide_by_writes(store.put_bytes);
+        write!(
+            output,
+            "Object store: {put_rate:.2} PUTs per 1,000 writes, {uploaded_bytes:.0} B per write; "
+        )?;
         writeln!(
             output,
             "{} PUTs of {put_mb:.1} MB, {} GETs of {get_mb:.1} MB, {stored_mb:.0} MB stored",

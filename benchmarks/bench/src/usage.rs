@@ -16,6 +16,7 @@ pub struct NodeUsage {
     cpu_seconds: f64,
     pub resident_bytes: u64,
     peak_resident_bytes: u64,
+    log_sent_bytes: u64,
 }
 
 pub struct UsageSample {
@@ -52,6 +53,7 @@ async fn read_node_usage(client: &Client) -> Option<NodeUsage> {
         cpu_seconds: find_metric("process_cpu_seconds_total")?,
         resident_bytes: find_metric("process_resident_memory_bytes")? as u64,
         peak_resident_bytes: find_metric("process_peak_resident_memory_bytes").unwrap_or_default() as u64,
+        log_sent_bytes: find_metric("pindb_log_sent_bytes_total").unwrap_or_default() as u64,
     })
 }
 
@@ -95,6 +97,7 @@ impl<'a> UsageMonitor<'a> {
             };
             let cpu_seconds = (after.cpu_seconds - before.cpu_seconds).max(0.0);
             usage.cpu_seconds += cpu_seconds;
+            usage.log_sent_bytes += after.log_sent_bytes.saturating_sub(before.log_sent_bytes);
             usage.peak_resident_bytes = usage.peak_resident_bytes.max(after.peak_resident_bytes);
             if self.placement.is_loaded(&node.id) {
                 usage.host_cpu_seconds += cpu_seconds;
