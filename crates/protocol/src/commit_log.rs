@@ -47,6 +47,19 @@ pub trait CommitLog: Send + Sync + 'static {
         on_confirmed: ConfirmCallback,
     ) -> Result<Duration, AppendRefusal>;
 
+    /// Sets `byte_count` bytes aside for a record of `key` (R12), or returns false if such a commit would be refused.
+    /// After a success the caller must call `append_reserved` without waiting for anything.
+    fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool;
+
+    /// Like `try_append`, for a record with at most `reserved_bytes` of deltas. It ends the reservation.
+    fn append_reserved(
+        &self,
+        record: LogRecord,
+        reserved_bytes: u64,
+        queue_time: Duration,
+        on_confirmed: ConfirmCallback,
+    ) -> Result<Duration, LogEnded>;
+
     /// Fails if backpressure or the lack of a quorum would now refuse an ordinary commit of `key`. It reserves nothing.
     fn check_admission(&self, key: &EntityKey) -> Result<(), AppendRefusal>;
 

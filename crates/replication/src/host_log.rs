@@ -166,6 +166,22 @@ impl HostLog {
         receiver.await.unwrap_or(Err(LogEnded))
     }
 
+    /// Applies `append`, which returns a throttle delay, and leaves the next batch to the log's task.
+    fn run_append<E>(
+        &self,
+        append: impl FnOnce(&mut Writer, Duration) -> Result<Duration, E>,
+    ) -> Result<Duration, E> {
+        let mut writer = self.writer.lock();
+        let result = append(&mut writer, self.context.environment.get_monotonic_time());
+        let batch_time = writer.get_batch_time();
+        drop(writer);
+        self.wakeup.schedule_at(batch_time);
+        if result.as_ref().is_ok_and(|throttle_delay| !throttle_delay.is_zero()) {
+            metrics::counter!("pindb_log_throttled_commits_total").increment(1);
+        }
+        result
+    }
+
     /// Applies `input` and leaves the resulting actions to the log's task, so no callback runs in the caller.
     fn defer_update(&self, input: impl FnOnce(&mut Writer)) {
         let mut writer = self.writer.lock();
@@ -285,20 +301,25 @@ impl CommitLog for HostLog {
         queue_time: Duration,
         on_confirmed: ConfirmCallback,
     ) -> Result<Duration, AppendRefusal> {
-        let mut writer = self.writer.lock();
-        let result = writer.try_append(
-            self.context.environment.get_monotonic_time(),
-            record,
-            queue_time,
-            on_confirmed,
-        );
-        let batch_time = writer.get_batch_time();
-        drop(writer);
-        self.wakeup.schedule_at(batch_time);
-        if result.as_ref().is_ok_and(|throttle_delay| !throttle_delay.is_zero()) {
-            metrics::counter!("pindb_log_throttled_commits_total").increment(1);
-        }
-        result.inspect_err(count_refusal)
+        self.run_append(|writer, now| writer.try_append(now, record, queue_time, on_confirmed))
+            .inspect_err(count_refusal)
+    }
+
+    fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool {
+        let now = self.context.environment.get_monotonic_time();
+        self.writer.lock().try_reserve(now, key, byte_count)
+    }
+
+    fn append_reserved(
+        &self,
+        record: LogRecord,
+        reserved_bytes: u64,
+        queue_time: Duration,
+        on_confirmed: ConfirmCallback,
+    ) -> Result<Duration, LogEnded> {
+        self.run_append(|writer, now| {
+            writer.append_reserved(now, record, reserved_bytes, queue_time, on_confirmed)
+        })
     }
 
     fn check_admission(&self, key: &EntityKey) -> Result<(), AppendRefusal> {

@@ -156,6 +156,20 @@ impl CommitLog for ReleasedLog {
         Err(LogEnded.into())
     }
 
+    fn try_reserve(&self, _: &EntityKey, _: u64) -> bool {
+        false
+    }
+
+    fn append_reserved(
+        &self,
+        _: LogRecord,
+        _: u64,
+        _: Duration,
+        _: ConfirmCallback,
+    ) -> Result<Duration, LogEnded> {
+        Err(LogEnded)
+    }
+
     fn check_admission(&self, _: &EntityKey) -> Result<(), AppendRefusal> {
         Err(LogEnded.into())
     }

@@ -46,8 +46,7 @@ impl<T> LogWriter<T> {
             return Err(AppendRefusal::NoQuorum);
         }
         let share_bytes = self.compute_share_bytes(now, commit_bytes);
-        let held_bytes = self.queue.get_unarchived_bytes(&record.key);
-        let entity_bytes = held_bytes.total + commit_bytes;
+        let entity_bytes = self.queue.get_unarchived_bytes(&record.key).total + commit_bytes;
         if entity_bytes > share_bytes && !Mutation::R12AdmitEverything.is_active() {
             let capacity_bytes = self.combine_relay_bytes(|member| member.capacity_bytes);
             let limit_bytes = (capacity_bytes / 2).max(MIN_RELAY_COMMIT_LIMIT_BYTES);
@@ -57,16 +56,68 @@ impl<T> LogWriter<T> {
             self.archiver.has_refused_commit = true;
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
-        let is_small = record.deltas.len() as u64 <= self.config.fragment_kib << 10;
-        if !is_small
+        if !self.fits_one_entry(&record)
             && let Some(bytes_per_second) = self.fragment_window.throughput.get_bytes_per_second(now)
             && self.queue.estimate_preceding_bytes(&record) > bytes_per_second * MAX_QUEUE_SECONDS
         {
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
+        Ok(self.queue_record(now, record, queue_time, token, share_bytes))
+    }
+
+    /// See [`crate::CommitLog::try_reserve`].
+    pub fn try_reserve(&mut self, now: Duration, key: &EntityKey, byte_count: u64) -> bool {
+        let commit_bytes = self.queue.add_header_bytes(key, byte_count);
+        let entity_bytes = self.queue.get_unarchived_bytes(key).total + commit_bytes;
+        let is_admitted = self.state == State::Open
+            && commit_bytes <= self.config.get_max_commit_bytes()
+            && self.membership.get_quorum_value(Member::is_responsive)
+            && entity_bytes <= self.compute_share_bytes(now, commit_bytes);
+        self.queue.reserved_bytes += if is_admitted { commit_bytes } else { 0 };
+        is_admitted
+    }
+
+    /// See [`crate::CommitLog::append_reserved`].
+    pub fn append_reserved(
+        &mut self,
+        now: Duration,
+        record: LogRecord,
+        reserved_bytes: u64,
+        queue_time: Duration,
+        token: T,
+    ) -> Result<Duration, LogEnded> {
+        let delta_bytes = record.deltas.len() as u64;
+        assert!(
+            delta_bytes <= reserved_bytes,
+            "a record of {delta_bytes} bytes has reserved {reserved_bytes}"
+        );
+        self.queue.reserved_bytes -= self.queue.add_header_bytes(&record.key, reserved_bytes);
+        if self.state != State::Open {
+            return Err(LogEnded);
+        }
+        let share_bytes = self.compute_share_bytes(now, self.queue.compute_record_bytes(&record));
+        Ok(self.queue_record(now, record, queue_time, token, share_bytes))
+    }
+
+    fn fits_one_entry(&self, record: &LogRecord) -> bool {
+        record.deltas.len() as u64 <= self.config.fragment_kib << 10
+    }
+
+    /// Returns the throttle delay.
+    fn queue_record(
+        &mut self,
+        now: Duration,
+        record: LogRecord,
+        queue_time: Duration,
+        token: T,
+        share_bytes: u64,
+    ) -> Duration {
         self.pacer.count_commit(queue_time);
+        let held_bytes = self.queue.get_unarchived_bytes(&record.key);
+        let entity_bytes = held_bytes.total + self.queue.compute_record_bytes(&record);
         // Delaying a small commit would not shrink a backlog of large ones.
-        let throttled_bytes = entity_bytes - if is_small { held_bytes.fragments } else { 0 };
+        let throttled_bytes =
+            entity_bytes - if self.fits_one_entry(&record) { held_bytes.fragments } else { 0 };
         self.queue.push_record(
             now,
             record,
@@ -74,7 +125,7 @@ impl<T> LogWriter<T> {
             self.tail.get_last_index().next(),
             self.get_batch_budget().total,
         );
-        Ok(compute_throttle_delay(throttled_bytes, share_bytes))
+        compute_throttle_delay(throttled_bytes, share_bytes)
     }
 
     /// See [`crate::CommitLog::check_admission`].
@@ -92,7 +143,8 @@ impl<T> LogWriter<T> {
 
     /// The most unarchived bytes that one entity may hold with a new commit of `commit_bytes`.
     fn compute_share_bytes(&self, now: Duration, commit_bytes: u64) -> u64 {
-        MAX_SHARE_OF_FREE_SPACE * self.get_free_bytes(now).saturating_sub(commit_bytes)
+        MAX_SHARE_OF_FREE_SPACE
+            * self.get_free_bytes(now).saturating_sub(self.queue.reserved_bytes + commit_bytes)
     }
 
     pub(super) fn get_unarchived_bytes(&self) -> u64 {

@@ -64,6 +64,8 @@ pub(super) struct FairQueue<T> {
     encoded_bytes: u64,
     /// Includes `encoded_bytes`.
     queued_bytes: u64,
+    /// Set aside for records that have not been pushed yet.
+    pub reserved_bytes: u64,
     unconfirmed_charges: VecDeque<(Charge, Option<T>)>,
     confirmed_charges: VecDeque<Charge>,
     /// The earliest append time among the entries of an unarchived batch and of all later ones. Both fields ascend.
@@ -87,6 +89,7 @@ impl<T> FairQueue<T> {
             builder: BatchBuilder::default(),
             encoded_bytes: 0,
             queued_bytes: 0,
+            reserved_bytes: 0,
             unconfirmed_charges: VecDeque::new(),
             confirmed_charges: VecDeque::new(),
             batch_append_times: VecDeque::new(),
@@ -95,8 +98,12 @@ impl<T> FairQueue<T> {
 
     /// An upper bound on the payload bytes of all of `record`'s entries. The writer counts in this unit.
     pub fn compute_record_bytes(&self, record: &LogRecord) -> u64 {
-        let entry_count = record.deltas.len().div_ceil(self.fragment_bytes).max(1);
-        record.deltas.len() as u64 + entry_count as u64 * compute_entry_bytes(&record.key, 0)
+        self.add_header_bytes(&record.key, record.deltas.len() as u64)
+    }
+
+    /// [`Self::compute_record_bytes`] for a record of `key` with `delta_bytes`.
+    pub fn add_header_bytes(&self, key: &EntityKey, delta_bytes: u64) -> u64 {
+        delta_bytes + delta_bytes.div_ceil(self.fragment_bytes as u64).max(1) * compute_entry_bytes(key, 0)
     }
 
     pub fn get_queued_bytes(&self) -> u64 {

@@ -65,6 +65,34 @@ fn relay_credit_refuses_the_heaviest_writers_first() {
 }
 
 #[test]
+fn reserved_bytes_are_taken_from_other_writers_and_their_record_is_never_refused() {
+    const RESERVED_BYTES: u64 = 512 << 10;
+    let config = LogWriterConfig { max_unarchived_mib: 4, ..LogWriterConfig::default() };
+    let mut harness = Harness::start_with_config(5, config);
+    harness.is_object_store_up = false;
+    let records = (0..).map(|index| create_record(&format!("group-{index}"), 1, RESERVED_BYTES as usize));
+    let records: Vec<_> = records
+        .take_while(|record| harness.writer.try_reserve(harness.now, &record.key, RESERVED_BYTES))
+        .collect();
+    assert_eq!(records.len(), 7);
+    assert!((0..100).any(|index| harness.try_append(&format!("other-{index}"), 20_000).is_err()));
+    for record in records {
+        let token = Token::Append(harness.appends.len());
+        harness.writer.append_reserved(harness.now, record.clone(), RESERVED_BYTES, ms(0), token).unwrap();
+        harness.appends.push(Append { record, start_time: harness.now, outcome: None });
+    }
+    assert!(harness.writer.get_status().unarchived_bytes <= 4 << 20);
+
+    harness.is_object_store_up = true;
+    harness.run_for(ms(3000));
+    assert_eq!(run_mixed_load(&mut harness, 50), 0);
+    assert!(harness.writer.try_reserve(harness.now, &create_record("group", 1, 0).key, 3 * RESERVED_BYTES));
+    harness.writer.close();
+    harness.run_for(ms(1000));
+    harness.assert_closed_without_loss();
+}
+
+#[test]
 fn two_full_relays_do_not_stop_writes() {
     let mut harness = Harness::start(7);
     harness.relays[..2].iter_mut().for_each(|relay| relay.capacity_bytes = 0);

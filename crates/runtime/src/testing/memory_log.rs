@@ -16,6 +16,8 @@ struct LogState {
     confirmed: Vec<LogRecord>,
     refusal: Option<AppendRefusal>,
     throttle_delay: Duration,
+    reserved_bytes: u64,
+    refuses_reservations: bool,
     is_paused: bool,
     is_lease_expired: bool,
     is_sealed: bool,
@@ -90,6 +92,15 @@ impl MemoryLog {
         self.state.lock().refusal = refusal;
     }
 
+    /// Without reservations, each commit gets a record of its own.
+    pub fn set_reservations_refused(&self, is_refused: bool) {
+        self.state.lock().refuses_reservations = is_refused;
+    }
+
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.state.lock().reserved_bytes
+    }
+
     /// Ends the log and loses its unconfirmed records.
     pub fn seal(&self) {
         self.update_state(|state| state.is_sealed = true);
@@ -122,6 +133,34 @@ impl CommitLog for MemoryLog {
                 .then_some(LogEnded.into())
                 .or_else(|| state.refusal.clone())
                 .map_or(Ok(()), Err)?;
+            state.unconfirmed.push_back((Some(record), on_confirmed));
+            Ok(state.throttle_delay)
+        })
+    }
+
+    fn try_reserve(&self, _: &EntityKey, byte_count: u64) -> bool {
+        let mut state = self.state.lock();
+        let is_admitted = !state.is_sealed && state.refusal.is_none() && !state.refuses_reservations;
+        state.reserved_bytes += if is_admitted { byte_count } else { 0 };
+        is_admitted
+    }
+
+    fn append_reserved(
+        &self,
+        record: LogRecord,
+        reserved_bytes: u64,
+        _queue_time: Duration,
+        on_confirmed: ConfirmCallback,
+    ) -> Result<Duration, LogEnded> {
+        assert!(
+            record.deltas.len() as u64 <= reserved_bytes,
+            "a record exceeds its {reserved_bytes} reserved bytes"
+        );
+        self.update_state(|state| {
+            state.reserved_bytes -= reserved_bytes;
+            if state.is_sealed {
+                return Err(LogEnded);
+            }
             state.unconfirmed.push_back((Some(record), on_confirmed));
             Ok(state.throttle_delay)
         })

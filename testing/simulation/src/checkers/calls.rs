@@ -61,6 +61,8 @@ pub struct CallChecker {
     observations: Vec<Observation>,
     /// The observations from this index on belong to the latest turn.
     turn_start_index: usize,
+    /// The observations from this index on have seen the open commit group, if there is one.
+    group_start_index: usize,
     /// Whether the latest turn has written an entry that has neither committed nor been rolled back.
     has_open_entry: bool,
     durable_sequences: BTreeMap<EntityKey, Sequence>,
@@ -118,6 +120,19 @@ impl CallChecker {
         if self.has_open_entry {
             self.end_transaction(sequence);
         }
+    }
+
+    /// Records that the latest turn commits in a new group.
+    pub fn begin_group(&mut self) {
+        self.group_start_index = self.turn_start_index;
+    }
+
+    /// Records that the group's record ends with `sequence`, or with `None` that its log has ended.
+    pub fn end_group(&mut self, sequence: Option<Sequence>) {
+        for observation in &mut self.observations[self.group_start_index..] {
+            observation.required_sequence = observation.required_sequence.and(sequence);
+        }
+        self.has_open_entry = false;
     }
 
     /// `sequence` is the entity's latest commit on its host. Returns the observation's index.

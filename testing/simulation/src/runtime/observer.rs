@@ -102,6 +102,21 @@ struct ObservedLog {
     observer: Arc<HostObserver>,
 }
 
+impl ObservedLog {
+    fn observe_confirmation(&self, record: &LogRecord, on_confirmed: ConfirmCallback) -> ConfirmCallback {
+        let (key, sequence) = (record.key.clone(), record.metadata.sequence);
+        let (simulator, log_id) = (self.observer.simulator.clone(), self.log_id());
+        let on_confirmed = self.observer.register_callback(on_confirmed);
+        Box::new(move |result| {
+            if result.is_ok() {
+                simulator.check_confirmation(log_id, &key, sequence.0);
+                simulator.calls.lock().record_durable_commit(&key, sequence);
+            }
+            on_confirmed(result);
+        })
+    }
+}
+
 impl CommitLog for ObservedLog {
     fn try_append(
         &self,
@@ -110,18 +125,35 @@ impl CommitLog for ObservedLog {
         on_confirmed: ConfirmCallback,
     ) -> Result<Duration, AppendRefusal> {
         let (key, sequence) = (record.key.clone(), record.metadata.sequence);
-        let (simulator, confirmed_key, log_id) =
-            (self.observer.simulator.clone(), key.clone(), self.log_id());
-        let on_confirmed = self.observer.register_callback(on_confirmed);
-        let observe_confirmation = move |result: Result<(), LogEnded>| {
-            if result.is_ok() {
-                simulator.check_confirmation(log_id, &confirmed_key, sequence.0);
-                simulator.calls.lock().record_durable_commit(&confirmed_key, sequence);
-            }
-            on_confirmed(result);
-        };
-        let result = self.log.try_append(record, queue_time, Box::new(observe_confirmation));
+        let on_confirmed = self.observe_confirmation(&record, on_confirmed);
+        let result = self.log.try_append(record, queue_time, on_confirmed);
         self.observer.simulator.calls.lock().record_append(result.is_ok().then_some(sequence));
+        self.observer.appended_sequences.lock().extend(result.is_ok().then_some((key, sequence)));
+        result
+    }
+
+    fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool {
+        let is_admitted = self.log.try_reserve(key, byte_count);
+        if is_admitted {
+            self.observer.simulator.calls.lock().begin_group();
+        }
+        is_admitted
+    }
+
+    fn append_reserved(
+        &self,
+        record: LogRecord,
+        reserved_bytes: u64,
+        queue_time: Duration,
+        on_confirmed: ConfirmCallback,
+    ) -> Result<Duration, LogEnded> {
+        let (key, sequence) = (record.key.clone(), record.metadata.sequence);
+        if record.metadata.merged_count > 0 {
+            self.observer.simulator.increment_counter("commit_groups");
+        }
+        let on_confirmed = self.observe_confirmation(&record, on_confirmed);
+        let result = self.log.append_reserved(record, reserved_bytes, queue_time, on_confirmed);
+        self.observer.simulator.calls.lock().end_group(result.is_ok().then_some(sequence));
         self.observer.appended_sequences.lock().extend(result.is_ok().then_some((key, sequence)));
         result
     }
