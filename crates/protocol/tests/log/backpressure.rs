@@ -76,7 +76,8 @@ fn reserved_bytes_are_taken_from_other_writers_and_their_record_is_never_refused
         .collect();
     assert_eq!(records.len(), 7);
     assert!((0..100).any(|index| harness.try_append(&format!("other-{index}"), 20_000).is_err()));
-    for record in records {
+    for mut record in records {
+        record.metadata.sequence = Sequence(harness.appends.len() as u64 + 1);
         let token = Token::Append(harness.appends.len());
         harness.writer.append_reserved(harness.now, record.clone(), RESERVED_BYTES, ms(0), token).unwrap();
         harness.appends.push(Append { record, start_time: harness.now, outcome: None });
