@@ -44,6 +44,60 @@ paths:
                   sequence: { type: integer }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/batch:
+    post:
+      operationId: callBatch
+      summary: Call many methods, each with its own outcome, key and deadline
+      security: [{ token: [call] }]
+      parameters:
+        - $ref: "#/components/parameters/OutcomeScope"
+        - $ref: "#/components/parameters/Timeout"
+        - $ref: "#/components/parameters/Forward"
+        - $ref: "#/components/parameters/Read"
+        - $ref: "#/components/parameters/ReadOnly"
+        - $ref: "#/components/parameters/SenderTime"
+        - $ref: "#/components/parameters/Timing"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [calls]
+              properties:
+                calls:
+                  type: array
+                  maxItems: 1000
+                  items:
+                    type: object
+                    required: [class, name, method]
+                    properties:
+                      class: { type: string }
+                      name: { type: string }
+                      method: { type: string }
+                      arguments: { type: array, items: {} }
+                      idempotency_key: { type: string }
+                      timeout_ms: { type: integer, minimum: 1 }
+                      min_sequence: { type: integer, minimum: 0 }
+                      read_only: { type: boolean }
+                      quorum_read: { type: boolean }
+      responses:
+        "200":
+          description: One line for each call, in the order in which they end. A missing line means the outcome unknown.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                required: [index]
+                properties:
+                  index: { type: integer }
+                  owner_url: { type: string, description: "The owner's URL, if it is another node." }
+                  result: {}
+                  sequence: { type: integer }
+                  error: { $ref: "#/components/schemas/Error" }
+                  server_timing: { type: string }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/entities/{class}/{name}/sql:
     parameters:
       - $ref: "#/components/parameters/Class"
@@ -1221,6 +1275,7 @@ components:
       required: [code, message, outcome]
       properties:
         code: { type: string, enum: [bad_request, clock_skew, cursor_expired, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, result_erased, key_expired, transaction_closed, stream_expired, quarantined, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
+        status: { type: integer, description: "The HTTP status of the code, in a batch's line." }
         message: { type: string }
         outcome: { type: string, enum: [not_applied, unknown] }
         reason: { type: string, enum: [damaged_data], description: "With internal, if the cause is a corrupt or missing object or page." }

@@ -86,6 +86,11 @@ async function sendOperation(
   const { content = {} } = operation.responses[response.status] ?? operation.responses.default;
   const mediaType = response.headers.get("content-type")?.split(";")[0];
   assert.equal(mediaType, Object.keys(content).at(0), operationId);
+  if (operationId === "callBatch" && response.ok) {
+    const lines = (await response.text()).trimEnd().split("\n");
+    for (const line of lines) assertMatchesSchema(content[mediaType ?? ""].schema, JSON.parse(line), operationId);
+    return [response.status, lines];
+  }
   if (mediaType !== "application/json") return [response.status, await response.blob()];
   const body = await response.json();
   assertMatchesSchema(content[mediaType].schema, body, operationId);
@@ -160,6 +165,8 @@ test("entity operations match the description", async () => {
     headers: { "Idempotency-Key": "a" },
   });
   await checkOperation("callMethod", { body: [] }, 404);
+  const calls = ["addSeats", "missing"].map((method) => ({ class: "Flight", name: "MF2", method, arguments: [3] }));
+  await checkOperation("callBatch", { body: { calls }, headers: { "Pindb-Timing": "true" } });
   const statements = [
     { sql: "SELECT ?, ?, ?, ?, ?", params: [1.5, "a", null, { $base64: "AP8=" }, { $float: "-Infinity" }] },
     { sql: "SELECT :a", params: { ":a": 1 } },

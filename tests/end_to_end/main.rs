@@ -2,6 +2,7 @@
 
 mod archive_commands;
 mod backpressure;
+mod batches;
 mod blocked_recovery;
 mod change_feed;
 mod chaos;

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::http::{HeaderName, HeaderValue, Method, Request, Uri, header};
+use axum::http::{Method, Request, Uri, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -32,12 +32,15 @@ use self::handoff_delay::HandoffDelay;
 pub(crate) use self::limits::ConnectionLimits;
 use self::limits::ConnectionPermit;
 pub use self::startup_server::StartupServer;
+pub(crate) use self::unpaced_body::UnpacedBody;
+use self::unpaced_body::buffer_body;
 use crate::SecurityConfig;
 use crate::draining_body::{ClientBody, DrainingBody};
 use crate::node::Node;
-use crate::request_log::{Traceparent, log_request};
+use crate::request_log::{REQUEST_ID, RequestIdentity};
 use crate::routes::{
-    ApiError, Caller, ClientId, call_method, lacks_cluster_state, split_call_path, wait_for_cluster_state,
+    ApiError, BATCH_PATH, Caller, ClientId, call_batch, call_method, lacks_cluster_state, split_call_path,
+    wait_for_cluster_state,
 };
 
 mod admission;
@@ -46,9 +49,8 @@ mod handoff_delay;
 mod http2;
 mod limits;
 mod startup_server;
+mod unpaced_body;
 
-const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
-const MAX_REQUEST_ID_BYTES: usize = 128;
 const MAX_HEADER_BYTES: usize = 64 << 10;
 /// Replaces `http.idle_timeout_ms` while connections are refused.
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -241,6 +243,9 @@ impl HttpServer {
                         .headers_mut()
                         .insert(header::CONNECTION, header::HeaderValue::from_static("close"));
                 }
+                if response.extensions().get::<UnpacedBody>().is_some() {
+                    return Ok(response.map(|body| buffer_body(body, account)));
+                }
                 let charge_frame = move |frame: hyper::body::Frame<Bytes>| {
                     frame.map_data(|bytes| account.charge_output(bytes))
                 };
@@ -275,22 +280,24 @@ impl HttpServer {
         if connection.request_count.fetch_add(1, Ordering::Relaxed) == 0 {
             _ = connection.first_request.set(());
         }
-        let (request_id, uri) = (get_request_id(&request), request.uri().clone());
-        let traceparent = Traceparent::from_headers(request.headers());
+        let (identity, uri) = (RequestIdentity::from_headers(request.headers()), request.uri().clone());
         let (origins, client_id) = (&self.node.http_config.cors_origins, ClientId(connection.client_id));
         let handoff_delay = connection.handoff_delay.take_waiting_time(request.version());
         let is_starting = !handoff_delay.is_zero() || lacks_cluster_state(&self.node);
         // Calls bypass the router, which would copy their path segments.
-        let is_direct_call = request.method() == Method::POST
+        let is_direct = request.method() == Method::POST
             && !is_starting
-            && split_call_path(uri.path()).is_some()
             && (origins.is_empty() || !request.headers().contains_key(header::ORIGIN));
         let account = (!is_anonymous && is_repeatable(&request)).then(|| connection.output.clone());
         let request = DrainingBody::wrap_request(request);
-        let response = if is_direct_call {
+        let response = if is_direct && split_call_path(uri.path()).is_some() {
             call_method(&self.node, client_id, request).map(IntoResponse::into_response).left_future()
+        } else if is_direct && uri.path() == BATCH_PATH {
+            let response = call_batch(&self.node, client_id, identity.clone(), request);
+            response.map(IntoResponse::into_response).boxed().right_future()
         } else {
-            let route_request = move |mut request: Request<Body>| {
+            let route_request = |mut request: Request<Body>| {
+                request.extensions_mut().insert(identity.clone());
                 request.extensions_mut().insert(client_id);
                 request.extensions_mut().insert(self.node.clone());
                 let mut router = self.router.clone();
@@ -304,14 +311,14 @@ impl HttpServer {
                 };
                 response.map(IntoResponse::into_response).boxed()
             };
-            Box::pin(crate::cors::apply_policy(origins, request.map(Body::new), route_request)).right_future()
+            crate::cors::apply_policy(origins, request.map(Body::new), route_request).right_future()
         };
         response.map(move |mut response| {
             if account.is_some_and(|account| !account.has_read_space(get_buffered_bytes(&response))) {
                 response = create_memory_refusal();
             }
-            log_request(&mut response, &request_id, traceparent.as_ref(), uri.path());
-            response.headers_mut().insert(REQUEST_ID, request_id);
+            identity.log_response(&mut response, uri.path());
+            response.headers_mut().insert(REQUEST_ID, identity.request_id);
             response
         })
     }
@@ -357,13 +364,4 @@ fn get_buffered_bytes(response: &Response) -> usize {
 
 fn create_memory_refusal() -> Response {
     ApiError::from(CallError::out_of_memory()).into_response()
-}
-
-/// The client's request id, or a new one.
-fn get_request_id<B>(request: &Request<B>) -> HeaderValue {
-    let supplied = request.headers().get(REQUEST_ID).filter(|id| id.len() <= MAX_REQUEST_ID_BYTES);
-    let mut request_id = supplied.cloned().unwrap_or_else(|| rand::random::<u64>().into());
-    // This keeps HTTP/2 from adding each id to its header table, where it would evict useful entries.
-    request_id.set_sensitive(true);
-    request_id
 }

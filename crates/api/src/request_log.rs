@@ -1,8 +1,9 @@
 //! The log lines of failed and slow requests, and the `Server-Timing` header.
 
+use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use axum::http::{HeaderMap, HeaderValue, StatusCode};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
 use axum::response::Response;
 use parking_lot::Mutex;
 use pindb_runtime::{CallError, CallTimings};
@@ -12,6 +13,8 @@ const MAX_LINES_PER_SECOND: u32 = 20;
 /// A longer error keeps this much of its start, and of its end, where the stack is.
 const ERROR_PART_BYTES: usize = 2048;
 const TRACEPARENT_BYTES: usize = 55;
+pub(crate) const REQUEST_ID: HeaderName = HeaderName::from_static("pindb-request-id");
+const MAX_REQUEST_ID_BYTES: usize = 128;
 
 /// Attached to a response, so that the server can log the error with the request's id.
 #[derive(Clone)]
@@ -37,22 +40,26 @@ impl RequestTimings {
     }
 
     pub fn format_header(&self) -> HeaderValue {
+        HeaderValue::try_from(self.format_phases()).expect("the text is ASCII")
+    }
+
+    pub fn format_phases(&self) -> String {
         let phases =
             ["queue", "restore", "code", "gate"].into_iter().zip(self.list_phases_ms().into_iter().flatten());
         let metrics: Vec<_> = (phases.chain([("total", self.get_total_ms())]))
             .map(|(name, duration_ms)| format!("{name};dur={duration_ms}"))
             .collect();
-        HeaderValue::try_from(metrics.join(", ")).expect("the text is ASCII")
+        metrics.join(", ")
     }
 }
 
-/// A copy of the W3C Trace Context header, which needs no allocation and keeps no read buffer alive.
-pub(crate) struct Traceparent([u8; TRACEPARENT_BYTES]);
-
-impl Traceparent {
-    pub fn from_headers(headers: &HeaderMap) -> Option<Self> {
-        headers.get("traceparent")?.as_bytes().first_chunk().copied().map(Self)
-    }
+/// What identifies a request in the log.
+#[derive(Clone)]
+pub(crate) struct RequestIdentity {
+    /// The client's request id, or a new one.
+    pub request_id: HeaderValue,
+    /// A copy of the W3C Trace Context header, which needs no allocation and keeps no read buffer alive.
+    traceparent: Option<[u8; TRACEPARENT_BYTES]>,
 }
 
 #[derive(Clone, Copy)]
@@ -94,54 +101,79 @@ fn truncate_description(text: &str) -> String {
     format!("{}…{}", &text[..head_end], &text[tail_start..])
 }
 
-/// Logs the request if `response` has a [`LoggedError`] or [`RequestTimings`], and removes them.
-pub(crate) fn log_request(
-    response: &mut Response,
-    request_id: &HeaderValue,
-    traceparent: Option<&Traceparent>,
-    path: &str,
-) {
-    let error = response.extensions_mut().remove().map(|LoggedError(error)| error);
-    let timings = response.extensions_mut().remove::<RequestTimings>();
-    if error.is_none() && timings.is_none() {
-        return;
+impl RequestIdentity {
+    pub fn from_headers(headers: &HeaderMap) -> Self {
+        let supplied_id = headers.get(REQUEST_ID).filter(|id| id.len() <= MAX_REQUEST_ID_BYTES);
+        let mut request_id = supplied_id.cloned().unwrap_or_else(|| rand::random::<u64>().into());
+        // This keeps HTTP/2 from adding each id to its header table, where it would evict useful entries.
+        request_id.set_sensitive(true);
+        let traceparent =
+            headers.get("traceparent").and_then(|value| value.as_bytes().first_chunk().copied());
+        Self { request_id, traceparent }
     }
-    let request_id = request_id.to_str().unwrap_or_default();
-    let (code, outcome) = error.as_ref().map(|error| (error.code.as_str(), error.outcome.as_str())).unzip();
-    let error = error.as_ref().map(CallError::get_description);
-    let kind = match response.status() {
-        status if status.is_server_error() => LineKind::ServerError,
-        status if is_failure(status) => LineKind::ApplicationError,
-        _ if timings.is_some() => LineKind::SlowRequest,
-        _ => return tracing::debug!(request_id, path, code, outcome, error, "refused a request"),
-    };
-    let Some(omitted_count) = admit_line(kind) else { return };
-    let phases_ms = timings.and_then(|timings| timings.list_phases_ms());
-    let [queue_ms, restore_ms, code_ms, gate_ms] =
-        phases_ms.map_or([None; 4], |phases_ms| phases_ms.map(Some));
-    macro_rules! write_line {
-        ($level:ident, $message:literal) => {
-            tracing::$level!(
-                request_id,
-                traceparent = traceparent.and_then(|traceparent| str::from_utf8(&traceparent.0).ok()),
-                path,
-                code,
-                outcome,
-                total_ms = timings.map(|timings| timings.get_total_ms()),
-                queue_ms,
-                restore_ms,
-                code_ms,
-                gate_ms,
-                omitted_count = Some(omitted_count).filter(|count| *count > 0),
-                error = error.map(truncate_description),
-                $message
-            )
+
+    /// Logs the request if `response` has a [`LoggedError`] or [`RequestTimings`], and removes them.
+    pub fn log_response(&self, response: &mut Response, path: &str) {
+        let error = response.extensions_mut().remove().map(|LoggedError(error)| error);
+        let timings = response.extensions_mut().remove::<RequestTimings>();
+        if error.is_some() || timings.is_some() {
+            self.write_log_line(&path, response.status(), error.as_ref(), timings);
+        }
+    }
+
+    pub fn write_log_line(
+        &self,
+        path: &dyn Display,
+        status: StatusCode,
+        error: Option<&CallError>,
+        timings: Option<RequestTimings>,
+    ) {
+        let request_id = self.request_id.to_str().unwrap_or_default();
+        let (code, outcome) = error.map(|error| (error.code.as_str(), error.outcome.as_str())).unzip();
+        let error = error.map(CallError::get_description);
+        let kind = match status {
+            status if status.is_server_error() => LineKind::ServerError,
+            status if is_failure(status) => LineKind::ApplicationError,
+            _ if timings.is_some() => LineKind::SlowRequest,
+            _ => {
+                return tracing::debug!(
+                    request_id,
+                    path = path.to_string(),
+                    code,
+                    outcome,
+                    error,
+                    "refused a request"
+                );
+            }
         };
-    }
-    match kind {
-        LineKind::ServerError => write_line!(warn, "a request failed"),
-        LineKind::ApplicationError => write_line!(info, "a request failed"),
-        LineKind::SlowRequest => write_line!(info, "a request was slow"),
+        let Some(omitted_count) = admit_line(kind) else { return };
+        let phases_ms = timings.and_then(|timings| timings.list_phases_ms());
+        let [queue_ms, restore_ms, code_ms, gate_ms] =
+            phases_ms.map_or([None; 4], |phases_ms| phases_ms.map(Some));
+        macro_rules! write_line {
+            ($level:ident, $message:literal) => {
+                tracing::$level!(
+                    request_id,
+                    traceparent = self.traceparent.as_ref().and_then(|bytes| str::from_utf8(bytes).ok()),
+                    path = path.to_string(),
+                    code,
+                    outcome,
+                    total_ms = timings.map(|timings| timings.get_total_ms()),
+                    queue_ms,
+                    restore_ms,
+                    code_ms,
+                    gate_ms,
+                    omitted_count = Some(omitted_count).filter(|count| *count > 0),
+                    error = error.map(truncate_description),
+                    $message
+                )
+            };
+        }
+        match kind {
+            LineKind::ServerError => write_line!(warn, "a request failed"),
+            LineKind::ApplicationError => write_line!(info, "a request failed"),
+            LineKind::SlowRequest => write_line!(info, "a request was slow"),
+        }
     }
 }
 

@@ -26,12 +26,13 @@ use tokio::time::Instant;
 use super::admission::{Account, is_repeatable};
 use super::connection::Connection;
 use super::{
-    Closure, HttpServer, MAX_HEADER_BYTES, SHORT_IDLE_TIMEOUT, create_memory_refusal, get_buffered_bytes,
+    Closure, HttpServer, MAX_HEADER_BYTES, SHORT_IDLE_TIMEOUT, UnpacedBody, create_memory_refusal,
+    get_buffered_bytes,
 };
 use crate::draining_body::DrainingBody;
 
-/// A client's credits. The official clients give half to one entity, which is enough to keep it busy.
-const MAX_STREAMS_PER_CONNECTION: u32 = 4096;
+/// A client that runs out of streams queues requests where their delay is invisible, so the memory budget binds first.
+const MAX_STREAMS_PER_CONNECTION: u32 = 32_768;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// A connection looks at the clock once it has read this much, which is a few dozen calls.
 const READ_QUOTA_BYTES: usize = 4 << 10;
@@ -164,8 +165,9 @@ impl HttpServer {
             head.headers.entry(header::CONTENT_LENGTH).or_insert_with(|| byte_count.into());
         }
         let has_body = !is_head && !body.is_end_stream();
+        let is_paced = head.extensions.get::<UnpacedBody>().is_none();
         let stream = responder.send_response(Response::from_parts(head, ()), !has_body)?;
-        if has_body { send_body(stream, body, account).await } else { Ok(()) }
+        if has_body { send_body(stream, body, account, is_paced).await } else { Ok(()) }
     }
 }
 
@@ -202,6 +204,7 @@ async fn send_body(
     mut stream: SendStream<Bytes>,
     mut body: axum::body::Body,
     account: &Arc<Account>,
+    is_paced: bool,
 ) -> Result<(), h2::Error> {
     loop {
         let poll_frame = |context: &mut Context<'_>| match Pin::new(&mut body).poll_frame(context) {
@@ -219,6 +222,9 @@ async fn send_body(
         stream.send_data(account.charge_output(bytes), body.is_end_stream())?;
         if body.is_end_stream() {
             return Ok(());
+        }
+        if !is_paced {
+            continue;
         }
         // The stream has capacity again once the client's window exceeds what is buffered.
         stream.reserve_capacity(1);

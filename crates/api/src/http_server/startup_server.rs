@@ -161,10 +161,10 @@ impl StartupState {
                 _ => {}
             }
         }
-        let (headers, default_timeout_ms) = (request.headers_mut(), self.config.default_timeout_ms);
+        let default_timeout_ms = self.config.default_timeout_ms;
         let server = async {
-            subtract_waiting_time(headers, default_timeout_ms, waiting_time)?;
-            wait_for_startup_step(headers, default_timeout_ms, self.server.wait()).await
+            subtract_waiting_time(&mut request, default_timeout_ms, waiting_time)?;
+            wait_for_startup_step(&mut request, default_timeout_ms, self.server.wait()).await
         };
         match server.await {
             Ok(server) => {

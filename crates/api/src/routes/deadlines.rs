@@ -11,6 +11,7 @@ use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode};
 use tokio::time::Instant;
 
+use super::BATCH_PATH;
 use super::error::ApiResult;
 use super::extractors::parse_timeout_ms;
 use crate::call_router::REPLY_GRACE_PERIOD;
@@ -23,7 +24,7 @@ const PROBE_DURATION: Duration = Duration::from_secs(1);
 fn is_exempt(route: &str) -> bool {
     match route.strip_prefix("/v1/entities/{class}/{name}") {
         Some(suffix) => !matches!(suffix, "/pin" | "/quarantine"),
-        None => !route.starts_with("/v1/"),
+        None => !route.starts_with("/v1/") || route == BATCH_PATH,
     }
 }
 

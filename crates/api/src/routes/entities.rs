@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, header};
+use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, RequestExt, Router};
+use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use pindb_cluster::Route;
 use pindb_protocol::{EntityKey, ProtocolVersion};
@@ -83,14 +84,22 @@ pub(crate) fn call_method(
         let (mut target, method) = call?;
         target.client_id = client_id;
         let arguments = RequestBody::read(body, node).await?.bytes;
-        target.permissions.require_method(&method)?;
-        let operation = if target.is_read_only {
-            Operation::ReadOnlyCall { method, arguments, order: None }
-        } else {
-            Operation::Call { method, arguments }
-        };
+        let operation = create_call_operation(&target, method, arguments)?;
         respond_with_operation(node, &target, operation, "result").await
     }
+}
+
+/// Fails if the token does not allow `method`.
+pub(super) fn create_call_operation(
+    target: &EntityTarget,
+    method: String,
+    arguments: Bytes,
+) -> ApiResult<Operation> {
+    target.permissions.require_method(&method)?;
+    Ok(match target.is_read_only {
+        true => Operation::ReadOnlyCall { method, arguments, order: None },
+        false => Operation::Call { method, arguments },
+    })
 }
 
 async fn execute_sql(
@@ -227,6 +236,11 @@ pub(super) fn attach_owner(node: &Node, key: &EntityKey, error: CallError) -> Ap
     ApiError { owner: Some(OwnerLocation { owner: node_id, url }), ..error.into() }
 }
 
+/// Whether an operation has failed or was slow.
+pub(super) fn is_logged(node: &Node, status: StatusCode, timings: &RequestTimings) -> bool {
+    is_failure(status) || timings.total_duration >= Duration::from_millis(node.http_config.slow_request_ms)
+}
+
 async fn respond_with_operation(
     node: &Node,
     target: &EntityTarget,
@@ -241,9 +255,7 @@ async fn respond_with_operation(
     if target.is_timing_requested {
         response.headers_mut().insert("server-timing", timings.format_header());
     }
-    if is_failure(response.status())
-        || timings.total_duration >= Duration::from_millis(node.http_config.slow_request_ms)
-    {
+    if is_logged(node, response.status(), &timings) {
         response.extensions_mut().insert(timings);
     }
     if let Route::Remote { url, .. } = node.cluster.get_route(&target.key)

@@ -1,5 +1,7 @@
 //! The JSON form of errors.
 
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use axum::Json;
@@ -11,6 +13,8 @@ use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde::{Deserialize, Serialize};
 
 use crate::request_log::LoggedError;
+
+const DEFAULT_RETRY_AFTER_MS: u64 = 1000;
 
 pub(crate) type ApiResult<T> = Result<T, ApiError>;
 
@@ -41,58 +45,83 @@ impl From<CallError> for ApiError {
     }
 }
 
-impl IntoResponse for ApiError {
-    fn into_response(self) -> Response {
-        #[derive(Serialize)]
-        struct Body<'a> {
-            error: Fields<'a>,
-        }
-        #[derive(Serialize)]
-        struct Fields<'a> {
-            code: ErrorCode,
-            message: &'a str,
-            outcome: Outcome,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            reason: Option<&'a str>,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            retry_after_ms: Option<u64>,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            exception: Option<RawJson>,
-            #[serde(skip_serializing_if = "Option::is_none")]
-            cluster_time_ms: Option<u64>,
-            #[serde(flatten)]
-            owner: Option<OwnerLocation>,
-        }
+#[derive(Serialize)]
+struct ErrorFields<'a> {
+    /// Only in a batch, whose response has one status for all calls.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    status: Option<u16>,
+    code: ErrorCode,
+    message: &'a str,
+    outcome: Outcome,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reason: Option<&'a str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    retry_after_ms: Option<u64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    exception: Option<RawJson>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cluster_time_ms: Option<u64>,
+    #[serde(flatten)]
+    owner: Option<&'a OwnerLocation>,
+}
+
+/// A lookup in the metrics registry would be a large part of a refusal's cost.
+fn count_error(code: ErrorCode) {
+    thread_local!(static COUNTERS: RefCell<HashMap<ErrorCode, metrics::Counter>> = RefCell::default());
+    let register_counter = || metrics::counter!("pindb_http_errors_total", "code" => code.as_str());
+    COUNTERS.with_borrow_mut(|counters| counters.entry(code).or_insert_with(register_counter).increment(1));
+}
+
+impl ApiError {
+    pub fn get_status(&self) -> StatusCode {
+        StatusCode::from_u16(self.error.code.get_http_status()).expect("each error code has a valid status")
+    }
+
+    /// Every 429 has a delay.
+    fn get_retry_after_ms(&self) -> Option<u64> {
+        let is_refusal = self.get_status() == StatusCode::TOO_MANY_REQUESTS;
+        self.error.retry_after_ms.or(is_refusal.then_some(DEFAULT_RETRY_AFTER_MS))
+    }
+
+    /// Also counts the error in the metrics.
+    fn report_fields(&self) -> ErrorFields<'_> {
         #[derive(Deserialize)]
         struct Exception {
             fields: RawJson,
         }
         let CallError { code, outcome, retry_after_ms, .. } = self.error;
-        let message = self.error.get_description();
-        let exception = self
-            .error
-            .get_exception_json()
-            .and_then(|json| Some(serde_json::from_str::<Exception>(json).ok()?.fields));
-        metrics::counter!("pindb_http_errors_total", "code" => code.as_str()).increment(1);
-        let status =
-            StatusCode::from_u16(code.get_http_status()).expect("each error code has a valid status");
-        let reason = self.error.is_damage().then_some("damaged_data");
-        let body = Body {
-            error: Fields {
-                code,
-                message,
-                outcome,
-                reason,
-                retry_after_ms,
-                exception,
-                cluster_time_ms: self.cluster_time_ms,
-                owner: self.owner,
-            },
-        };
-        let mut response = (status, Json(body)).into_response();
-        if retry_after_ms.is_some() || status == StatusCode::TOO_MANY_REQUESTS {
-            let seconds = retry_after_ms.unwrap_or_default().div_ceil(1000).max(1);
-            response.headers_mut().insert(header::RETRY_AFTER, seconds.into());
+        count_error(code);
+        let parse_exception = |json| Some(serde_json::from_str::<Exception>(json).ok()?.fields);
+        ErrorFields {
+            status: None,
+            code,
+            message: self.error.get_description(),
+            outcome,
+            reason: self.error.is_damage().then_some("damaged_data"),
+            retry_after_ms,
+            exception: self.error.get_exception_json().and_then(parse_exception),
+            cluster_time_ms: self.cluster_time_ms,
+            owner: self.owner.as_ref(),
+        }
+    }
+
+    /// Appends the `error` of a batch's line, which includes what a response has in its status and `Retry-After`.
+    pub fn write_batch_error(&self, line: &mut Vec<u8>) -> serde_json::Result<()> {
+        let (status, retry_after_ms) = (Some(self.get_status().as_u16()), self.get_retry_after_ms());
+        serde_json::to_writer(line, &ErrorFields { status, retry_after_ms, ..self.report_fields() })
+    }
+}
+
+impl IntoResponse for ApiError {
+    fn into_response(self) -> Response {
+        #[derive(Serialize)]
+        struct Body<'a> {
+            error: ErrorFields<'a>,
+        }
+        let status = self.get_status();
+        let mut response = (status, Json(Body { error: self.report_fields() })).into_response();
+        if let Some(retry_after_ms) = self.get_retry_after_ms() {
+            response.headers_mut().insert(header::RETRY_AFTER, retry_after_ms.div_ceil(1000).max(1).into());
         }
         if status == StatusCode::UNAUTHORIZED {
             response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));

@@ -1,5 +1,6 @@
 //! Extractors for the token, the path, the query and the headers, which all fail with an [`ApiError`].
 
+use std::num::NonZeroU64;
 use std::str::FromStr;
 use std::sync::Arc;
 
@@ -104,9 +105,9 @@ define_parameter_extractor!(QueryParameters, Query);
 pub(crate) struct ClientId(pub u64);
 
 /// The entity in a path with `{class}` and `{name}`, which the token covers, and the request's headers.
-/// The handler checks the scope.
-pub(crate) struct EntityTarget {
-    pub key: EntityKey,
+/// The handler checks the scope. With `()` as its key, it is the template for a batch's calls.
+pub(crate) struct EntityTarget<Key = EntityKey> {
+    pub key: Key,
     pub permissions: Arc<Grant>,
     pub forwarding: Forwarding,
     pub timeout_ms: Option<u64>,
@@ -116,7 +117,7 @@ pub(crate) struct EntityTarget {
     pub is_timing_requested: bool,
     /// Whether an outcome also covers the earlier requests with `idempotency_key`.
     is_outcome_per_key: bool,
-    is_quorum_read: bool,
+    pub is_quorum_read: bool,
     sender_time_ms: Option<u64>,
 }
 
@@ -131,15 +132,11 @@ fn parse_entity_key(class: &str, name: &str) -> Result<EntityKey, String> {
     EntityKey::new(class, &decoded_name).map_err(|error| error.to_string())
 }
 
-impl EntityTarget {
-    pub fn new(Caller(permissions): Caller, class: &str, name: &str, headers: &HeaderMap) -> ApiResult<Self> {
-        let key =
-            parse_entity_key(class, name).map_err(|message| ApiError::new(ErrorCode::BadRequest, message))?;
-        permissions.require_entity(&key)?;
-
+impl EntityTarget<()> {
+    pub fn from_headers(Caller(permissions): Caller, headers: &HeaderMap) -> ApiResult<Self> {
         let forwarding_choices = [("true", Forwarding::Enabled), ("false", Forwarding::Disabled)];
         Ok(Self {
-            key,
+            key: (),
             permissions,
             forwarding: parse_choice(headers, "pindb-forward", forwarding_choices)?,
             timeout_ms: parse_timeout_ms(headers)?,
@@ -151,6 +148,34 @@ impl EntityTarget {
             is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
             sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
         })
+    }
+
+    /// The result has no idempotency key.
+    pub fn select_entity(&self, key: EntityKey) -> ApiResult<EntityTarget> {
+        self.permissions.require_entity(&key)?;
+        Ok(EntityTarget {
+            key,
+            permissions: self.permissions.clone(),
+            forwarding: self.forwarding,
+            timeout_ms: self.timeout_ms,
+            idempotency_key: None,
+            is_read_only: self.is_read_only,
+            client_id: self.client_id,
+            is_timing_requested: self.is_timing_requested,
+            is_outcome_per_key: self.is_outcome_per_key,
+            is_quorum_read: self.is_quorum_read,
+            sender_time_ms: self.sender_time_ms,
+        })
+    }
+}
+
+impl EntityTarget {
+    pub fn new(caller: Caller, class: &str, name: &str, headers: &HeaderMap) -> ApiResult<Self> {
+        let key =
+            parse_entity_key(class, name).map_err(|message| ApiError::new(ErrorCode::BadRequest, message))?;
+        let template = EntityTarget::from_headers(caller, headers)?;
+        let target = template.select_entity(key)?;
+        Ok(Self { idempotency_key: template.idempotency_key, ..target })
     }
 
     /// An earlier request with the key may have committed. An owner that was unreachable or too late has not looked it up,
@@ -232,8 +257,11 @@ pub(super) fn check_path_encoding<B>(request: &axum::http::Request<B>) -> ApiRes
 }
 
 pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
-    let timeout_ms = parse_header::<std::num::NonZeroU64>(headers, "pindb-timeout-ms", "a positive integer")?;
-    Ok(timeout_ms.map(|timeout_ms| timeout_ms.get().min(MAX_TIMEOUT_MS)))
+    Ok(parse_header(headers, "pindb-timeout-ms", "a positive integer")?.map(limit_timeout_ms))
+}
+
+pub(super) fn limit_timeout_ms(timeout_ms: NonZeroU64) -> u64 {
+    timeout_ms.get().min(MAX_TIMEOUT_MS)
 }
 
 fn parse_header<T: FromStr>(headers: &HeaderMap, name: &'static str, expected: &str) -> ApiResult<Option<T>> {

@@ -8,6 +8,7 @@ use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde_json::{Value, json};
 
 pub use self::activity::ClusterActivity;
+pub(crate) use self::batch::{BATCH_PATH, call_batch};
 pub(crate) use self::entities::{call_method, split_call_path};
 pub(crate) use self::entity_listing::find_first_entity;
 pub(crate) use self::error::ApiError;
@@ -21,6 +22,7 @@ use crate::shared_manifest::SharedManifest;
 
 mod activity;
 mod audit_log;
+mod batch;
 mod changes;
 mod console;
 mod databases;
@@ -56,6 +58,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(hrana::create_routes())
         .merge(logs::create_routes(node))
         .merge(entities::create_routes(node))
+        .merge(batch::create_routes())
         .merge(deployments::create_routes())
         .merge(tokens::create_routes())
         .merge(partition_routes::create_routes())

@@ -2,21 +2,26 @@
 
 use std::time::Duration;
 
-use axum::http::{HeaderMap, Request};
+use axum::http::Request;
 use futures::FutureExt;
-use pindb_runtime::{CallError, ErrorCode};
+use pindb_runtime::{CallError, ErrorCode, Outcome};
 use tokio::time::{Instant, timeout};
 
+use super::BATCH_PATH;
 use super::error::ApiResult;
 use super::extractors::{Caller, parse_choice, parse_timeout_ms};
 use crate::node::Node;
 
 const MAX_WAIT: Duration = Duration::from_secs(10);
 
-/// Waits for `step`, and subtracts the elapsed time from the timeout in `headers`. Fails with `unavailable` after that
+/// A request extension with the time that has been subtracted from the timeout header.
+#[derive(Clone, Copy, Default)]
+pub(super) struct StartupDelay(pub Duration);
+
+/// Waits for `step`, and subtracts the elapsed time from the timeout of `request`. Fails with `unavailable` after that
 /// timeout or `MAX_WAIT`.
-pub(crate) async fn wait_for_startup_step<T>(
-    headers: &mut HeaderMap,
+pub(crate) async fn wait_for_startup_step<T, B>(
+    request: &mut Request<B>,
     default_timeout_ms: u64,
     step: impl Future<Output = T>,
 ) -> ApiResult<T> {
@@ -24,38 +29,45 @@ pub(crate) async fn wait_for_startup_step<T>(
     if let Some(output) = step.as_mut().now_or_never() {
         return Ok(output);
     }
-    let (start_time, timeout_ms) = (Instant::now(), parse_timeout_ms(headers)?.unwrap_or(default_timeout_ms));
+    let start_time = Instant::now();
+    let timeout_ms = parse_timeout_ms(request.headers())?.unwrap_or(default_timeout_ms);
     let Ok(output) = timeout(Duration::from_millis(timeout_ms).min(MAX_WAIT), step).await else {
-        return refuse_request(headers);
+        return refuse_request(request);
     };
-    subtract_waiting_time(headers, default_timeout_ms, start_time.elapsed())?;
+    subtract_waiting_time(request, default_timeout_ms, start_time.elapsed())?;
     Ok(output)
 }
 
-/// Fails with `unavailable` if `waiting_time` has used up the timeout in `headers`.
-pub(crate) fn subtract_waiting_time(
-    headers: &mut HeaderMap,
+/// Fails with `unavailable` if `waiting_time` has used up the timeout of `request`.
+pub(crate) fn subtract_waiting_time<B>(
+    request: &mut Request<B>,
     default_timeout_ms: u64,
     waiting_time: Duration,
 ) -> ApiResult<()> {
     if waiting_time.is_zero() {
         return Ok(());
     }
-    let timeout_ms = parse_timeout_ms(headers)?.unwrap_or(default_timeout_ms);
+    let timeout_ms = parse_timeout_ms(request.headers())?.unwrap_or(default_timeout_ms);
     let remaining_ms @ 1.. = timeout_ms.saturating_sub(waiting_time.as_millis() as u64) else {
-        return refuse_request(headers);
+        return refuse_request(request);
     };
-    headers.insert("pindb-timeout-ms", remaining_ms.into());
+    request.headers_mut().insert("pindb-timeout-ms", remaining_ms.into());
+    request.extensions_mut().get_or_insert_default::<StartupDelay>().0 += waiting_time;
     Ok(())
 }
 
-fn refuse_request<T>(headers: &HeaderMap) -> ApiResult<T> {
-    // An earlier request with the key may have committed.
-    let is_outcome_unknown = headers.contains_key("idempotency-key")
+pub(super) fn create_startup_error() -> CallError {
+    CallError::not_applied(ErrorCode::Unavailable, "the node is starting")
+}
+
+fn refuse_request<T, B>(request: &Request<B>) -> ApiResult<T> {
+    let headers = request.headers();
+    // An earlier request with the key may have committed. A batch has its keys in its body, which is unread.
+    let is_outcome_unknown = (headers.contains_key("idempotency-key") || request.uri().path() == BATCH_PATH)
         && !parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?
         && parse_choice(headers, "pindb-outcome", [("key", true), ("request", false)])?;
-    let create_error = if is_outcome_unknown { CallError::unknown } else { CallError::not_applied };
-    Err(create_error(ErrorCode::Unavailable, "the node is starting").into())
+    let outcome = if is_outcome_unknown { Outcome::Unknown } else { Outcome::NotApplied };
+    Err(CallError { outcome, ..create_startup_error() }.into())
 }
 
 /// Whether [`wait_for_cluster_state`] can delay a request.
@@ -76,17 +88,18 @@ pub(crate) async fn wait_for_cluster_state<B>(
     }
     let is_token_route = path.starts_with("/v1/token");
     // A request to an entity waits for the entity's route instead.
-    let needs_directory = !path.starts_with("/v1/entities/") || path.ends_with("/pin");
-    let (headers, default_timeout_ms) = (request.headers_mut(), node.http_config.default_timeout_ms);
-    subtract_waiting_time(headers, default_timeout_ms, handoff_delay)?;
-    let has_permanent_token =
-        Caller::authenticate(headers, node).is_ok_and(|Caller(grant)| grant.expiry_time_ms.is_none());
+    let needs_directory =
+        !(path.starts_with("/v1/entities/") || path == BATCH_PATH) || path.ends_with("/pin");
+    let default_timeout_ms = node.http_config.default_timeout_ms;
+    subtract_waiting_time(request, default_timeout_ms, handoff_delay)?;
+    let has_permanent_token = Caller::authenticate(request.headers(), node)
+        .is_ok_and(|Caller(grant)| grant.expiry_time_ms.is_none());
     let clock = node.cluster.clock();
     if (is_token_route || !has_permanent_token) && !clock.is_confirmed() {
-        wait_for_startup_step(headers, default_timeout_ms, clock.wait_until_synchronized()).await?;
+        wait_for_startup_step(request, default_timeout_ms, clock.wait_until_synchronized()).await?;
     }
-    if needs_directory && Caller::authenticate(headers, node).is_ok() {
-        wait_for_startup_step(headers, default_timeout_ms, node.cluster.wait_until_joined()).await?;
+    if needs_directory && Caller::authenticate(request.headers(), node).is_ok() {
+        wait_for_startup_step(request, default_timeout_ms, node.cluster.wait_until_joined()).await?;
     }
     Ok(())
 }

@@ -1,0 +1,232 @@
+//! `POST /v1/batch`: many calls in one request. Each is routed, admitted and answered like a request of its own.
+
+use std::convert::Infallible;
+use std::io::Write;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use axum::Router;
+use axum::body::Body;
+use axum::extract::{Request, State};
+use axum::http::{HeaderValue, header};
+use axum::response::Response;
+use axum::routing::post;
+use bytes::Bytes;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use hyper::body::Frame;
+use pindb_cluster::Route;
+use pindb_flow_control::MemoryCharge;
+use pindb_protocol::EntityKey;
+use pindb_runtime::{ErrorCode, Operation};
+use tokio::task::unconstrained;
+
+use self::parser::{BatchCall, parse_calls};
+use super::entities::{create_call_operation, execute_operation, is_logged};
+use super::error::{ApiError, ApiResult};
+use super::extractors::{Caller, ClientId, EntityTarget, limit_timeout_ms};
+use super::request_body::RequestBody;
+use super::startup_wait::{StartupDelay, create_startup_error};
+use crate::Scope;
+use crate::draining_body::ClientBody;
+use crate::http_server::UnpacedBody;
+use crate::node::Node;
+use crate::request_log::{RequestIdentity, RequestTimings};
+
+mod parser;
+
+pub(crate) const BATCH_PATH: &str = "/v1/batch";
+/// The initial capacity of a frame, which holds a few lines.
+const FRAME_BYTES: usize = 512;
+
+pub(super) fn create_routes() -> Router<Arc<Node>> {
+    Router::new().route("/v1/batch", post(call_batch_through_router))
+}
+
+async fn call_batch_through_router(State(node): State<Arc<Node>>, request: Request) -> ApiResult<Response> {
+    let client_id = request.extensions().get().copied().unwrap_or_default();
+    let identity = request.extensions().get().cloned().expect("the server identifies each request");
+    call_batch(&node, client_id, identity, request).await
+}
+
+/// What the calls of a batch share.
+struct Batch {
+    node: Arc<Node>,
+    /// The token and the headers.
+    template: EntityTarget<()>,
+    identity: RequestIdentity,
+    startup_delay: Duration,
+}
+
+struct Answer {
+    index: usize,
+    /// Absent if the call was refused before it was routed.
+    execution: Option<Execution>,
+    result: ApiResult<pindb_runtime::Response>,
+}
+
+struct Execution {
+    key: EntityKey,
+    timings: RequestTimings,
+}
+
+/// It uses no extractor that needs the router, so the server can call it directly.
+pub(crate) fn call_batch(
+    node: &Arc<Node>,
+    client_id: ClientId,
+    identity: RequestIdentity,
+    request: Request<impl ClientBody>,
+) -> impl Future<Output = ApiResult<Response>> {
+    // The headers refer to the connection's read buffer, which a waiting batch must not keep alive.
+    let template = Caller::authenticate(request.headers(), node)
+        .and_then(|caller| EntityTarget::from_headers(caller, request.headers()));
+    let StartupDelay(startup_delay) = request.extensions().get().copied().unwrap_or_default();
+    let body = request.into_body();
+    async move {
+        let mut template = template?;
+        template.permissions.require_scope(Scope::Call)?;
+        if template.idempotency_key.is_some() {
+            let message = "a batch takes no idempotency-key header; give each call an idempotency_key";
+            return Err(ApiError::new(ErrorCode::BadRequest, message));
+        }
+        template.client_id = client_id;
+        let body = RequestBody::read(body, node).await?.bytes;
+        let batch = Batch { node: node.clone(), template, identity, startup_delay };
+        // The set first polls its futures in this order, and a call's first poll queues it at its entity.
+        let calls: FuturesUnordered<_> = (parse_calls(&body)?.into_iter().enumerate())
+            .map(|(index, call)| run_call(node.clone(), index, batch.prepare_call(call, &body)))
+            .collect();
+        // Any call's arguments keep the whole body alive.
+        let _charge = node.memory.charge_bytes(body.len());
+        let mut answers = AnswerStream { batch, calls, first_frame: None, _charge };
+        // The head waits for the first answers, so that both share a write.
+        let first_frame = std::future::poll_fn(|context| answers.poll_lines(context)).await;
+        let mut response = if answers.calls.is_empty() {
+            Response::new(Body::from(first_frame))
+        } else {
+            let mut response =
+                Response::new(Body::new(AnswerStream { first_frame: Some(first_frame), ..answers }));
+            // Without it, nginx holds the answers back until its buffer is full.
+            response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+            response.extensions_mut().insert(UnpacedBody);
+            response
+        };
+        response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/x-ndjson"));
+        Ok(response)
+    }
+}
+
+async fn run_call(node: Arc<Node>, index: usize, call: ApiResult<(EntityTarget, Operation)>) -> Answer {
+    match call {
+        Ok((target, operation)) => {
+            let (result, timings) = execute_operation(&node, &target, operation).await;
+            Answer { index, execution: Some(Execution { key: target.key, timings }), result }
+        }
+        Err(error) => Answer { index, execution: None, result: Err(error) },
+    }
+}
+
+impl Batch {
+    /// `call` borrows from `body`.
+    fn prepare_call(&self, call: ApiResult<BatchCall>, body: &Bytes) -> ApiResult<(EntityTarget, Operation)> {
+        let call = call?;
+        let key = EntityKey::new(&call.class, &call.name)
+            .map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
+        let mut target = self.template.select_entity(key)?;
+        target.idempotency_key = call.idempotency_key;
+        target.is_read_only |= call.read_only.unwrap_or(false);
+        target.is_quorum_read |= call.quorum_read.unwrap_or(false);
+        // The header's timeout has been shortened already.
+        if let Some(timeout_ms) = call.timeout_ms {
+            let delay_ms = self.startup_delay.as_millis() as u64;
+            let remaining_ms @ 1.. = limit_timeout_ms(timeout_ms).saturating_sub(delay_ms) else {
+                return Err(target.include_earlier_requests(create_startup_error()).into());
+            };
+            target.timeout_ms = Some(remaining_ms);
+        }
+        let arguments = call.arguments.map(|json| body.slice_ref(json.into_text().as_bytes()));
+        let operation = create_call_operation(&target, call.method, arguments.unwrap_or_default())?;
+        Ok((target, operation))
+    }
+
+    fn write_line(&self, frame: &mut Vec<u8>, answer: &Answer) -> std::io::Result<()> {
+        write!(frame, "{{\"index\":{}", answer.index)?;
+        if let Some(Execution { key, .. }) = &answer.execution
+            && let Route::Remote { url, .. } = self.node.cluster.get_route(key)
+        {
+            frame.extend_from_slice(b",\"owner_url\":");
+            serde_json::to_writer(&mut *frame, &*url)?;
+        }
+        let value_start = frame.len();
+        match &answer.result {
+            Ok(response) => {
+                frame.extend_from_slice(b",\"result\":");
+                frame.extend_from_slice(&response.body);
+                write!(frame, ",\"sequence\":{}", response.sequence)?;
+            }
+            Err(error) => {
+                frame.extend_from_slice(b",\"error\":");
+                error.write_batch_error(frame)?;
+            }
+        }
+        // A Rust entity can return JSON with line breaks, which are white space there.
+        if frame[value_start..].contains(&b'\n') {
+            frame[value_start..].iter_mut().filter(|byte| **byte == b'\n').for_each(|byte| *byte = b' ');
+        }
+        if let Some(execution) = answer.execution.as_ref().filter(|_| self.template.is_timing_requested) {
+            write!(frame, ",\"server_timing\":\"{}\"", execution.timings.format_phases())?;
+        }
+        frame.write_all(b"}\n")
+    }
+
+    fn log_call(&self, answer: &Answer) {
+        let Some(Execution { key, timings }) = &answer.execution else { return };
+        let error = answer.result.as_ref().err();
+        let status = error.map(ApiError::get_status).unwrap_or_default();
+        if is_logged(&self.node, status, timings) {
+            let path = format_args!("{BATCH_PATH}[{}] {key}", answer.index);
+            self.identity.write_log_line(&path, status, error.map(|error| &error.error), Some(*timings));
+        }
+    }
+}
+
+/// The response's body. Dropping it abandons the calls that have no answer.
+struct AnswerStream<Call> {
+    batch: Batch,
+    calls: FuturesUnordered<Call>,
+    first_frame: Option<Bytes>,
+    _charge: MemoryCharge,
+}
+
+impl<Call: Future<Output = Answer>> AnswerStream<Call> {
+    /// Returns the lines of all answers that are ready. They are empty only if no call is left.
+    fn poll_lines(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
+        let mut frame = Vec::new();
+        // An exhausted tokio budget could postpone a call that precedes another one.
+        while let Poll::Ready(Some(answer)) = unconstrained(self.calls.next()).poll_unpin(context) {
+            frame.reserve(FRAME_BYTES);
+            self.batch.write_line(&mut frame, &answer).expect("writing to a Vec cannot fail");
+            self.batch.log_call(&answer);
+        }
+        if frame.is_empty() && !self.calls.is_empty() { Poll::Pending } else { Poll::Ready(frame.into()) }
+    }
+}
+
+impl<Call: Future<Output = Answer>> hyper::body::Body for AnswerStream<Call> {
+    type Data = Bytes;
+    type Error = Infallible;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+    ) -> Poll<Option<Result<Frame<Bytes>, Infallible>>> {
+        let lines = self.first_frame.take().map_or_else(|| self.poll_lines(context), Poll::Ready);
+        lines.map(|lines| (!lines.is_empty()).then(|| Ok(Frame::data(lines))))
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.first_frame.is_none() && self.calls.is_empty()
+    }
+}
