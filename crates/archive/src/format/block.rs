@@ -52,22 +52,55 @@ impl Piece {
     }
 }
 
-pub(crate) fn decode_block(frame: &[u8]) -> Result<Vec<Piece>, DecodeError> {
-    let content = decode_frame(frame)?;
+/// The class, the name, the metadata, the kind and the data of a piece.
+type EncodedPiece<'a> = (&'a [u8], &'a [u8], EntityMetadata, PieceKind, &'a [u8]);
+
+fn iterate_pieces(
+    content: &[u8],
+) -> Result<impl Iterator<Item = Result<EncodedPiece<'_>, DecodeError>>, DecodeError> {
     let (&found, mut input) = content.split_first().ok_or_else(|| report_malformed("a block is empty"))?;
     if found != FORMAT_VERSION {
         return Err(DecodeError::UnsupportedVersion { found, supported: FORMAT_VERSION });
     }
-    let mut pieces: Vec<Piece> = Vec::new();
-    while !input.is_empty() {
-        let ((class, name, metadata, kind, data), rest) =
-            postcard::take_from_bytes::<(&str, &str, _, _, &[u8])>(input).map_err(report_malformed)?;
+    Ok(std::iter::from_fn(move || {
+        let encoded = Some(std::mem::take(&mut input)).filter(|encoded| !encoded.is_empty())?;
+        Some(postcard::take_from_bytes(encoded).map_err(report_malformed).map(|(piece, rest)| {
+            input = rest;
+            piece
+        }))
+    }))
+}
+
+fn is_encoded_key(key: &EntityKey, class: &[u8], name: &[u8]) -> bool {
+    key.name().as_bytes() == name && key.class().as_bytes() == class
+}
+
+pub(crate) fn decode_block(frame: &[u8]) -> Result<Vec<Piece>, DecodeError> {
+    let (content, mut pieces) = (decode_frame(frame)?, Vec::<Piece>::new());
+    for piece in iterate_pieces(&content)? {
+        let (class, name, metadata, kind, data) = piece?;
         let key = match pieces.last() {
-            Some(Piece { key, .. }) if key.name() == name && key.class() == class => key.clone(),
-            _ => EntityKey::decode(class, name).map_err(report_malformed)?,
+            Some(Piece { key, .. }) if is_encoded_key(key, class, name) => key.clone(),
+            _ => {
+                let decode_text = |bytes| str::from_utf8(bytes).map_err(report_malformed);
+                EntityKey::decode(decode_text(class)?, decode_text(name)?).map_err(report_malformed)?
+            }
         };
         pieces.push(Piece { key, metadata, kind, data: content.slice_ref(data) });
-        input = rest;
+    }
+    Ok(pieces)
+}
+
+/// Returns those results of [`decode_block`] that have `key`, which are consecutive.
+pub(crate) fn decode_entity_pieces(frame: &[u8], key: &EntityKey) -> Result<Vec<Piece>, DecodeError> {
+    let (content, mut pieces) = (decode_frame(frame)?, Vec::new());
+    for piece in iterate_pieces(&content)? {
+        let (class, name, metadata, kind, data) = piece?;
+        if is_encoded_key(key, class, name) {
+            pieces.push(Piece { key: key.clone(), metadata, kind, data: content.slice_ref(data) });
+        } else if !pieces.is_empty() {
+            break;
+        }
     }
     Ok(pieces)
 }

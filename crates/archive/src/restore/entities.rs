@@ -70,7 +70,7 @@ impl PartitionReader {
         if !is_quick_to_decode(&plan.query) || plan.is_complete && !is_small_database(&plan.metadata) {
             return None;
         }
-        let mut blocks = self.archive.get_cached_blocks(&plan.query.blocks)?;
+        let mut blocks = self.archive.get_cached_blocks(&plan.query)?;
         Some(self.build_entity(&mut blocks, plan, ReadMode::Direct))
     }
 

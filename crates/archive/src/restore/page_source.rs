@@ -119,8 +119,7 @@ impl ArchivedPages {
     /// Reads the chunk of `page_index` on the calling thread. Returns `None` if that needs I/O, or fails.
     fn read_cached_chunk(&self, page_index: u32) -> Option<Vec<(u32, Bytes)>> {
         let (query, overlay) = self.plan_read(page_index / CHUNK_PAGES);
-        let pages =
-            self.decode_chunk(self.archive.get_cached_blocks(&query.blocks)?, &query, overlay).ok()?;
+        let pages = self.decode_chunk(self.archive.get_cached_blocks(&query)?, &query, overlay).ok()?;
         pages.iter().any(|&(index, _)| index == page_index).then_some(pages)
     }
 }

@@ -11,7 +11,7 @@ use super::run::{BlockAddress, Run};
 use crate::Archive;
 use crate::disk_cache::DiskAccess;
 use crate::error::{ArchiveError, Result};
-use crate::format::block::{Piece, decode_block};
+use crate::format::block::{Piece, decode_block, decode_entity_pieces};
 use crate::store::read_cache::{ReadMode, Region, Slices};
 
 /// Transferring a gap of this size takes less time than another request.
@@ -53,6 +53,8 @@ pub(crate) struct BlockSet {
     /// A frame that spans extents has several slices.
     frames: BTreeMap<BlockAddress, Vec<Bytes>>,
     pieces: BTreeMap<BlockAddress, Result<Vec<Piece>>>,
+    /// If set, the pieces of other entities are not decoded.
+    only_key: Option<EntityKey>,
 }
 
 impl BlockSet {
@@ -88,7 +90,11 @@ impl BlockSet {
     pub fn decode_block(&mut self, address: &BlockAddress) -> Result<&mut Vec<Piece>> {
         if let Some((address, slices)) = self.frames.remove_entry(address) {
             let frame = if let [slice] = &slices[..] { slice.clone() } else { slices.concat().into() };
-            let pieces = decode_block(&frame).map_err(|error| {
+            let pieces = self
+                .only_key
+                .as_ref()
+                .map_or_else(|| decode_block(&frame), |key| decode_entity_pieces(&frame, key));
+            let pieces = pieces.map_err(|error| {
                 ArchiveError::from_damage(
                     format_args!("{} at offset {}", address.region.path, address.start),
                     error,
@@ -127,8 +133,8 @@ pub(crate) fn extract_frame(address: &BlockAddress, slices: &Slices) -> Vec<Byte
 }
 
 impl Archive {
-    /// Returns the blocks if each is in the read cache, or in a part of the disk cache that the kernel has in memory.
-    pub(crate) fn get_cached_blocks(&self, addresses: &[BlockAddress]) -> Option<BlockSet> {
+    /// Returns the blocks of `query` if each is in the read cache, or in a part of the disk cache that the kernel has in memory.
+    pub(crate) fn get_cached_blocks(&self, query: &PieceQuery) -> Option<BlockSet> {
         let get_frame = |address: &BlockAddress| {
             if let Some(frame) = self.read_block_from_disk(address, DiskAccess::NonBlocking) {
                 return Some((address.clone(), vec![frame]));
@@ -137,7 +143,8 @@ impl Archive {
             Some((address.clone(), extract_frame(address, &slices)))
         };
         Some(BlockSet {
-            frames: addresses.iter().map(get_frame).collect::<Option<_>>()?,
+            frames: query.blocks.iter().map(get_frame).collect::<Option<_>>()?,
+            only_key: Some(query.key.clone()),
             pieces: BTreeMap::new(),
         })
     }
@@ -187,6 +194,6 @@ impl Archive {
                 frames.insert(address, frame);
             }
         }
-        Ok(BlockSet { frames, pieces: BTreeMap::new() })
+        Ok(BlockSet { frames, pieces: BTreeMap::new(), only_key: None })
     }
 }
