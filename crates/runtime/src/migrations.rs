@@ -97,6 +97,11 @@ pub fn validate_migrations(application: &dyn Application, scratch_directory: &Pa
 
 /// Returns one hash for each migration that the database has applied.
 pub(crate) fn read_applied_hashes(session: &Session) -> Result<Vec<u64>, CallError> {
+    Ok(read_schema_row(session)?.1)
+}
+
+/// Returns the format version and the result of [`read_applied_hashes`].
+fn read_schema_row(session: &Session) -> Result<(u32, Vec<u64>), CallError> {
     let (format_version, migration_count, hash_bytes): (u32, u32, Vec<u8>) =
         session.prepare_internal("SELECT * FROM _pindb_schema")?.query_row([], |row| {
             let hash_bytes = if row.as_ref().column_count() > 2 { row.get(2)? } else { Vec::new() };
@@ -109,7 +114,7 @@ pub(crate) fn read_applied_hashes(session: &Session) -> Result<Vec<u64>, CallErr
     }
     let mut hashes: Vec<_> = hash_bytes.as_chunks().0.iter().copied().map(u64::from_le_bytes).collect();
     hashes.resize(migration_count.min(MAX_MIGRATION_COUNT) as usize, UNKNOWN_HASH);
-    Ok(hashes)
+    Ok((format_version, hashes))
 }
 
 /// Converts the internal tables of version 0.1.0, and returns whether the database had them.
@@ -187,11 +192,25 @@ pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class
     result
 }
 
+/// The whole check of most activations, in one query.
+fn has_current_schema(slot: &Slot, stored: &StoredEntity, class: &Class) -> Result<bool, CallError> {
+    let session = slot.get_host().storage.open(&stored.database)?;
+    session.begin()?;
+    match stored.exists().then(|| read_schema_row(&session)) {
+        Some(Ok((FORMAT_VERSION, hashes))) => Ok(hashes == class.migration_hashes),
+        _ => session.get_failure().map_or(Ok(false), |failure| Err(failure.into())),
+    }
+}
+
 fn commit_pending_migrations(
     slot: &Arc<Slot>,
     stored: &mut StoredEntity,
     class: &Class,
 ) -> Result<(), CallError> {
+    if has_current_schema(slot, stored, class)? {
+        stored.migration_digest = Some(class.migration_digest);
+        return Ok(());
+    }
     let cpu_time = Duration::from_millis(slot.get_host().config.max_migration_cpu_ms);
     let mut store = Store::open(slot, stored, class, cpu_time, None)?;
     store.begin()?;
