@@ -13,11 +13,12 @@ use crate::Runtime;
 use crate::administration::spawn_page_cleanup;
 use crate::slot::Slot;
 use crate::state::EntityState;
+use crate::store::StoredEntity;
 
 const PASS_INTERVAL: Duration = Duration::from_millis(250);
 /// Applies after a pass that dropped many databases, so that each pass takes a core from calls only briefly.
 const SHORT_PASS_INTERVAL: Duration = Duration::from_millis(40);
-/// Without pressure, a pass visits this many slots, to find deleted entities and changed sizes.
+/// Without pressure, a pass visits this many slots, to find deleted entities.
 const MIN_VISITS_PER_PASS: usize = 64;
 /// Bounds a pass that can drop nothing, as during an outage of the object store.
 const MAX_VISITS_PER_PASS: usize = 32_768;
@@ -29,15 +30,27 @@ const MAX_RESTORE_CONTENT_BYTES: u64 = 384 << 10;
 
 struct ClockEntry {
     slot: Weak<Slot>,
-    /// The entry's part of `EvictionClock::small_database_bytes`.
-    counted_bytes: u64,
+    /// The entry's part of `EvictionClock::unrestorable_bytes`.
+    unrestorable_bytes: u64,
 }
 
 #[derive(Default)]
 struct EvictionClock {
     entries: VecDeque<ClockEntry>,
-    /// The size of the small databases at their latest visits, except those that the disk cache cannot restore.
-    small_database_bytes: u64,
+    /// The part of `Storage::get_small_database_bytes` that the disk cache could not restore at the latest visits.
+    unrestorable_bytes: u64,
+}
+
+/// What remains of a slot after a visit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Visit {
+    /// The slot has left its partition's table.
+    Removed,
+    /// It is running or has no database, so memory pressure may never lead to it.
+    Uncounted,
+    Cached {
+        unrestorable_bytes: u64,
+    },
 }
 
 /// Why a slot is visited.
@@ -45,7 +58,7 @@ struct EvictionClock {
 enum VisitReason {
     /// The slot is new. The call that created it does not count as a recent use.
     Admission,
-    /// There is no pressure. The visit only finds a deletion or a changed size.
+    /// There is no pressure. The visit only finds a deletion or a slot without a database.
     Inspection,
     /// Small databases exceed their share of the memory.
     MemoryPressure,
@@ -65,52 +78,58 @@ pub(crate) async fn drop_idle_entities(runtime: Weak<Runtime>) {
 }
 
 impl EvictionClock {
-    /// Returns the number of entries that the clock's hand has passed.
+    /// Returns the number of slots that the clock's hand has removed.
     fn run_pass(&mut self, runtime: &Runtime) -> usize {
         let (host, max_visit_count) = (&runtime.host, self.entries.len().min(MAX_VISITS_PER_PASS));
+        let mut min_visit_count = MIN_VISITS_PER_PASS;
         for partition in runtime.list_cached_partitions() {
             let new_slots = std::mem::take(&mut partition.table.lock().new_slots);
-            new_slots.into_iter().for_each(|slot| self.visit_and_append(slot, VisitReason::Admission));
+            for slot in new_slots {
+                // Two visits for each such slot keep them below half of the entries.
+                if self.visit_and_append(slot, VisitReason::Admission) == Visit::Uncounted {
+                    min_visit_count += 2;
+                }
+            }
         }
         let limit_bytes = (host.config.get_cache_mib() << 20) / 100 * host.config.small_database_percent;
+        let initial_count = self.entries.len();
         for visit_count in 0..max_visit_count {
             let reason = if host.storage.get_excess_bytes() > 0 {
                 VisitReason::SpillPressure
-            } else if self.small_database_bytes > limit_bytes {
+            } else if host.storage.get_small_database_bytes() > limit_bytes + self.unrestorable_bytes {
                 VisitReason::MemoryPressure
-            } else if visit_count < MIN_VISITS_PER_PASS {
+            } else if visit_count < min_visit_count {
                 VisitReason::Inspection
             } else {
-                return visit_count;
+                break;
             };
             let entry = self.entries.pop_front().expect("a pass visits each entry at most once");
-            self.small_database_bytes -= entry.counted_bytes;
+            self.unrestorable_bytes -= entry.unrestorable_bytes;
             self.visit_and_append(entry.slot, reason);
         }
-        max_visit_count
+        initial_count - self.entries.len()
     }
 
-    fn visit_and_append(&mut self, slot: Weak<Slot>, reason: VisitReason) {
-        if let Some(counted_bytes) = slot.upgrade().and_then(|slot| visit_slot(&slot, reason)) {
-            self.small_database_bytes += counted_bytes;
-            self.entries.push_back(ClockEntry { slot, counted_bytes });
-        }
+    fn visit_and_append(&mut self, slot: Weak<Slot>, reason: VisitReason) -> Visit {
+        let visit = slot.upgrade().map_or(Visit::Removed, |slot| visit_slot(&slot, reason));
+        let unrestorable_bytes = match visit {
+            Visit::Removed => return visit,
+            Visit::Uncounted => 0,
+            Visit::Cached { unrestorable_bytes } => unrestorable_bytes,
+        };
+        self.unrestorable_bytes += unrestorable_bytes;
+        self.entries.push_back(ClockEntry { slot, unrestorable_bytes });
+        visit
     }
 }
 
-/// Returns the slot's part of `EvictionClock::small_database_bytes`, or `None` if it has left its partition's table.
-fn visit_slot(slot: &Arc<Slot>, reason: VisitReason) -> Option<u64> {
+fn visit_slot(slot: &Arc<Slot>, reason: VisitReason) -> Visit {
     let partition = &slot.partition;
     if partition.is_closed() {
-        return None;
+        return Visit::Removed;
     }
-    // On a busy host, most new slots still wait for their first turn. An unknown size counts as the largest, since too
-    // low a `small_database_bytes` would end the passes that correct it.
-    let Some(mut state) = slot.state.try_lock() else { return Some(MAX_SMALL_DATABASE_BYTES) };
-    let counted_bytes = match state.stored {
-        None if reason == VisitReason::Admission => MAX_SMALL_DATABASE_BYTES,
-        _ => state.drop_database_if_unused(slot, reason),
-    };
+    let Some(mut state) = slot.state.try_lock() else { return Visit::Uncounted };
+    let unrestorable_bytes = state.drop_database_if_unused(slot, reason);
     if state.stored.is_none()
         && state.is_idle()
         && state.web_sockets.is_empty()
@@ -120,14 +139,15 @@ fn visit_slot(slot: &Arc<Slot>, reason: VisitReason) -> Option<u64> {
         let mut table = partition.table.lock();
         if Arc::strong_count(slot) == 2 {
             table.slots.remove(&slot.key);
-            return None;
+            return Visit::Removed;
         }
     }
-    Some(counted_bytes)
+    let is_cached = state.stored.as_ref().is_some_and(StoredEntity::exists);
+    if is_cached || unrestorable_bytes > 0 { Visit::Cached { unrestorable_bytes } } else { Visit::Uncounted }
 }
 
 impl EntityState {
-    /// Returns what remains of the entity's part of `EvictionClock::small_database_bytes`.
+    /// Returns the entity's part of `EvictionClock::unrestorable_bytes`.
     fn drop_database_if_unused(&mut self, slot: &Arc<Slot>, reason: VisitReason) -> u64 {
         let Some(stored) = &self.stored else { return 0 };
         let has_staged_pages =
@@ -135,12 +155,9 @@ impl EntityState {
         if has_staged_pages && self.is_idle() {
             spawn_page_cleanup(slot);
         }
-        let size_bytes = u64::from(stored.metadata.page_count) * PAGE_BYTES as u64;
-        let mut counted_bytes = if size_bytes <= MAX_SMALL_DATABASE_BYTES { size_bytes } else { 0 };
         let key_store = slot.keys.lock().get_key_store_metadata();
-        counted_bytes += key_store.map_or(0, |metadata| {
-            (u64::from(metadata.page_count) * PAGE_BYTES as u64).min(MAX_SMALL_DATABASE_BYTES)
-        });
+        let is_small = u64::from(stored.metadata.page_count) * PAGE_BYTES as u64 <= MAX_SMALL_DATABASE_BYTES;
+        let mut unrestorable_bytes = 0;
         let has_recent_keys = !stored.exists()
             && key_store
                 .is_some_and(|metadata| slot.get_host().is_within_min_key_lifetime(metadata.commit_time_ms));
@@ -153,13 +170,18 @@ impl EntityState {
                     || stored.database.get_cached_bytes() > (slot.get_host().config.get_spill_mib() << 20) / 4
             }
             VisitReason::MemoryPressure
-                if counted_bytes > 0
+                if (is_small || key_store.is_some())
                     && !self.is_recently_used
                     && self.instance.is_none()
                     && self.can_drop_database(slot) =>
             {
-                counted_bytes = 0;
-                slot.partition.owned.source.is_entity_on_disk(&slot.key, MAX_RESTORE_CONTENT_BYTES)
+                let is_on_disk =
+                    slot.partition.owned.source.is_entity_on_disk(&slot.key, MAX_RESTORE_CONTENT_BYTES);
+                if !is_on_disk {
+                    unrestorable_bytes = stored.database.get_small_database_bytes()
+                        + slot.keys.lock().get_small_database_bytes();
+                }
+                is_on_disk
             }
             _ => false,
         };
@@ -170,7 +192,7 @@ impl EntityState {
         }
         self.get_stored().start_page_release(slot);
         slot.keys.lock().start_page_release(slot);
-        counted_bytes
+        unrestorable_bytes
     }
 
     /// Whether there is a database that no work needs and whose latest commit the archive has. A damaged one does not wait

@@ -136,6 +136,11 @@ impl Database {
         self.0.pages.get_cached_bytes()
     }
 
+    /// [`Self::get_cached_bytes`] and the fixed memory of a cached entity, or 0 if the database is larger than 128 KiB.
+    pub fn get_small_database_bytes(&self) -> u64 {
+        self.0.pages.get_small_table_bytes()
+    }
+
     /// Exempts the source of a replacement from `max_database_bytes`. The replaced database keeps its own limit.
     pub fn remove_size_limit(&self) {
         self.0.has_size_limit.store(false, Ordering::Relaxed);

@@ -74,6 +74,11 @@ impl Storage {
         self.0.cache.prefault_memory(byte_count);
     }
 
+    /// The sum of [`Database::get_small_database_bytes`], with the same for small transactions and temporary files.
+    pub fn get_small_database_bytes(&self) -> u64 {
+        self.0.cache.get_small_table_bytes()
+    }
+
     pub fn get_usage(&self) -> StorageUsage {
         self.0.cache.get_usage()
     }

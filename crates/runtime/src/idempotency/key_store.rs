@@ -71,6 +71,10 @@ impl KeyStore {
         (1..=MAX_MERGED_PAGES).contains(&self.metadata.page_count)
     }
 
+    pub fn get_small_database_bytes(&self) -> u64 {
+        self.database.get_small_database_bytes()
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.database.is_damaged()
     }

@@ -34,6 +34,11 @@ impl IdempotencyKeys {
         self.key_store.as_ref().map(|store| store.get_metadata()).filter(|metadata| metadata.page_count > 0)
     }
 
+    /// See [`pindb_storage::Database::get_small_database_bytes`].
+    pub fn get_small_database_bytes(&self) -> u64 {
+        self.key_store.as_ref().map_or(0, |store| store.get_small_database_bytes())
+    }
+
     pub fn is_damaged(&self) -> bool {
         self.key_store.as_ref().is_some_and(|store| store.is_damaged())
     }

@@ -132,7 +132,7 @@ fn a_busy_cache_stops_asking_for_drops_once_its_disk_has_space() {
     let storage = create_storage(1 << 20);
     let cache = &storage.0.cache;
     // These pages belong to no table, so the cache always needs eviction.
-    cache.add_resident_pages(cache.budget_pages);
+    cache.add_resident_bytes(cache.config.cache_bytes as i64);
     let (_handle, mut evictor) = super::evictor::create_evictor();
     replace_files(&storage, 0);
     assert_eq!(cache.spill.write_pages(&[[1; PAGE_BYTES]], &mut [None]), Err(StorageError::CacheFull));
@@ -151,9 +151,9 @@ fn a_released_page_that_is_evicted_without_a_write_loses_its_outdated_address() 
     let cache = &storage.0.cache;
     let table = PageTable::new(cache);
     // Without free memory, the first version goes directly to the spill files.
-    cache.add_resident_pages(cache.budget_pages);
+    cache.add_resident_bytes(cache.config.cache_bytes as i64);
     table.write_pages(0, &[[1; PAGE_BYTES]], Origin::Local).unwrap();
-    cache.add_resident_pages(-cache.budget_pages);
+    cache.add_resident_bytes(-(cache.config.cache_bytes as i64));
     cache.evictor.wait_for_round();
 
     let page = [2; PAGE_BYTES];
@@ -165,7 +165,7 @@ fn a_released_page_that_is_evicted_without_a_write_loses_its_outdated_address() 
         cache.spill.write_pages(&[page; 16], &mut [None; 16]).unwrap();
     }
     let spill_bytes = storage.get_usage().spill_bytes;
-    cache.add_resident_pages(cache.budget_pages);
+    cache.add_resident_bytes(cache.config.cache_bytes as i64);
     (0..3).for_each(|_| cache.evictor.wait_for_round());
     assert!(!table.contains_page(0));
     assert_eq!(storage.get_usage().spill_bytes, spill_bytes - PAGE_BYTES as u64);

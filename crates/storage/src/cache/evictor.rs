@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Weak;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, SyncSender};
 use std::time::{Duration, Instant};
 
@@ -38,12 +39,18 @@ pub(super) struct EvictorHandle {
     wakeups: SyncSender<()>,
     /// At most one entry per blocked thread. Dropping an entry releases its thread.
     waiters: Sender<Sender<()>>,
+    /// At least the number of queue entries whose table has been dropped.
+    dropped_entry_count: AtomicUsize,
 }
 
 // A send fails only if a wake-up is already pending or the thread has ended.
 impl EvictorHandle {
     pub fn enqueue(&self, queue: Queue, table: Weak<PageTable>) {
         let _ = self.tables.send((queue, table));
+    }
+
+    pub fn count_dropped_entries(&self, count: usize) {
+        self.dropped_entry_count.fetch_add(count, Relaxed);
     }
 
     pub fn wake(&self) {
@@ -72,7 +79,12 @@ pub(super) fn create_evictor() -> (EvictorHandle, Evictor) {
     let (table_sender, tables) = mpsc::channel();
     let (wakeup_sender, wakeups) = mpsc::sync_channel(1);
     let (waiter_sender, waiters) = mpsc::channel();
-    let handle = EvictorHandle { tables: table_sender, wakeups: wakeup_sender, waiters: waiter_sender };
+    let handle = EvictorHandle {
+        tables: table_sender,
+        wakeups: wakeup_sender,
+        waiters: waiter_sender,
+        dropped_entry_count: AtomicUsize::new(0),
+    };
     (handle, Evictor { tables, wakeups, waiters, queues: Default::default(), page_buffer: Vec::new() })
 }
 
@@ -115,9 +127,13 @@ impl Evictor {
     }
 
     pub fn run_maintenance(&mut self, cache: &Cache) {
-        for queue in &mut self.queues {
-            queue.retain(|table| table.strong_count() > 0);
+        // The scan misses the CPU cache for each table, so it waits until it can remove an eighth of them.
+        let dropped_count = &cache.evictor.dropped_entry_count;
+        if 8 * dropped_count.load(Relaxed) > self.queues[Queue::Resident as usize].len() {
+            dropped_count.store(0, Relaxed);
+            self.queues.iter_mut().for_each(|queue| queue.retain(|table| table.strong_count() > 0));
         }
+        cache.release_excess_frames();
         cache.fetched_tables.lock().retain(|table| table.strong_count() > 0);
         cache.shortage.record_maintenance_interval();
         // A busy cache needs eviction whenever this thread wakes, so an interval without a failed write suffices too.

@@ -2,11 +2,12 @@
 //!
 //! Workers fill frames and the eviction thread frees them. A general allocator keeps partly used blocks per thread
 //! under that pattern, and returns memory that the next commit faults in again. The pool grows only when it has no
-//! free frame and never shrinks, so the cache's budget bounds it (journal/memory-budget.md).
+//! free frame, and shrinks only when sparse pages need its part of the cache's budget (journal/memory-budget.md).
 
 use std::cell::RefCell;
 use std::mem::ManuallyDrop;
 use std::ops::{Deref, DerefMut};
+use std::ptr::NonNull;
 
 use parking_lot::Mutex;
 use pindb_protocol::PAGE_BYTES;
@@ -20,11 +21,14 @@ type FreeFrame = &'static mut Page;
 
 struct FramePool {
     free_frames: Vec<FreeFrame>,
+    /// Frames whose memory the kernel has taken back.
+    released_frames: Vec<FreeFrame>,
     /// The rest of the latest slab. It takes no memory until it is written.
     unused_frames: &'static mut [Page],
 }
 
-static POOL: Mutex<FramePool> = Mutex::new(FramePool { free_frames: Vec::new(), unused_frames: &mut [] });
+static POOL: Mutex<FramePool> =
+    Mutex::new(FramePool { free_frames: Vec::new(), released_frames: Vec::new(), unused_frames: &mut [] });
 
 /// The last frame is the one that was freed last, and so is likely to be in this core's cache.
 struct ThreadFrames(Vec<FreeFrame>);
@@ -45,9 +49,15 @@ fn map_slab() -> &'static mut [Page] {
     }
 }
 
-/// Returns `BATCH_FRAMES` frames that were never used, and makes them resident.
-fn create_batch() -> &'static mut [Page] {
+/// Returns `BATCH_FRAMES` frames that took no memory, and makes them resident.
+fn create_batch() -> Vec<FreeFrame> {
     let mut pool = POOL.lock();
+    if let Some(kept_count) = pool.released_frames.len().checked_sub(BATCH_FRAMES) {
+        let mut frames = pool.released_frames.split_off(kept_count);
+        drop(pool);
+        frames.iter_mut().for_each(|frame| frame[0] = 0);
+        return frames;
+    }
     if pool.unused_frames.is_empty() {
         pool.unused_frames = map_slab();
     }
@@ -56,7 +66,26 @@ fn create_batch() -> &'static mut [Page] {
     // One system call costs less than a page fault for each frame. After a failure, they fault as usual.
     // SAFETY: The range is mapped, and this advice changes no content.
     unsafe { libc::madvise(frames.as_mut_ptr().cast(), size_of_val(frames), libc::MADV_POPULATE_WRITE) };
-    frames
+    frames.iter_mut().collect()
+}
+
+pub(super) fn count_free_frames() -> usize {
+    POOL.lock().free_frames.len()
+}
+
+/// Returns the memory of up to `frame_count` free frames to the kernel.
+pub(super) fn release_frames(frame_count: usize) {
+    for _ in 0..frame_count {
+        let Some(frame) = POOL.lock().free_frames.pop() else { return };
+        // The kernel rounds a length up to its page size, so with larger pages the call would zero other frames.
+        // SAFETY: The range is one whole page of a private mapping, whose content nothing needs.
+        unsafe {
+            if libc::sysconf(libc::_SC_PAGESIZE) == PAGE_BYTES as libc::c_long {
+                libc::madvise(frame.as_mut_ptr().cast(), PAGE_BYTES, libc::MADV_DONTNEED);
+            }
+        }
+        POOL.lock().released_frames.push(frame);
+    }
 }
 
 /// Grows the pool until it has `free_count` free frames.
@@ -108,6 +137,18 @@ impl Frame {
     /// The frame may hold a page of any database, so the caller must overwrite all of it.
     pub(super) fn allocate() -> Self {
         Self(ManuallyDrop::new(THREAD_FRAMES.with_borrow_mut(ThreadFrames::pop_frame)))
+    }
+
+    pub(super) fn into_raw(self) -> NonNull<Page> {
+        // SAFETY: The destructor does not run, so the field is not used again.
+        NonNull::from(unsafe { ManuallyDrop::take(&mut ManuallyDrop::new(self).0) })
+    }
+
+    /// # Safety
+    /// `page` must come from [`Self::into_raw`], and must not be used again.
+    pub(super) unsafe fn from_raw(mut page: NonNull<Page>) -> Self {
+        // SAFETY: Frames are never unmapped, and the caller gives up the only pointer.
+        Self(ManuallyDrop::new(unsafe { page.as_mut() }))
     }
 }
 

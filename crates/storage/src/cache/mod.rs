@@ -9,6 +9,7 @@ mod evictor;
 mod extent_allocator;
 mod frame;
 mod page_table;
+mod resident_page;
 mod shortage;
 mod slot;
 mod spill;
@@ -30,6 +31,10 @@ use crate::error::{Result, StorageError};
 use crate::{StorageConfig, StorageUsage};
 
 const PREFAULT_STEP_PAGES: i64 = 128;
+/// Each release is a system call, which interrupts the process's other cores.
+const MAX_RELEASED_FRAMES_PER_INTERVAL: i64 = 8192;
+/// A table of up to this many pages is *small*. The same first pages of any table may be sparse.
+const SMALL_TABLE_PAGES: u32 = 32;
 
 /// Called on a thread before and after it waits for the disk or the object store.
 pub trait BlockingObserver: Send + Sync + 'static {
@@ -43,8 +48,10 @@ pub trait BlockingObserver: Send + Sync + 'static {
 pub(crate) struct Cache {
     pub config: StorageConfig,
     budget_pages: i64,
-    resident_pages: AtomicI64,
-    /// The value of `resident_pages` above which the eviction thread prefaults more frames.
+    resident_bytes: AtomicI64,
+    /// The memory and spill space of the small tables.
+    small_table_bytes: AtomicI64,
+    /// The result of `count_resident_pages` above which the eviction thread prefaults more frames.
     prefault_threshold_pages: AtomicI64,
     spill: SpillStore,
     evictor: EvictorHandle,
@@ -67,7 +74,8 @@ impl Cache {
         let (handle, evictor) = evictor::create_evictor();
         let cache = Arc::new(Self {
             budget_pages: (config.cache_bytes / PAGE_BYTES as u64) as i64,
-            resident_pages: AtomicI64::new(0),
+            resident_bytes: AtomicI64::new(0),
+            small_table_bytes: AtomicI64::new(0),
             prefault_threshold_pages: AtomicI64::new(PREFAULT_STEP_PAGES),
             spill: SpillStore::create(&config)?,
             evictor: handle,
@@ -98,9 +106,26 @@ impl Cache {
 
     pub fn get_usage(&self) -> StorageUsage {
         StorageUsage {
-            memory_bytes: convert_to_bytes(self.resident_pages.load(Relaxed)),
+            memory_bytes: self.resident_bytes.load(Relaxed).max(0) as u64,
             spill_bytes: convert_to_bytes(self.spill.count_pages_above(0)),
         }
+    }
+
+    pub fn get_small_table_bytes(&self) -> u64 {
+        self.small_table_bytes.load(Relaxed).max(0) as u64
+    }
+
+    /// The memory of the resident pages, in whole pages.
+    fn count_resident_pages(&self) -> i64 {
+        self.resident_bytes.load(Relaxed) / PAGE_BYTES as i64
+    }
+
+    /// Keeps the free frames within the unused part of the budget, which sparse pages reduce without taking a frame.
+    fn release_excess_frames(&self) {
+        let excess_count = frame::count_free_frames() as i64 + self.count_pages_above(16);
+        // A scratch cache shares the pool, and must not empty it.
+        let max_count = self.count_resident_pages().min(MAX_RELEASED_FRAMES_PER_INTERVAL);
+        frame::release_frames(excess_count.min(max_count).max(0) as usize);
     }
 
     pub fn prefault_memory(&self, byte_count: u64) {
@@ -109,12 +134,12 @@ impl Cache {
     }
 
     fn needs_prefault(&self) -> bool {
-        self.resident_pages.load(Relaxed) > self.prefault_threshold_pages.load(Relaxed)
+        self.count_resident_pages() > self.prefault_threshold_pages.load(Relaxed)
     }
 
     /// Keeps free frames ahead of a growing cache, because a page fault can stall a virtual machine for milliseconds.
     fn prefault_next_step(&self) {
-        self.prefault_threshold_pages.store(self.resident_pages.load(Relaxed) + PREFAULT_STEP_PAGES, Relaxed);
+        self.prefault_threshold_pages.store(self.count_resident_pages() + PREFAULT_STEP_PAGES, Relaxed);
         self.prefault_memory(convert_to_bytes(4 * PREFAULT_STEP_PAGES));
     }
 
@@ -189,11 +214,11 @@ impl Cache {
     }
 
     fn count_pages_above(&self, budget_sixteenths: i64) -> i64 {
-        self.resident_pages.load(Relaxed) - self.budget_pages * budget_sixteenths / 16
+        self.count_resident_pages() - self.budget_pages * budget_sixteenths / 16
     }
 
-    fn add_resident_pages(&self, difference: i64) {
-        self.resident_pages.fetch_add(difference, Relaxed);
+    fn add_resident_bytes(&self, difference: i64) {
+        self.resident_bytes.fetch_add(difference, Relaxed);
         if difference > 0 && (self.needs_eviction() || self.needs_prefault()) {
             self.evictor.wake();
         }

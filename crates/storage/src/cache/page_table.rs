@@ -10,11 +10,12 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use parking_lot::Mutex;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE, compute_page_checksum};
 
+use super::Cache;
 use super::evictor::Queue;
 use super::frame::{Frame, copy_to_frame};
+use super::resident_page::ResidentPage;
 use super::slot::{Origin, RUN_PAGES, Slot, SlotArray};
 use super::spill::SpillAddress;
-use super::{Cache, convert_to_bytes};
 use crate::error::{Result, StorageError};
 
 mod pin;
@@ -34,6 +35,8 @@ struct TableState {
     slots: SlotArray,
     /// The page index at which eviction continues.
     clock_hand: u32,
+    /// The table's part of `Cache::small_table_bytes`.
+    counted_small_bytes: u32,
     /// Indexed by `Queue`.
     is_queued: [bool; 2],
     /// Whether the table is in `Cache::fetched_tables`.
@@ -78,7 +81,11 @@ impl PageTable {
     }
 
     pub fn get_cached_bytes(&self) -> u64 {
-        convert_to_bytes(self.count_cached_pages())
+        self.state.lock().slots.get_cached_bytes()
+    }
+
+    pub fn get_small_table_bytes(&self) -> u64 {
+        self.state.lock().counted_small_bytes.into()
     }
 
     pub fn contains_page(&self, page_index: u32) -> bool {
@@ -106,7 +113,7 @@ impl PageTable {
         let Some(slot) = state.slots.get_mut(page_index) else { return Ok(None) };
         if let Some(frame) = &slot.frame {
             slot.is_referenced = true;
-            return Ok(Some(reader(frame, slot.checksum)));
+            return Ok(Some(frame.read_content(|page| reader(page, slot.checksum))));
         }
         drop(state);
         let Some((frame, checksum)) = self.load_page(page_index)? else { return Ok(None) };
@@ -127,7 +134,8 @@ impl PageTable {
             };
             let checksum = slot.checksum;
             let (None, Some(address)) = (&slot.frame, slot.address) else {
-                return Ok(Some((copy_to_frame(slot.frame.as_deref().unwrap_or(&ZERO_PAGE)), checksum)));
+                let copy = slot.frame.as_ref().map(|frame| frame.read_content(copy_to_frame));
+                return Ok(Some((copy.unwrap_or_else(|| copy_to_frame(&ZERO_PAGE)), checksum)));
             };
             let is_fetched = slot.origin == Some(Origin::Fetched);
             let locked_state = is_last_attempt.then_some(state);
@@ -175,7 +183,7 @@ impl PageTable {
         self.update_state(|state, _| {
             state.slots.update_slot(page_index, |slot| {
                 if slot.frame.is_none() && slot.address.is_some() && slot.checksum == checksum {
-                    slot.frame = Some(frame);
+                    slot.frame = Some(ResidentPage::from_frame(page_index, frame));
                 }
             });
         });
@@ -200,7 +208,8 @@ impl PageTable {
                     let page_index = run_start + offset as u32;
                     let checksum = compute_page_checksum(page_index, page);
                     combined_checksum ^= checksum;
-                    let frame = (address.is_none() && checksum != 0).then(|| copy_to_frame(page));
+                    let frame = (address.is_none() && checksum != 0)
+                        .then(|| ResidentPage::copy_page(page_index, page));
                     let (is_dirty, origin) = (frame.is_some(), Some(origin));
                     let slot = Slot { frame, checksum, address, origin, is_dirty, ..Slot::default() };
                     unused.extend(state.store_slot(page_index, slot));
@@ -217,7 +226,8 @@ impl PageTable {
     pub fn store_frames(self: &Arc<Self>, frames: impl Iterator<Item = (u32, u64, Frame)>) {
         self.update_state(|state, unused| {
             for (page_index, checksum, frame) in frames {
-                let (frame, origin) = (Some(frame), Some(Origin::Local));
+                let (frame, origin) =
+                    (Some(ResidentPage::from_frame(page_index, frame)), Some(Origin::Local));
                 let slot =
                     Slot { frame, checksum, origin, is_dirty: true, is_referenced: true, ..Slot::default() };
                 unused.extend(state.store_slot(page_index, slot));
@@ -250,9 +260,12 @@ impl PageTable {
     fn update_state(self: &Arc<Self>, update: impl FnOnce(&mut TableState, &mut Vec<SpillAddress>)) {
         let mut unused_addresses = Vec::new();
         let mut state = self.state.lock();
-        let previous_count = state.slots.resident_count;
+        let resident_bytes = state.slots.resident_bytes;
         update(&mut state, &mut unused_addresses);
-        let difference = i64::from(state.slots.resident_count) - i64::from(previous_count);
+        let resident_difference = state.slots.resident_bytes as i64 - resident_bytes as i64;
+        let small_bytes = state.slots.get_small_table_bytes() as u32;
+        let small_table_difference = i64::from(small_bytes)
+            - i64::from(std::mem::replace(&mut state.counted_small_bytes, small_bytes));
         for queue in Queue::ALL {
             if !state.is_queued[queue as usize] && queue.admits(&self.cache, state.slots.resident_count) {
                 state.is_queued[queue as usize] = true;
@@ -260,8 +273,11 @@ impl PageTable {
             }
         }
         drop(state);
-        if difference != 0 {
-            self.cache.add_resident_pages(difference);
+        if resident_difference != 0 {
+            self.cache.add_resident_bytes(resident_difference);
+        }
+        if small_table_difference != 0 {
+            self.cache.small_table_bytes.fetch_add(small_table_difference, Relaxed);
         }
         self.cache.spill.free(&unused_addresses);
     }
@@ -288,7 +304,10 @@ impl PageTable {
             for (page_index, slot) in run_indexes.clone().zip(run) {
                 // Referenced pages join their run's first write, which gives the run one extent.
                 if needs_write(slot) && (!slot.is_referenced || slot.address.is_none()) {
-                    pages.push(**slot.frame.as_ref().expect("a dirty page is in memory"));
+                    slot.frame
+                        .as_ref()
+                        .expect("a dirty page is in memory")
+                        .read_content(|page| pages.push(*page));
                     written_indexes.push(page_index);
                     slot.is_being_spilled = true;
                 }
@@ -336,7 +355,11 @@ impl PageTable {
 impl Drop for PageTable {
     fn drop(&mut self) {
         let state = self.state.get_mut();
-        self.cache.add_resident_pages(-i64::from(state.slots.resident_count));
+        self.cache.add_resident_bytes(-(state.slots.resident_bytes as i64));
+        self.cache.small_table_bytes.fetch_sub(state.counted_small_bytes.into(), Relaxed);
+        self.cache
+            .evictor
+            .count_dropped_entries(state.is_queued.iter().filter(|&&is_queued| is_queued).count());
         let addresses: Vec<_> = state.slots.iterate_slots().filter_map(|(_, slot)| slot.address).collect();
         self.cache.spill.free(&addresses);
     }

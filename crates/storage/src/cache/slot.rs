@@ -2,12 +2,15 @@
 
 use std::ops::Range;
 
-use super::frame::Frame;
+use super::resident_page::ResidentPage;
 use super::spill::SpillAddress;
+use super::{SMALL_TABLE_PAGES, convert_to_bytes};
 
 /// Aligned runs of this many pages are evicted, written and read ahead together.
 pub(super) const RUN_PAGES: usize = 16;
 pub(super) const GROUP_PAGES: usize = 512;
+/// The memory of a small database's slots and handle, and of its entity's state in the runtime.
+const SMALL_TABLE_OVERHEAD_BYTES: u64 = 1536;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Origin {
@@ -21,7 +24,7 @@ pub(crate) enum Origin {
 
 #[derive(Default)]
 pub(super) struct Slot {
-    pub frame: Option<Frame>,
+    pub frame: Option<ResidentPage>,
     /// 0 for an all-zero page, which needs neither a frame nor an address.
     pub checksum: u64,
     /// A changed page keeps its address, so that a database stays contiguous on the disk.
@@ -40,6 +43,10 @@ impl Slot {
     pub fn has_content(&self) -> bool {
         self.origin.is_some() && (self.checksum == 0 || self.frame.is_some() || self.address.is_some())
     }
+
+    fn get_memory_bytes(&self) -> u64 {
+        self.frame.as_ref().map_or(0, ResidentPage::get_memory_bytes)
+    }
 }
 
 #[derive(Default)]
@@ -55,9 +62,24 @@ pub(super) struct SlotArray {
     groups: Vec<SlotGroup>,
     pub resident_count: u32,
     pub spilled_count: u32,
+    pub resident_bytes: u64,
 }
 
 impl SlotArray {
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.resident_bytes + convert_to_bytes(self.spilled_count)
+    }
+
+    /// What dropping the table would free, or 0 if it has over `SMALL_TABLE_PAGES` pages.
+    pub fn get_small_table_bytes(&self) -> u64 {
+        match &self.groups[..] {
+            [group] if group.slots.len() <= SMALL_TABLE_PAGES as usize => {
+                self.get_cached_bytes() + SMALL_TABLE_OVERHEAD_BYTES
+            }
+            _ => 0,
+        }
+    }
+
     pub fn get_mut(&mut self, page_index: u32) -> Option<&mut Slot> {
         self.groups
             .get_mut(page_index as usize / GROUP_PAGES)?
@@ -71,7 +93,9 @@ impl SlotArray {
         let slot = grow_to_index(&mut group.slots, page_index as usize % GROUP_PAGES);
         let (was_resident, was_spilled) =
             (u32::from(slot.frame.is_some()), u32::from(slot.address.is_some()));
+        let previous_bytes = slot.get_memory_bytes();
         let result = update(slot);
+        self.resident_bytes = self.resident_bytes + slot.get_memory_bytes() - previous_bytes;
         let is_resident = u32::from(slot.frame.is_some());
         group.resident_count = group.resident_count + is_resident - was_resident;
         self.resident_count = self.resident_count + is_resident - was_resident;

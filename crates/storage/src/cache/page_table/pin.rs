@@ -3,10 +3,12 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pindb_protocol::page_delta::{Page, iterate_deltas};
+use pindb_protocol::page_delta::{Page, ZERO_PAGE, iterate_deltas};
 
 use super::PageTable;
-use crate::cache::{Frame, Origin};
+use crate::cache::Origin;
+use crate::cache::resident_page::ResidentPage;
+use crate::cache::slot::Slot;
 
 /// Keeps eviction from dropping the table's frames. Only the holder of the table's session may create one.
 pub(crate) struct PinnedTable(Arc<PageTable>);
@@ -22,7 +24,9 @@ impl PinnedTable {
     pub fn read_resident_page(&self, page_index: u32, reader: impl FnOnce(&Page, u64)) -> bool {
         let mut state = self.0.state.lock();
         let slot = state.slots.get_mut(page_index);
-        slot.and_then(|slot| slot.frame.as_ref().map(|frame| reader(frame, slot.checksum))).is_some()
+        let Some(Slot { frame: Some(frame), checksum, .. }) = slot else { return false };
+        frame.read_content(|page| reader(page, *checksum));
+        true
     }
 
     /// `read_resident_page` must have found the base of each delta that has one.
@@ -32,8 +36,12 @@ impl PinnedTable {
                 let delta = delta.expect("the commit's own deltas are valid");
                 state.slots.update_slot(delta.page_index, |slot| {
                     assert!(slot.frame.is_some() || delta.has_zero_base, "a pinned page was evicted");
-                    let frame = slot.frame.get_or_insert_with(Frame::allocate);
-                    delta.apply_unverified(&mut frame[..]).expect("the commit's own deltas are valid");
+                    let frame = slot
+                        .frame
+                        .get_or_insert_with(|| ResidentPage::copy_page(delta.page_index, &ZERO_PAGE));
+                    frame.update_content(delta.page_index, |page| {
+                        delta.apply_unverified(page).expect("the commit's own deltas are valid");
+                    });
                     (slot.checksum, slot.origin) = (delta.checksum, Some(Origin::Local));
                     (slot.is_dirty, slot.is_referenced, slot.is_being_spilled) = (true, true, false);
                 });
