@@ -287,3 +287,9 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | `a_missing_predecessor_is_identified_by_its_fields` | It failed after the code for peers of 0.2.0 was deleted, and lost its two assertions on their refusal. | Rightly deleted: 0.4.0 sends and matches the fields, which it still asserts. |
 | The audit's Ledger | It shared an instance, and then got one per call. Every second deployment now shares again. | As strict, except in a run that starts on 0.4.0, which has only instances per call after the upgrade. |
 | The case `backup_fails_after_sequential_shutdown` | It passed unexpectedly in a run of `scripts/test`, and showed its bug in three of four further runs. It is marked as a race, so it runs only with `--all`. | Justified. Its control, a backup after a simultaneous shutdown, remains in `a_cluster_that_was_shut_down_is_backed_up_whole`. |
+| manifest_replicas.rs, `the_replicas_and_epoch_records_of_version_0_4_0_are_read` and the two tests of group_manifests.rs | They asserted that nodes repair a manifest from its replica. [Replicas are gone](slow-store-failover.md). manifest_repair.rs asserts that each damage is an error until an operator's repair, which refuses earlier versions. A fixture test asserts that 0.4.0 finds no usable stale replica. | Not checked yet |
+| `a_damaged_manifest_is_never_repaired_to_an_earlier_version` | Renamed. With the same seeds and faults, any put over a damaged manifest is now a violation, and the operator puts each back. | Not checked yet |
+| `a_moved_partition_is_not_served_until_its_epoch_record_is_raised` | The record is now raised beside the start of serving. Its replacement asserts that it is retried until it is stored, and `a_claim_from_an_old_read_*` that a claim of a rolled-back manifest fails. | Not checked yet |
+| `idle_owner_that_loses_the_store_before_its_split_is_recorded_is_replaced` | It was an expected failure, and passes. The store now fails at the split's put, since no replica precedes that. | Not checked yet |
+| `random_faults_break_no_promise_while_one_bucket_fails` | Its 20 seeds had three splits, and none after a change of timing. It runs the same seeds, and further ones until each mechanism has occurred. | Not checked yet |
+| `a_move_saves_the_owners_copy_of_a_manifest_that_no_replica_repairs` | Renamed. It also repairs the manifest from that copy by command. | Not checked yet |

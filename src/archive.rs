@@ -60,6 +60,13 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Replace a manifest that is unreadable, missing or rolled back
+    Repair {
+        /// The manifest's path below the cluster's prefix, as `verify` prints it
+        path: String,
+        /// The last version that pindb wrote, from the bucket's versions [default: the copy that its owner has saved]
+        file: Option<PathBuf>,
+    },
     /// Print each archived entity as one line of JSON
     List(EntityFilter),
     /// Write one entity as a SQLite file, at any commit in the retention window
@@ -98,6 +105,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         .context("--config must name a file with an [object_store] section")?;
     let archive =
         Archive::new(store, config.archive.clone(), Arc::new(SystemEnvironment::default()), TaskScope::new());
+    // The damaged manifest can be one that the checks below need.
+    if let Command::Repair { path, file } = arguments.command {
+        return repair_manifest(&archive, &path, file).await;
+    }
     pindb_node::check_bucket_version(&archive).await?;
     arguments.source.configure_archive(&archive);
     pindb_node::ignore_unordered_records(&archive).await;
@@ -111,6 +122,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     );
     match arguments.command {
         Command::Verify { json } => verify_archive(&archive, json).await,
+        Command::Repair { .. } => unreachable!("a repair has returned"),
         Command::List(filter) => {
             list_entities(&archive, partitions, &filter).await?;
             require_all_manifests(&archive).await
@@ -129,6 +141,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             Ok(())
         }
     }
+}
+
+async fn repair_manifest(archive: &Archive, path: &str, file: Option<PathBuf>) -> anyhow::Result<()> {
+    let content = match file {
+        Some(file) => std::fs::read(&file).with_context(|| format!("cannot read {}", file.display()))?.into(),
+        None => archive.read_manifest_copy(path).await?.with_context(|| {
+            format!("no owner has saved a copy of {path}; name a file with its last version")
+        })?,
+    };
+    archive.repair_manifest(path, content).await?;
+    println!("Replaced {path}.");
+    Ok(())
 }
 
 /// Returns whether every acknowledged write is known to be archived.

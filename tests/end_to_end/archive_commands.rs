@@ -253,7 +253,7 @@ async fn the_rerun_of_a_backup_deletes_the_manifests_that_its_source_lacks() {
 }
 
 #[tokio::test]
-async fn a_move_saves_the_owners_copy_of_a_manifest_that_no_replica_repairs() {
+async fn a_move_saves_the_owners_copy_of_a_damaged_manifest_and_a_repair_uses_it() {
     let (cluster, config_path) = start_source_cluster(&SHORT_INTERVAL_ARGUMENTS).await;
     execute_sql(&cluster, "site:site-1:a", "CREATE TABLE notes (note)").await;
     let build_request = |method, route| {
@@ -262,12 +262,17 @@ async fn a_move_saves_the_owners_copy_of_a_manifest_that_no_replica_repairs() {
     let location = send_request(build_request(Method::GET, "location")).await.1;
     let path = format!("partitions/{}", location["partition"].as_str().unwrap());
     let archive = open_archive(&config_path);
-    archive.put_object(&path, r#"{"format_version":9}"#).await.unwrap();
+    let repair = async || cluster.run_command(&["archive", "repair", &path, "--config", &config_path]).await;
+    repair().await.expect_failure("no owner has saved a copy");
+    archive.put_object(&path, "damaged").await.unwrap();
     tokio::spawn(build_request(Method::PUT, "pin").json(&json!({ "node": "node-2" })).send());
     wait_until("the owner saves its copy", async || {
         archive.list_paths(&format!("manifest-copies/{path}")).await.unwrap().pop()
     })
     .await;
+    repair().await.expect_success();
+    execute_sql(&cluster, "site:site-1:a", "INSERT INTO notes VALUES (1)").await;
+    repair().await.expect_failure("it is intact");
 }
 
 #[tokio::test]

@@ -71,8 +71,7 @@ pub(crate) struct SharedState {
     pub transfers: Transfers,
     pub manifests: ManifestCache,
     pub version_bounds: VersionBounds,
-    /// The replicas that the next batched delete removes.
-    pub obsolete_replicas: parking_lot::Mutex<Vec<object_store::path::Path>>,
+    pub are_replicas_unused: AtomicBool,
     /// Only a backup or a fork sets one.
     pub write_fence: parking_lot::Mutex<Option<WriteFence>>,
     pub logs: LogRegistry,
@@ -134,7 +133,7 @@ impl Archive {
             transfers: Transfers::default(),
             manifests: ManifestCache::default(),
             version_bounds: VersionBounds::default(),
-            obsolete_replicas: parking_lot::Mutex::default(),
+            are_replicas_unused: AtomicBool::new(false),
             write_fence: Default::default(),
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),

@@ -17,7 +17,7 @@ use crate::config::ClusterConfig;
 use crate::drain_state::DrainReasons;
 use crate::fact::Fact;
 use crate::failover::{FailoverState, handle_relay_events, sweep_logs};
-use crate::groups::{initialize_group, load_groups, maintain_group_manifests};
+use crate::groups::{initialize_group, load_groups};
 use crate::membership::acceptance::{accept_remaining_nodes, request_missing_vouchers};
 use crate::membership::registration::{monitor_registration, register_node};
 use crate::membership::{Membership, run_membership};
@@ -178,7 +178,6 @@ impl Cluster {
         tasks.spawn(maintain_followers(self.clone()));
         tasks.spawn(sweep_logs(self.clone()));
         tasks.spawn(run_rebalancer(self.clone()));
-        tasks.spawn(maintain_group_manifests(self.clone()));
         self.reload_stored_facts().await;
     }
 

@@ -23,8 +23,8 @@ use crate::messages::{
 };
 use crate::placement::successors::{Assignment, SuccessorPlan};
 
-/// A plan whose log was not closed within this time was a false suspicion.
-const PLAN_LIFETIME: Duration = Duration::from_secs(5);
+/// A suspicion that follows the start of a plan by this time begins a new plan. A recovery uses the latest at any age.
+const SUSPICION_PERIOD: Duration = Duration::from_secs(5);
 /// A relay waits this long for the suspicions of the relays before it, one of which would plan the failover.
 const PLANNER_DELAY: Duration = Duration::from_millis(150);
 /// New routes that arrive within this time are passed on together.
@@ -86,6 +86,7 @@ pub(crate) async fn handle_relay_events(cluster: Arc<Cluster>, relay: RelayServi
 /// Warms up successors once two relays suspect a log. A single relay is more likely to be cut off itself. Plans
 /// depend on momentary load, so only the first live relay makes one. That relay will also close the log.
 pub(crate) fn add_suspicion(cluster: &Arc<Cluster>, Suspect { writer, log_id }: Suspect, relay: NodeId) {
+    remove_earlier_plan(cluster, log_id);
     let plan = get_plan(cluster, &writer, log_id);
     let mut suspecting_relays = plan.suspecting_relays.lock();
     if !suspecting_relays.insert(relay) || suspecting_relays.len() != 2 {
@@ -134,6 +135,7 @@ async fn announce_tail(cluster: Arc<Cluster>, predicted_log: Arc<LogManifest>) {
 /// Asks successors to claim the partitions of a closed log.
 pub(crate) async fn fail_over(cluster: Arc<Cluster>, log: Arc<LogManifest>) {
     let (node_id, log_id) = (&log.writer.node_id, log.log_id);
+    let plan = get_plan(&cluster, node_id, log_id);
     publish_closed_log(&cluster.membership, node_id, log_id);
     let partitions = cluster.membership.read_directory().routes().list_partitions(log_id);
     if partitions.is_empty() {
@@ -142,7 +144,6 @@ pub(crate) async fn fail_over(cluster: Arc<Cluster>, log: Arc<LogManifest>) {
     let partition_count = partitions.len();
     tracing::info!(host = %node_id, %log_id, partition_count, "failing over the partitions of a closed log");
     metrics::counter!("pindb_cluster_failovers_total").increment(1);
-    let plan = get_plan(&cluster, node_id, log_id);
     let report = report_failover(cluster.clone(), log.clone(), partitions, plan.start_time);
     cluster.membership.context.tasks.spawn(report);
     let build_claim = |partitions| Claim { partitions, previous_log: Some(log.clone()), release: None };
@@ -199,9 +200,22 @@ async fn report_failover(
     membership.publish_facts(vec![Fact::Failover(Arc::new(event))]);
 }
 
+fn remove_earlier_plan(cluster: &Cluster, log_id: LogId) {
+    let now = cluster.membership.get_time();
+    cluster
+        .failover
+        .plans
+        .lock()
+        .retain(|&other, plan| other != log_id || now < plan.start_time + SUSPICION_PERIOD);
+}
+
 fn get_plan(cluster: &Cluster, writer: &NodeId, log_id: LogId) -> Arc<Plan> {
     let (mut plans, now) = (cluster.failover.plans.lock(), cluster.membership.get_time());
-    plans.retain(|_, plan| now < plan.start_time + PLAN_LIFETIME);
+    plans.retain(|&other, plan| {
+        other == log_id
+            || now < plan.start_time + SUSPICION_PERIOD
+            || cluster.membership.read_directory().is_log_open(other)
+    });
     let create_plan = || {
         let successors = SuccessorPlan::new(writer.clone(), log_id, cluster.reported_sizes.get_sizes(log_id));
         Arc::new(Plan {
@@ -270,6 +284,7 @@ pub(crate) fn close_if_silent(cluster: &Arc<Cluster>, log_id: LogId) -> SharedRe
             let result = result.inspect_err(|error| tracing::warn!(%log_id, %error, "cannot recover a log"));
             let log = Arc::new(result.ok()??);
             if cluster.membership.read_directory().is_log_open(log_id) {
+                remove_earlier_plan(&cluster, log_id);
                 cluster.membership.context.tasks.spawn(fail_over(cluster.clone(), log.clone()));
             }
             Some(log)

@@ -1,8 +1,6 @@
 //! The manifests of placement groups, which fix each group's initial partitions.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
-use std::time::Duration;
 
 use pindb_archive::{Archive, ArchiveError};
 use pindb_protocol::{PlacementGroup, SiteId};
@@ -14,7 +12,6 @@ use crate::retry::{into_archive_error, retry_until_success};
 use crate::routing_table::{GroupTable, MAX_ROOT_COUNT, Ownership};
 
 const GROUP_DIRECTORY: &str = "cluster/groups";
-const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct GroupManifest {
@@ -91,7 +88,6 @@ async fn create_group_manifest(
     if !archive.has_partitions(group).await? {
         return archive.create_manifest(&format_path(group), first).await;
     }
-    archive.repair_manifest(&format_path(group)).await?;
     // Another node may have created the group and a partition since the first read.
     read_group_manifest(archive, group).await?.ok_or_else(|| ArchiveError::NotFound(format_path(group)))
 }
@@ -118,42 +114,6 @@ pub(crate) async fn load_groups(cluster: &Cluster) -> Result<Vec<PlacementGroup>
     let unknown_groups: Vec<_> = groups.iter().copied().filter(is_unknown).collect();
     futures::future::try_join_all(unknown_groups.into_iter().map(|group| read_group(cluster, group))).await?;
     Ok(groups)
-}
-
-/// On the first running node, reads each group's manifest periodically, which repairs a damaged one. Other reads do not
-/// suffice, since a node keeps the groups in its directory.
-pub(crate) async fn maintain_group_manifests(cluster: Arc<Cluster>) {
-    let archive = &cluster.archive;
-    // After a restart, only its replica shows a group whose manifest was deleted and whose site is down.
-    let mut replicated_paths = None;
-    loop {
-        tokio::time::sleep(CHECK_INTERVAL).await;
-        // In an overload, many nodes take all earlier ones for down.
-        if !cluster.is_first_running_node() || cluster.membership.is_overloaded() {
-            continue;
-        }
-        if replicated_paths.is_none() {
-            replicated_paths = archive.list_replicated_manifests(GROUP_DIRECTORY).await.ok();
-        }
-        let mut paths = replicated_paths.clone().unwrap_or_default();
-        paths.extend(
-            cluster
-                .membership
-                .read_directory()
-                .routes()
-                .iter_groups()
-                .map(|table| format_path(table.group())),
-        );
-        for path in paths {
-            match archive.maintain_manifest(&path).await {
-                Ok(()) => {}
-                Err(ArchiveError::Unavailable(_)) => break,
-                Err(error) => {
-                    tracing::error!(path, %error, "cannot repair the manifest of a placement group")
-                }
-            }
-        }
-    }
 }
 
 /// Creates the group of `site`, or the default group, unless it exists. Returns once it is initialized.

@@ -27,7 +27,7 @@ use crate::crash_handler::CrashReporter;
 use crate::faults::FaultInjector;
 use crate::paced_uploads::PacedConnector;
 use crate::secret_rotation::{apply_recorded_rotation, complete_rotation, record_used_secret};
-use crate::version_records::raise_version_records;
+use crate::version_records::{delete_manifest_replicas, raise_version_records};
 use crate::{NodeConfig, SecurityConfig, identity};
 
 pub(crate) const RELAY_DIRECTORY: &str = "relay";
@@ -221,9 +221,12 @@ pub(crate) async fn start_node(
     cluster.set_application_failed(deployments.has_failed());
     let node_id = context.instance.node_id.clone();
     context.tasks.spawn(raise_version_records(cluster.clone(), archive.clone(), node_id));
-    let versioned_cluster = cluster.clone();
+    let (versioned_cluster, versioned_archive) = (cluster.clone(), archive.clone());
     context.tasks.spawn(async move {
-        let follow_version = versioned_cluster.follow_cluster_version(ProtocolVersion::CURRENT);
+        let follow_version = async {
+            versioned_cluster.follow_cluster_version(ProtocolVersion::CURRENT).await;
+            delete_manifest_replicas(&versioned_cluster, &versioned_archive).await;
+        };
         tokio::join!(follow_version, versioned_cluster.supersede_outdated_processes())
     });
     if config.security.get_secondary_secret().is_some() {

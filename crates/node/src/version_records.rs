@@ -1,4 +1,5 @@
-//! Stores the version records that a cluster of a protocol version below 3, or an interrupted process, has left out.
+//! Stores the version records that an earlier build or an interrupted process has left out, and deletes the replicas
+//! that they supersede.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,6 +11,22 @@ use pindb_protocol::NodeId;
 use crate::backup::SETTING_PATHS;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
+
+/// Follows the rise of the cluster's version past 3, after which no node uses a manifest's replica.
+pub(crate) async fn delete_manifest_replicas(cluster: &Cluster, archive: &Archive) {
+    archive.ignore_manifest_replicas();
+    loop {
+        // By then every node has seen the version, and stores nothing more among the replicas.
+        tokio::time::sleep(RETRY_INTERVAL).await;
+        if !cluster.is_first_running_node() {
+            continue;
+        }
+        match archive.to_background().delete_manifest_replicas().await {
+            Ok(()) => return,
+            Err(error) => tracing::warn!(%error, "cannot delete the replicas of manifests"),
+        }
+    }
+}
 
 /// Records the stored settings, and this node's registration.
 pub(crate) async fn raise_version_records(cluster: Arc<Cluster>, archive: Archive, node_id: NodeId) {

@@ -11,7 +11,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
 use pindb_archive::Archive;
 use pindb_protocol::{
-    Batch, BatchIndex, LogChange, LogManifest, RecoveryReply, RecoveryRequest, SegmentReference, WireMessage,
+    Batch, BatchIndex, Ensemble, LogChange, LogId, LogManifest, RecoveryReply, RecoveryRequest,
+    SegmentReference, WireMessage,
 };
 use pindb_transport::{Lane, NodeContext, Service};
 use tokio::sync::Semaphore;
@@ -22,6 +23,13 @@ const MAX_CONCURRENT_UPLOADS: usize = 24;
 const MAX_REMOTE_BYTES: u64 = 1 << 20;
 const REMOTE_READ_TIMEOUT: Duration = Duration::from_millis(120);
 
+/// What the relay knows of a log from its writer's messages.
+pub(crate) struct TailStart {
+    pub log_id: LogId,
+    pub ensemble: Ensemble,
+    pub archived_index: BatchIndex,
+}
+
 /// Yields the segments whose uploads succeeded, in log order.
 #[derive(Clone)]
 pub(crate) struct PreparedTail(Shared<BoxFuture<'static, Arc<[SegmentReference]>>>);
@@ -30,17 +38,17 @@ pub(crate) struct PreparedTail(Shared<BoxFuture<'static, Arc<[SegmentReference]>
 /// member's tail does, since the seal can find any of these ends.
 async fn read_longer_tails(
     context: &NodeContext,
-    manifest: &LogManifest,
+    log_id: LogId,
+    ensemble: &Ensemble,
     mut last_index: BatchIndex,
 ) -> Vec<Vec<Batch>> {
     let request = RecoveryRequest::Read {
-        log_id: manifest.log_id,
+        log_id,
         first_index: last_index.next(),
         last_index: BatchIndex(u64::MAX),
         max_bytes: MAX_REMOTE_BYTES,
     };
-    let members =
-        manifest.ensemble.members.iter().filter(|member| member.node_id != context.instance.node_id);
+    let members = ensemble.members.iter().filter(|member| member.node_id != context.instance.node_id);
     let requests = members.map(|member| {
         context.network.request(
             &member.node_id,
@@ -70,12 +78,12 @@ async fn read_longer_tails(
 async fn upload_tail<F: Future<Output = Option<Vec<Batch>>>>(
     context: NodeContext,
     archive: Archive,
-    manifest: LogManifest,
+    TailStart { log_id, ensemble, archived_index }: TailStart,
     previous: Option<PreparedTail>,
     read_batches: impl Fn(BatchIndex) -> F,
 ) -> Vec<SegmentReference> {
     let _guard = archive.expedite_requests();
-    let (log_id, mut last_index) = (manifest.log_id, manifest.archived_index);
+    let mut last_index = archived_index;
     let mut segments = match previous {
         Some(previous) => previous.0.await.to_vec(),
         None => Vec::new(),
@@ -107,7 +115,7 @@ async fn upload_tail<F: Future<Output = Option<Vec<Batch>>>>(
         last_index = batches.last().map_or(last_index, |batch| batch.index);
         start_upload(batches, Some(permit));
         if is_last {
-            let parts = read_longer_tails(&context, &manifest, last_index).await;
+            let parts = read_longer_tails(&context, log_id, &ensemble, last_index).await;
             parts.into_iter().for_each(|part| start_upload(part, None));
             break;
         }
@@ -118,22 +126,17 @@ async fn upload_tail<F: Future<Output = Option<Vec<Batch>>>>(
 
 impl PreparedTail {
     /// `read_batches` returns the relay's own batches for the segment that starts at an index, or `None` once the
-    /// writer has been heard again. Segments of `previous` that continue `manifest` are reused. Both bound the cost of
+    /// writer has been heard again. Segments of `previous` that continue `start` are reused. Both bound the cost of
     /// false suspicions.
     pub fn start_uploads<F: Future<Output = Option<Vec<Batch>>> + Send + 'static>(
         context: &NodeContext,
         archive: &Archive,
-        manifest: &LogManifest,
+        start: TailStart,
         previous: Option<Self>,
         read_batches: impl Fn(BatchIndex) -> F + Send + 'static,
     ) -> Self {
-        let task = context.tasks.spawn(upload_tail(
-            context.clone(),
-            archive.clone(),
-            manifest.clone(),
-            previous,
-            read_batches,
-        ));
+        let task =
+            context.tasks.spawn(upload_tail(context.clone(), archive.clone(), start, previous, read_batches));
         Self(task.map(|output| output.ok().flatten().unwrap_or_default().into()).boxed().shared())
     }
 
@@ -145,9 +148,13 @@ impl PreparedTail {
         self.0.clone().await.iter().find(is_prefix).cloned()
     }
 
-    /// Waits for the uploads, and returns `manifest` as a recovery would close it if no member has a longer tail.
-    pub async fn predict_manifest(&self, manifest: &LogManifest) -> Option<LogManifest> {
-        let segments = self.0.clone().await.to_vec();
+    pub async fn wait_for_uploads(&self) {
+        self.0.clone().await;
+    }
+
+    /// Returns `manifest` as a recovery would close it if no member has a longer tail, once the uploads have ended.
+    pub fn predict_manifest(&self, manifest: &LogManifest) -> Option<LogManifest> {
+        let segments = self.0.peek()?.to_vec();
         let end_index = segments.last()?.last_batch;
         LogChange::Close { generation: manifest.ensemble.generation, segments, end_index }
             .apply(manifest)

@@ -24,7 +24,7 @@ use tokio::sync::{Semaphore, broadcast};
 use crate::action_queue::ActionQueue;
 use crate::floor_probe::ProbeServer;
 use crate::messaging::{register_service, send_to_relays, send_to_writer};
-use crate::prepared_tail::{PreparedTail, SEGMENT_BYTES};
+use crate::prepared_tail::{PreparedTail, SEGMENT_BYTES, TailStart};
 use crate::probe_messages::{ProbeReply, ProbeRequest};
 use crate::published_progress::{read_published_runs, run_publisher};
 use crate::recovery::run_recovery;
@@ -36,10 +36,10 @@ const TICK_INTERVAL: Duration = Duration::from_millis(250);
 const CRASH_READ_PERIOD: Duration = Duration::from_millis(150);
 const MAX_QUEUED_EVENTS: usize = 256;
 const MAX_CONCURRENT_READS: usize = 64;
-const MAX_PREPARED_TAILS: usize = 8;
 const MAX_READ_BYTES: u64 = 16 << 20;
-/// How long the segments of a prepared tail are remembered.
-const PREPARED_TAIL_LIFETIME: Duration = Duration::from_secs(10);
+/// The number of logs whose tails a relay prepares within `PREPARATION_PERIOD`.
+const MAX_PREPARED_TAILS: usize = 8;
+const PREPARATION_PERIOD: Duration = Duration::from_secs(10);
 
 /// What the relay's failure detector finds.
 #[derive(Clone, Debug)]
@@ -58,6 +58,13 @@ pub struct RelayService {
     relay: Arc<Relay>,
 }
 
+/// The latest prepared tail of a log. It is kept until the log is dropped.
+struct Preparation {
+    start_time: Duration,
+    tail: PreparedTail,
+    is_announced: bool,
+}
+
 struct Relay {
     context: NodeContext,
     archive: Archive,
@@ -66,8 +73,7 @@ struct Relay {
     wakeup: Wakeup,
     /// The manifests of silent logs, which save a recovery its first read.
     manifests: Mutex<BTreeMap<LogId, LogManifest>>,
-    /// Each with its expiry time.
-    prepared_tails: Mutex<BTreeMap<LogId, (Duration, PreparedTail)>>,
+    prepared_tails: Mutex<BTreeMap<LogId, Preparation>>,
     disk_log: Arc<DiskLog>,
     read_permits: Arc<Semaphore>,
     probe_server: ProbeServer,
@@ -195,6 +201,7 @@ impl Relay {
             RelayAction::Trim { log_id, archived_index } => self.disk_log.trim_log(log_id, archived_index),
             RelayAction::DropLog { log_id } => {
                 self.manifests.lock().remove(&log_id);
+                self.prepared_tails.lock().remove(&log_id);
                 self.disk_log.trim_log(log_id, BatchIndex(u64::MAX));
             }
             RelayAction::Reply { writer, message } => send_to_writer(&self.context, &writer, &message),
@@ -233,12 +240,13 @@ impl Relay {
         self.manifests.lock().extend(
             manifest.clone().map(|manifest| (log_id, manifest)).filter(|(_, manifest)| !manifest.is_closed()),
         );
+        self.announce_prepared_tail(log_id);
         self.update_core(|core, now| core.handle_manifest(now, log_id, manifest.as_ref()));
     }
 
     fn prepare_recovery(self: &Arc<Self>, log_id: LogId) {
-        let Some(manifest) = self.manifests.lock().get(&log_id).cloned() else { return };
-        let (relay, min_silence) = (self.clone(), Duration::from_millis(manifest.failure_timeout_ms) / 4);
+        let Some((description, archived_index)) = self.core.lock().describe_log(log_id) else { return };
+        let (relay, min_silence) = (self.clone(), Duration::from_millis(description.failure_timeout_ms) / 4);
         let read_batches = move |first_index| {
             let relay = relay.clone();
             async move {
@@ -250,22 +258,34 @@ impl Relay {
             }
         };
         let (mut tails, now) = (self.prepared_tails.lock(), self.context.environment.get_monotonic_time());
-        tails.retain(|_, (expiry_time, _)| now < *expiry_time);
-        let previous = tails.remove(&log_id).map(|(_, tail)| tail);
-        if tails.len() >= MAX_PREPARED_TAILS {
+        let previous = tails.remove(&log_id).map(|preparation| preparation.tail);
+        if tails.values().filter(|other| now < other.start_time + PREPARATION_PERIOD).count()
+            >= MAX_PREPARED_TAILS
+        {
             return;
         }
-        let tail =
-            PreparedTail::start_uploads(&self.context, &self.archive, &manifest, previous, read_batches);
-        tails.insert(log_id, (now + PREPARED_TAIL_LIFETIME, tail.clone()));
+        let start = TailStart { log_id, ensemble: description.ensemble, archived_index };
+        let tail = PreparedTail::start_uploads(&self.context, &self.archive, start, previous, read_batches);
+        tails.insert(log_id, Preparation { start_time: now, tail: tail.clone(), is_announced: false });
         let relay = self.clone();
         self.context.tasks.spawn(async move {
-            if let Some(predicted_manifest) = tail.predict_manifest(&manifest).await {
-                let elapsed = relay.context.environment.get_monotonic_time() - now;
-                tracing::info!(%log_id, ?elapsed, "uploaded the tail of a silent log");
-                relay.announce_tail(predicted_manifest);
-            }
+            tail.wait_for_uploads().await;
+            relay.announce_prepared_tail(log_id);
         });
+    }
+
+    /// Follows both the uploads and the read of the manifest, which end in either order.
+    fn announce_prepared_tail(&self, log_id: LogId) {
+        let Some(manifest) = self.manifests.lock().get(&log_id).cloned() else { return };
+        if let Some(preparation) =
+            self.prepared_tails.lock().get_mut(&log_id).filter(|tail| !tail.is_announced)
+            && let Some(predicted_manifest) = preparation.tail.predict_manifest(&manifest)
+        {
+            preparation.is_announced = true;
+            let elapsed = self.context.environment.get_monotonic_time() - preparation.start_time;
+            tracing::info!(%log_id, ?elapsed, "uploaded the tail of a silent log");
+            self.announce_tail(predicted_manifest);
+        }
     }
 
     fn announce_tail(&self, predicted_manifest: LogManifest) {
@@ -273,10 +293,8 @@ impl Relay {
     }
 
     async fn run_recovery(self: Arc<Self>, log_id: LogId) {
-        let manifest = self.manifests.lock().remove(&log_id);
-        let now = self.context.environment.get_monotonic_time();
-        let entry = self.prepared_tails.lock().get(&log_id).cloned();
-        let tail = entry.and_then(|(expiry_time, tail)| (now < expiry_time).then_some(tail));
+        let manifest = self.manifests.lock().get(&log_id).cloned();
+        let tail = self.prepared_tails.lock().get(&log_id).map(|preparation| preparation.tail.clone());
         let announce_tail = |predicted_manifest| self.announce_tail(predicted_manifest);
         let result = match manifest {
             Some(manifest) => {
@@ -284,6 +302,7 @@ impl Relay {
             }
             None => recover_log(&self.context, &self.archive, log_id).await,
         };
+        self.manifests.lock().remove(&log_id);
         self.update_core(|core, now| core.handle_recovery_ended(now, log_id, result.as_ref().ok()));
         match result {
             Ok(manifest) => drop(self.events.send(RelayEvent::LogClosed { manifest })),

@@ -40,8 +40,6 @@ pub struct FleetConfig {
     pub standby_hosts: usize,
     /// The setting `cluster.saturation_percent`.
     pub saturation_percent: u8,
-    /// Whether nodes store manifest replicas and version records, as they do from protocol version 3.
-    pub stores_replicas: bool,
     pub has_three_buckets: bool,
     pub seed: u64,
 }
@@ -172,9 +170,7 @@ impl Fleet {
         let node = &self.nodes[index];
         let store = self.connect_store(node.store_request_count.clone());
         let archive = Archive::new(store, ArchiveConfig::default(), environment.clone(), tasks.clone());
-        if self.config.stores_replicas {
-            archive.enable_version_records();
-        }
+        archive.enable_version_records();
         let peer_address = instance.node_id.to_string();
         record_boot(&archive, &instance).await.expect("the put is retried until it applies");
         let peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());

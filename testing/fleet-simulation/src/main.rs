@@ -183,7 +183,6 @@ async fn restart_site(fleet: &mut Fleet, nodes: &[usize]) -> Convergence {
 async fn run_experiment(arguments: Arguments) {
     let Arguments { hosts: host_count, sites: site_count, seed, no_faults, .. } = arguments;
     let config = FleetConfig {
-        stores_replicas: true,
         has_three_buckets: arguments.three_buckets,
         host_count,
         site_count,

@@ -38,7 +38,7 @@ struct Arguments {
     /// Like `--runtime`, while further clients delete entities and retry keyed requests.
     #[arg(long, conflicts_with_all = ["runtime", "manifest_damage"])]
     deletions: bool,
-    /// Also overwrites manifests, which the nodes must repair from their replicas.
+    /// Also overwrites manifests, which an operator puts back.
     #[arg(long, conflicts_with = "runtime")]
     manifest_damage: bool,
     /// Starts with the previous protocol version, and upgrades the nodes during the faults.

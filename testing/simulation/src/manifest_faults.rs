@@ -10,7 +10,7 @@ use tokio::time::sleep;
 use crate::World;
 use crate::settings::choose;
 
-/// After this time an operator puts back a manifest that no node has repaired.
+/// After this time an operator puts the manifest back.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Overwrites random manifests until it is aborted.

@@ -127,6 +127,9 @@ impl Simulator {
     }
 
     pub(crate) fn record_step(&self, node_index: usize, step: Step<'_>, content: &[u8]) {
+        if let Step::Put(path) | Step::Get(path) = step {
+            tracing::trace!(node_index, path, is_put = matches!(step, Step::Put(_)), "request");
+        }
         let mut digest = self.trace_digest.lock();
         *digest =
             xxh3_64_with_seed(content, *digest ^ (self.get_time().as_micros() as u64 + node_index as u64));

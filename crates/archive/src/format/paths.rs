@@ -108,16 +108,8 @@ pub(crate) fn parse_log_path(path: &str) -> Option<LogId> {
     parse_fields(path, LOG_DIRECTORY).map(|[log_id]| LogId(log_id))
 }
 
-pub(crate) fn format_replica_directory(manifest_path: &str) -> String {
-    format!("{REPLICA_DIRECTORY}/{}", manifest_path.replace('/', "-"))
-}
-
 pub(crate) fn format_replica_path(manifest_path: &str, version: u64, nonce: u64) -> String {
-    format!("{}/{version:012}-{nonce:016x}", format_replica_directory(manifest_path))
-}
-
-pub(crate) fn parse_replica_version(path: &str) -> Option<u64> {
-    path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok()
+    format!("{REPLICA_DIRECTORY}/{}/{version:012}-{nonce:016x}", manifest_path.replace('/', "-"))
 }
 
 fn parse_fields<const COUNT: usize>(path: &str, directory: &str) -> Option<[u64; COUNT]> {

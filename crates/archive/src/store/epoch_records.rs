@@ -3,7 +3,9 @@
 //! A record is a lower bound on its manifest, and is raised after the manifest has changed. An absent record gives no
 //! information, since versions before 0.4.0 write none.
 
-use pindb_protocol::partition_manifest::{LogPosition, Ownership, PartitionManifest};
+use pindb_protocol::partition_manifest::{
+    LogPosition, Ownership, PartitionChange, PartitionManifest, PartitionRejection,
+};
 use pindb_protocol::{Epoch, LogId, PartitionId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -85,13 +87,7 @@ impl Archive {
             return Ok(manifest);
         }
         // The record bounds only a manifest that is read after it.
-        let mut manifest = self.read_partition_manifest(partition).await?;
-        if !manifest.as_ref().is_some_and(is_current)
-            && self.repair_manifest(&format_partition_path(partition)).await?
-        {
-            manifest = self.read_partition_manifest(partition).await?;
-        }
-        match manifest {
+        match self.read_partition_manifest(partition).await? {
             Some(manifest) if is_current(&manifest) => Ok(Some(manifest)),
             Some(manifest)
                 if self.has_relaxed_records() && !Box::pin(self.has_pruned_batches(&manifest)).await? =>
@@ -103,7 +99,24 @@ impl Archive {
         }
     }
 
-    /// Raises the partition's record to `manifest`, which must have been stored. An owner calls this before it serves.
+    /// Applies `claim` as `change_partition_manifest` does, and fails if its base was a rolled-back version. The read that
+    /// shows this runs beside the put, so an earlier read of the manifest can be of any age.
+    pub async fn record_claim(
+        &self,
+        partition: PartitionId,
+        claim: PartitionChange,
+    ) -> Result<PartitionManifest, UpdateError<PartitionRejection>> {
+        let requests = futures::future::join(
+            self.change_partition_manifest(partition, claim),
+            self.read_epoch_record(partition),
+        );
+        let (claimed, record) = Box::pin(requests).await;
+        let claimed = claimed?;
+        self.compare_with_record(partition, record?, Some(claimed.clone())).await?;
+        Ok(claimed)
+    }
+
+    /// Raises the partition's record to `manifest`, which must have been stored.
     /// Fails if `manifest` has a new epoch but derives from a version that was rolled back.
     pub async fn raise_epoch_record(&self, manifest: &PartitionManifest) -> Result<()> {
         let (path, raised) = (format_epoch_path(manifest.partition), EpochRecord::from_manifest(manifest));

@@ -126,8 +126,8 @@ impl Archive {
         !self.is_background && Arc::strong_count(&self.shared.upload_urgency) > 1
     }
 
-    /// While this is set, no slow request is duplicated, and polls of logs and deletes of replicas are less frequent. Failed
-    /// requests are still retried.
+    /// While this is set, no slow request is duplicated, and polls of logs are less frequent. Failed requests
+    /// are still retried.
     pub fn set_overloaded(&self, is_overloaded: bool) {
         self.shared.is_overloaded.store(is_overloaded, Ordering::Relaxed);
     }

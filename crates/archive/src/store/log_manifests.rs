@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use pindb_protocol::{BatchIndex, LogChange, LogId, LogManifest, LogRejection};
 use tokio::sync::Notify;
 
-pub(super) use self::records::{ProgressRecord, is_progress_record};
+pub(super) use self::records::ProgressRecord;
 use super::manifests::Versioned;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};

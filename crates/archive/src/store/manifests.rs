@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::{TryFutureExt, future};
 use object_store::path::Path;
 use object_store::{PutMode, PutPayload, UpdateVersion};
 use parking_lot::Mutex;
@@ -17,21 +16,21 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
-use super::log_manifests::is_progress_record;
-use super::manifest_replicas::find_replica_path;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
+use crate::format::paths::{EPOCH_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY};
 use crate::replicated_store::is_marker;
 
 const FORMAT_VERSION: u32 = 1;
 const NONCE_COUNT: usize = 32;
-const COPY_DIRECTORY: &str = "manifest-copies";
+pub(super) const COPY_DIRECTORY: &str = "manifest-copies";
 const MAX_CACHED_MANIFESTS: usize = 256;
 /// About 25 s of backoff. A node has no such limit, since it must learn each outcome.
 const MAX_FENCED_PUT_FAILURES: u32 = 40;
-const CACHE_LIFETIME: Duration = Duration::from_secs(3);
-/// Longer than the interval between a log's segments. Only the log's writer raises its progress record until the log ends.
-const WRITTEN_RECORD_CACHE_LIFETIME: Duration = Duration::from_secs(30);
+/// Other manifests than those of `OWNED_DIRECTORIES` have many writers, so a cached version is soon stale.
+const SHARED_CACHE_LIFETIME: Duration = Duration::from_secs(3);
+/// Only an owner changes these, or a node that has read them since the owner's last change, however long ago that was.
+const OWNED_DIRECTORIES: [&str; 3] = [PARTITION_DIRECTORY, LOG_DIRECTORY, EPOCH_DIRECTORY];
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Envelope {
@@ -41,8 +40,8 @@ pub(super) struct Envelope {
     nonces: Vec<u64>,
     /// CRC-32C of the text of `body`.
     checksum: u32,
-    /// Whether the put of the next version must be preceded by that of its replica.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    /// Whether a node of protocol version 3 has stored a replica of this version.
+    #[serde(default, skip_serializing)]
     is_replicated: bool,
     pub body: Box<RawValue>,
 }
@@ -53,7 +52,8 @@ struct StoredManifest {
     precondition: UpdateVersion,
 }
 
-/// Recently seen manifests, which save an update its first read. Only a successful put confirms one.
+/// The latest seen manifests, each with the time at which it was seen. They save an update its first read. Only a
+/// successful put confirms one.
 #[derive(Default)]
 pub(crate) struct ManifestCache(Mutex<BTreeMap<Path, (Duration, StoredManifest)>>);
 
@@ -71,7 +71,7 @@ enum PutOutcome {
 
 impl Envelope {
     /// The nonce of the put that wrote `version`, if it is still listed.
-    pub fn get_nonce(&self, version: u64) -> Option<u64> {
+    fn get_nonce(&self, version: u64) -> Option<u64> {
         self.nonces.get(self.version.checked_sub(version)? as usize).copied()
     }
 }
@@ -178,11 +178,10 @@ impl Archive {
         loop {
             let base = match known.take() {
                 Some(stored) => stored,
-                None => match self.retry_request(|| self.fetch_manifest(&path)).await? {
-                    Some(stored) => stored,
-                    None if self.repair_manifest(path.as_ref()).await? => continue,
-                    None => return Err(ArchiveError::NotFound(path.to_string()).into()),
-                },
+                None => {
+                    let stored = self.retry_request(|| self.fetch_manifest(&path)).await?;
+                    stored.ok_or_else(|| ArchiveError::NotFound(path.to_string()))?
+                }
             };
             let may_be_stale = std::mem::take(&mut is_cached);
             let version = base.envelope.version;
@@ -192,9 +191,7 @@ impl Archive {
                 Err(rejection) => return Err(UpdateError::Rejected(rejection)),
             };
             let text = serialize_body(&body)?;
-            // An idle partition from before the upgrade gets its replica with its next garbage collection.
-            let needs_replica = !base.envelope.is_replicated && self.manages_replicas(&path);
-            if text.get() == base.envelope.body.get() && !needs_replica {
+            if text.get() == base.envelope.body.get() {
                 if may_be_stale {
                     continue;
                 }
@@ -246,63 +243,28 @@ impl Archive {
         body: Box<RawValue>,
     ) -> Result<PutOutcome> {
         self.check_write_fence().await?;
+        if base.is_some_and(|base| base.envelope.is_replicated) {
+            self.invalidate_replicas(path).await?;
+        }
         let nonce = self.generate_random();
         let earlier_nonces = base.iter().flat_map(|base| base.envelope.nonces.iter().copied());
-        // A backup or a fork keeps no replicas.
-        let is_base_replicated =
-            base.is_some_and(|base| base.envelope.is_replicated) && self.shared.write_fence.lock().is_none();
         let version = base.map_or(1, |base| base.envelope.version.saturating_add(1));
         let envelope = Envelope {
             format_version: FORMAT_VERSION,
             version,
             nonces: std::iter::once(nonce).chain(earlier_nonces).take(NONCE_COUNT).collect(),
             checksum: crc32c::crc32c(body.get().as_bytes()),
-            is_replicated: is_base_replicated || self.manages_replicas(path),
+            is_replicated: false,
             body,
         };
         let payload = PutPayload::from(serde_json::to_vec(&envelope).expect("an envelope is valid JSON"));
-        let replica_path = find_replica_path(path, &envelope, version).filter(|_| envelope.is_replicated);
-        let base_replica_path = find_replica_path(path, &envelope, version - 1);
-        let required_replica_path = replica_path.as_ref().filter(|_| is_base_replicated);
-        let outcome = self.put_envelope(path, base, envelope, &payload, required_replica_path).await?;
-        match (&outcome, replica_path) {
-            (PutOutcome::Applied, _) if is_base_replicated => {
-                self.spawn_replica_cleanup(path, version, base_replica_path);
-            }
-            (PutOutcome::Applied, Some(replica_path)) => self.spawn_replica_upload(replica_path, payload),
-            (PutOutcome::Superseded(_), replica_path) if is_base_replicated => {
-                self.spawn_replica_cleanup(path, version, replica_path);
-            }
-            _ => {}
-        }
-        Ok(outcome)
-    }
-
-    /// Sends `payload`, the text of `envelope`, until its outcome is known. It goes to `replica_path` first.
-    async fn put_envelope(
-        &self,
-        path: &Path,
-        base: Option<&StoredManifest>,
-        envelope: Envelope,
-        payload: &PutPayload,
-        mut replica_path: Option<&Path>,
-    ) -> Result<PutOutcome> {
-        let nonce = envelope.nonces[0];
         let mut mode = base.map_or(PutMode::Create, |base| PutMode::Update(base.precondition.clone()));
         let mut failure_count = 0_u32;
-        let version = envelope.version;
         let is_applied = || async move {
             matches!(self.fetch_manifest(path).await, Ok(Some(current)) if current.envelope.get_nonce(version) == Some(nonce))
         };
         loop {
-            let replica_result = match replica_path {
-                Some(replica_path) => {
-                    self.send_put(replica_path, payload, PutMode::Overwrite).await.map(drop)
-                }
-                None => Ok(()),
-            };
-            replica_path = replica_path.filter(|_| replica_result.is_err());
-            let put = future::ready(replica_result).and_then(|()| self.send_put(path, payload, mode.clone()));
+            let put = self.send_put(path, &payload, mode.clone());
             let mut early_reads = std::pin::pin!(self.wait_for_applied_put(is_applied));
             let result = tokio::select! {
                 biased;
@@ -311,12 +273,7 @@ impl Archive {
             };
             let error = match result {
                 Ok(precondition) => {
-                    let lifetime = if is_progress_record(path.as_ref()) {
-                        WRITTEN_RECORD_CACHE_LIFETIME
-                    } else {
-                        CACHE_LIFETIME
-                    };
-                    self.cache_manifest(path, StoredManifest { envelope, precondition }, lifetime);
+                    self.cache_manifest(path, StoredManifest { envelope, precondition });
                     return Ok(PutOutcome::Applied);
                 }
                 Err(_) if Mutation::R11AssumeFailedPutApplied.is_active() => return Ok(PutOutcome::Applied),
@@ -348,7 +305,7 @@ impl Archive {
                 }
                 // A repair can store the same version with another ETag.
                 Ok(Some(current))
-                    if current.envelope.is_replicated
+                    if !current.envelope.nonces.is_empty()
                         && base.is_some_and(|base| base.envelope.nonces == current.envelope.nonces) =>
                 {
                     mode = PutMode::Update(current.precondition);
@@ -370,21 +327,12 @@ impl Archive {
     }
 
     async fn fetch_manifest(&self, path: &Path) -> Result<Option<StoredManifest>> {
-        match self.fetch_without_repair(path).await {
-            Err(ArchiveError::Corrupt(_)) if self.repair_manifest(path.as_ref()).await? => {
-                Box::pin(self.fetch_without_repair(path)).await
-            }
-            result => result,
-        }
-    }
-
-    async fn fetch_without_repair(&self, path: &Path) -> Result<Option<StoredManifest>> {
         let (text, precondition) = match self.send_get(path, None).await {
             Err(ArchiveError::NotFound(_)) => return Ok(None),
             response => response?,
         };
         let stored = StoredManifest { envelope: parse_envelope(path, &text)?, precondition };
-        self.cache_manifest(path, stored.clone(), CACHE_LIFETIME);
+        self.cache_manifest(path, stored.clone());
         Ok(Some(stored))
     }
 
@@ -393,16 +341,27 @@ impl Archive {
     }
 
     fn get_cached_manifest(&self, path: &Path) -> Option<StoredManifest> {
-        let (expiry_time, stored) = self.shared.manifests.0.lock().remove(path)?;
-        (self.get_monotonic_time() < expiry_time).then_some(stored)
+        let (time, stored) = self.shared.manifests.0.lock().remove(path)?;
+        is_cache_entry_usable(path, self.get_monotonic_time().saturating_sub(time)).then_some(stored)
     }
 
-    fn cache_manifest(&self, path: &Path, stored: StoredManifest, lifetime: Duration) {
+    fn cache_manifest(&self, path: &Path, stored: StoredManifest) {
         let now = self.get_monotonic_time();
         let mut manifests = self.shared.manifests.0.lock();
-        manifests.retain(|_, (expiry_time, _)| now < *expiry_time);
-        if manifests.len() < MAX_CACHED_MANIFESTS || manifests.contains_key(path) {
-            manifests.insert(path.clone(), (now + lifetime, stored));
+        manifests.insert(path.clone(), (now, stored));
+        if manifests.len() > MAX_CACHED_MANIFESTS {
+            manifests.retain(|path, (time, _)| is_cache_entry_usable(path, now.saturating_sub(*time)));
+        }
+        if manifests.len() > MAX_CACHED_MANIFESTS
+            && let Some(oldest) =
+                manifests.iter().min_by_key(|(_, (time, _))| *time).map(|(path, _)| path.clone())
+        {
+            manifests.remove(&oldest);
         }
     }
+}
+
+fn is_cache_entry_usable(path: &Path, age: Duration) -> bool {
+    age < SHARED_CACHE_LIFETIME
+        || path.as_ref().split_once('/').is_some_and(|(directory, _)| OWNED_DIRECTORIES.contains(&directory))
 }

@@ -9,6 +9,7 @@ mod epoch_records;
 pub mod hedging;
 pub mod listing_check;
 pub mod log_manifests;
+mod manifest_repair;
 mod manifest_replicas;
 pub mod manifests;
 pub mod objects;

@@ -21,7 +21,6 @@ const MAX_HEDGED_PUT_BYTES: u64 = 8 << 20;
 /// Expedited duplicates need no hedge credit, and several relays may be uploading the same tail.
 const MAX_EXPEDITED_HEDGED_PUT_BYTES: u64 = 4 << 20;
 const CONCURRENT_DELETES: usize = 32;
-const MAX_PATHS_PER_DELETE: usize = 32;
 
 impl Archive {
     /// Stores an immutable object. `path` must be unique to this content.
@@ -116,25 +115,7 @@ impl Archive {
         }
     }
 
-    /// Like [`Self::delete_object`], with one request for each `MAX_PATHS_PER_DELETE` paths.
-    pub(super) async fn delete_object_batch(&self, paths: &[Path]) -> Result<()> {
-        for chunk in paths.chunks(MAX_PATHS_PER_DELETE) {
-            self.check_write_fence().await?;
-            count_request("delete", 0);
-            let send_delete = || {
-                let paths = futures::stream::iter(chunk.to_vec()).map(Ok).boxed();
-                let results = self.shared.store.delete_stream(paths).map(|result| match result {
-                    Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(()),
-                    Err(error) => Err(error),
-                });
-                apply_timeout(results.boxed().try_collect::<()>())
-            };
-            self.retry_request(send_delete).await?;
-        }
-        Ok(())
-    }
-
-    /// Deletes every object below `directory`, in a bucket that no node uses.
+    /// Deletes every object below `directory`, none of which a node may need.
     pub async fn delete_directory(&self, directory: &str) -> Result<()> {
         futures::stream::iter(self.list_paths(directory).await?)
             .map(|path| async move { self.delete_object(&path).await })

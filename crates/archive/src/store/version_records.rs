@@ -38,8 +38,8 @@ fn format_record_path(path: &str) -> String {
 }
 
 impl Archive {
-    /// Makes later changes raise their records and store replicas. A node calls this, but no command, which may
-    /// run beside a build below protocol version 3 that leaves them behind their manifests.
+    /// Makes later changes raise their records. A node calls this, but no command, which may run beside a build below
+    /// protocol version 3 that leaves them behind their manifests.
     pub fn enable_version_records(&self) {
         if !self.shared.version_bounds.writes_records.swap(true, Ordering::Relaxed) {
             self.raise_local_progress_records();
@@ -146,6 +146,11 @@ impl Archive {
         };
         let deletions = stream::iter(self.list_recorded_manifests().await?).map(delete_record);
         deletions.buffer_unordered(CONCURRENT_READS).try_collect().await
+    }
+
+    /// Returns 0 if the manifest at `path` has no record.
+    pub(super) async fn read_recorded_version(&self, path: &str) -> Result<u64> {
+        Ok(self.read_record::<VersionRecord>(&format_record_path(path)).await?.unwrap_or_default().version)
     }
 
     async fn read_checked_version<T: DeserializeOwned>(&self, path: &str) -> Result<Option<Versioned<T>>> {

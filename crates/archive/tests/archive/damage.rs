@@ -122,13 +122,8 @@ async fn damage_to_any_object_is_reported() {
     assert_eq!(back_up_and_fork(&cluster, &model).await.unwrap(), [""; 0]);
     assert!(store.list_objects("layers").await.len() > 1);
     assert_eq!(versions.len(), 3);
-    // No read depends on a replica.
-    for object in store.list_objects("replicas").await {
-        store.objects.put(&object.location, "damaged".into()).await.unwrap();
-    }
     assert_eq!(read_through_every_path(&cluster, &model).await, [""; 0]);
     assert_eq!(back_up_and_fork(&cluster, &model).await.unwrap(), [""; 0]);
-    cluster.create_archive().delete_manifest_replicas().await.unwrap();
     for path in store.list_objects("").await.into_iter().map(|object| object.location) {
         let original = store.read_object(&path).await;
         let mut corrupt = original.to_vec();

@@ -46,9 +46,6 @@ pub struct StoreState {
     pub ignores_ranges: bool,
     /// The part of `put_count` that went to progress records.
     pub progress_record_put_count: u64,
-    /// The parts of `put_count` that went to the manifests of partitions and logs, and to their replicas.
-    pub manifest_put_count: u64,
-    pub replica_put_count: u64,
     pub get_count: u64,
     pub get_bytes: u64,
     pub put_count: u64,
@@ -145,9 +142,6 @@ impl ObjectStore for FaultyStore {
             let mut state = self.state.lock();
             state.put_count += 1;
             state.progress_record_put_count += u64::from(path.as_ref().starts_with("epochs/logs/"));
-            state.manifest_put_count +=
-                u64::from(["partitions/", "logs/"].iter().any(|prefix| path.as_ref().starts_with(prefix)));
-            state.replica_put_count += u64::from(path.as_ref().starts_with("replicas/"));
             state.put_bytes += payload.content_length() as u64;
             if if options.mode == PutMode::Create {
                 state.ignores_if_none_match

@@ -10,7 +10,7 @@ mod host;
 mod key_stores;
 mod maintenance;
 mod manifest_damage;
-mod manifest_replicas;
+mod manifest_repair;
 mod manifests;
 mod model;
 mod owner_cache;

@@ -53,28 +53,21 @@ async fn costs_stay_bounded_after_hours_of_segments() {
             host.archive_tail().await;
             sleep_seconds(10).await;
         }
-        let StoreState {
-            put_count,
-            put_bytes,
-            progress_record_put_count,
-            manifest_put_count,
-            replica_put_count,
-            ..
-        } = std::mem::take(&mut *store.state.lock());
+        let StoreState { put_count, put_bytes, progress_record_put_count, .. } =
+            std::mem::take(&mut *store.state.lock());
         assert_eq!(
             progress_record_put_count,
             if hour == 1 { 361 } else { 360 },
             "the log's creation and each segment raise the progress record once"
         );
-        assert_eq!(replica_put_count, manifest_put_count, "each version of a manifest has one replica");
         let puts_per_1000_writes =
-            (put_count - progress_record_put_count - replica_put_count) as f64 * 1000.0 / write_count as f64;
+            (put_count - progress_record_put_count) as f64 * 1000.0 / write_count as f64;
         let write_amplification = put_bytes as f64 / log_bytes as f64;
         let manifests = [store.list_objects("logs").await, store.list_objects("partitions").await].concat();
         let manifest_bytes = manifests.iter().map(|object| object.size).max().unwrap();
         let stored_mib = store.get_stored_bytes().await >> 20;
         println!(
-            "hour {hour}: {puts_per_1000_writes:.2} PUTs per 1,000 writes without progress records and {replica_put_count} replicas, write amplification {write_amplification:.1}, largest manifest {manifest_bytes} B, {stored_mib} MiB stored"
+            "hour {hour}: {puts_per_1000_writes:.2} PUTs per 1,000 writes without progress records, write amplification {write_amplification:.1}, largest manifest {manifest_bytes} B, {stored_mib} MiB stored"
         );
         assert!(puts_per_1000_writes <= 2.0 && write_amplification <= 7.0 && manifest_bytes <= 16_384);
     }

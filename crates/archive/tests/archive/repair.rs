@@ -189,7 +189,6 @@ async fn owner_saves_a_copy_that_replaces_a_damaged_manifest() {
         for is_deleted in [false, true] {
             let scenario = Scenario::start(SMALL_PAGE_COUNT).await;
             let (store, path) = (&scenario.store, scenario.find_object(directory).await);
-            scenario.host.archive.delete_manifest_replicas().await.unwrap();
             match is_deleted {
                 true => store.objects.delete(&path).await.unwrap(),
                 false => scenario.flip_bit(&path, 0).await,
@@ -198,9 +197,9 @@ async fn owner_saves_a_copy_that_replaces_a_damaged_manifest() {
             let change = pindb_protocol::LogChange::AddSegments(Vec::new());
             let result = scenario.host.archive.change_log_manifest(scenario.host.log_id, change).await;
             assert_eq!(result.is_err(), directory == "logs");
-            let copy =
-                store.read_object(&scenario.find_object(&format!("manifest-copies/{path}")).await).await;
-            store.objects.put(&path, copy.into()).await.unwrap();
+            let operator = scenario.cluster.create_archive();
+            let copy = operator.read_manifest_copy(path.as_ref()).await.unwrap().unwrap();
+            operator.repair_manifest(path.as_ref(), copy).await.unwrap();
             scenario.assert_repaired().await;
         }
     }
@@ -227,7 +226,6 @@ async fn later_owner_saves_its_own_copy_of_a_damaged_manifest() {
     let mut scenario = Scenario::start(SMALL_PAGE_COUNT).await;
     let path = scenario.find_object("partitions").await;
     for owner_count in 1..=2 {
-        scenario.host.archive.delete_manifest_replicas().await.unwrap();
         scenario.flip_bit(&path, 0).await;
         scenario.write_healthy_entity(1).await;
         let copies = scenario.store.list_objects(&format!("manifest-copies/{path}")).await;

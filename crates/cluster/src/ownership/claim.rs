@@ -47,15 +47,17 @@ pub(crate) fn start_claims(
         is_group_initialized: partitions.iter().map(|partition| (partition.group, OnceCell::new())).collect(),
     });
     for partition in partitions.into_iter().filter(|partition| !batch.is_taken_over(partition)) {
-        if owned.lock_for_claim(partition, cluster.membership.get_time()) {
-            let batch = batch.clone();
-            owned.tasks.spawn(async move { batch.claim_partition(partition).await });
-        } else if let Some(epoch) = owned.get_served_epoch(partition) {
-            // The request shows that some node lacks the route.
-            batch.announce_route(partition, epoch);
-        } else if batch.release.is_some() || batch.get_closed_log().is_some() {
-            owned.tasks.spawn(batch.clone().claim_when_unlocked(partition));
-        }
+        let Some(log_id) = batch.find_unclosed_log(&partition) else {
+            batch.start_claim(partition);
+            continue;
+        };
+        // The failover that follows the close chooses a successor, whose claim must not wait for this one's lock.
+        let (batch, recovery) = (batch.clone(), close_if_silent(cluster, log_id));
+        owned.tasks.spawn(async move {
+            if recovery.await.is_none() {
+                batch.start_claim(partition);
+            }
+        });
     }
 }
 
@@ -92,6 +94,20 @@ pub(crate) fn build_route_fact(
 ) -> Option<Fact> {
     let root_count = cluster.membership.read_directory().routes().get_group(partition.group)?.root_count();
     Some(Fact::Route(RouteFact { partition, root_count, epoch, log_id }))
+}
+
+/// Runs beside the start of serving. A rollback of the claim is detected only once this has returned.
+async fn raise_epoch_record(cluster: Arc<Cluster>, claimed: PartitionManifest) {
+    let raise_record = || async {
+        match cluster.archive.raise_epoch_record(&claimed).await {
+            Err(error) if !error.is_damage() => Err(error),
+            result => Ok(result),
+        }
+    };
+    if let Err(error) = retry_until_success(&cluster.membership, "raise an epoch record", raise_record).await
+    {
+        tracing::error!(partition = %claimed.partition, %error, "cannot raise an epoch record after a claim");
+    }
 }
 
 /// Creates the manifests of a split partition's children, and publishes the children.
@@ -142,6 +158,30 @@ impl ClaimBatch {
         open_log.is_some_and(|log_id| log_id != closed_log.log_id && log_id != self.owned.log_id())
     }
 
+    /// The open log of a node that is down, if the partition is routed to it and the request does not show its end.
+    fn find_unclosed_log(&self, partition: &PartitionId) -> Option<LogId> {
+        let directory = self.cluster.membership.read_directory();
+        let entry = directory.routes().find_entry(partition.group, partition.first_hash)?;
+        let is_down = !directory.get_node(directory.get_owner(&entry)?.node_id())?.get_state().is_running();
+        entry.log_id().filter(|_| is_down && !self.is_takeover())
+    }
+
+    fn is_takeover(&self) -> bool {
+        self.release.is_some() || self.get_closed_log().is_some()
+    }
+
+    fn start_claim(self: &Arc<Self>, partition: PartitionId) {
+        let (owned, batch) = (&self.owned, self.clone());
+        if owned.lock_for_claim(partition, self.cluster.membership.get_time()) {
+            owned.tasks.spawn(async move { batch.claim_partition(partition).await });
+        } else if let Some(epoch) = owned.get_served_epoch(partition) {
+            // The request shows that some node lacks the route.
+            self.announce_route(partition, epoch);
+        } else if self.is_takeover() {
+            owned.tasks.spawn(batch.claim_when_unlocked(partition));
+        }
+    }
+
     /// After a pause of this host, a later owner may have pruned what the claimed manifest names. Entity code
     /// must not run on that state, even though the output gate would hold back its results.
     async fn is_log_still_open(&self) -> bool {
@@ -176,17 +216,12 @@ impl ClaimBatch {
             cluster.archive.defer_background_work(FIRST_CALL_PERIOD);
         }
         // A put that failed may have taken effect, so the lock is held until the manifest shows the outcome.
-        let claim = retry_until_success(membership, "claim a partition", || async {
-            let manifest = self.record_claim(partition).await?;
-            if let Some(manifest) = &manifest {
-                cluster.archive.raise_epoch_record(manifest).await?;
-            }
-            Ok::<_, ArchiveError>(manifest)
-        });
+        let claim = retry_until_success(membership, "claim a partition", || self.record_claim(partition));
         let Some(manifest) = monitor_claim(owned, claim).await else {
             return owned.unlock_partition(partition);
         };
         cluster.split_fallbacks.end_reads(partition);
+        membership.context.tasks.spawn(raise_epoch_record(cluster.clone(), manifest.clone()));
         let claim_time = membership.get_time();
         let known_logs = self.get_known_logs();
         let Some(source) = open_or_hand_over(cluster, owned, &manifest, &known_logs).await else { return };
@@ -247,7 +282,7 @@ impl ClaimBatch {
             };
             let claim = self.build_claim(manifest.epoch, previous_log_end);
             self.start_segment_reads(manifest, start_time);
-            match cluster.archive.change_partition_manifest(partition, claim).await {
+            match cluster.archive.record_claim(partition, claim).await {
                 Ok(manifest) => return Ok(Some(manifest)),
                 Err(UpdateError::Rejected(_)) => {}
                 Err(UpdateError::Archive(error)) => return Err(error),
@@ -323,6 +358,11 @@ impl ClaimBatch {
         }
         if partition == root && !has_route && !self.is_group_initialized(partition.group).await? {
             return self.create_claimed(&PartitionManifest::new(partition)).await.map(Some);
+        }
+        if self.is_takeover()
+            && let Some(manifest) = archive.read_checked_partition_manifest(partition).await?
+        {
+            return Ok(Some(manifest));
         }
         let manifest = archive.read_partition_manifest(partition).await?;
         // Most claims during an overload end here. They change nothing, and so need not read the epoch record.

@@ -38,8 +38,7 @@ impl MovePreparation<'_> {
     /// Archives the log and has the successors read what is new, in rounds. The last round is short, so it leaves
     /// little to upload and to read while calls wait. Returns its duration, or `None` if there is nothing to move.
     pub async fn catch_up_successors(&mut self) -> Option<Duration> {
-        // No round of a slow host is short, and its calls are slow until the move.
-        let (deadline, mut was_caught_up) = (Instant::now() + PHASE_TIMEOUT, self.cluster.is_on_probation());
+        let (deadline, mut was_caught_up) = (Instant::now() + PHASE_TIMEOUT, false);
         while !self.assignment.is_empty() {
             let start_time = Instant::now();
             self.owned.log.archive_all().await.ok()?;
@@ -51,6 +50,13 @@ impl MovePreparation<'_> {
             }
         }
         None
+    }
+
+    /// Only removes the successors that do not accept.
+    pub async fn check_successors(&mut self) {
+        if !self.assignment.is_empty() {
+            self.send_requests(true).await;
+        }
     }
 
     /// Returns whether every successor that accepts has caught up.

@@ -15,6 +15,7 @@ use super::claim::{build_route_fact, claim_children, start_claims};
 use super::move_preparation::MovePreparation;
 use super::owned_log::{OwnedLog, ServedPartition};
 use super::read_fallback::ReadFallback;
+use super::stalled_claim::monitor_claim;
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::Fact;
@@ -57,21 +58,34 @@ pub(crate) async fn move_partitions(
         preparation.seed_successors().await;
     }
     let _guard = cluster.archive.expedite_requests();
-    let round_duration = preparation.catch_up_successors().await;
+    let can_start = if kind == MoveKind::Required && cluster.is_on_probation() {
+        // No round of a slow host is short, and its calls are slow until the move.
+        let has_moves = !preparation.assignment.is_empty();
+        has_moves && futures::join!(preparation.check_successors(), is_object_store_usable(cluster, owned)).1
+    } else {
+        let round_duration = preparation.catch_up_successors().await;
+        round_duration.is_some_and(|duration| !should_postpone_move(cluster, owned, kind, duration))
+            && is_object_store_usable(cluster, owned).await
+    };
     let MovePreparation { assignment, refusals, .. } = preparation;
-    let Some(round_duration) = round_duration else { return refusals };
-    let now = cluster.membership.get_time();
-    if round_duration < MAX_OPTIONAL_ROUND_DURATION {
-        *owned.postponement_time.lock() = None;
-    } else if kind == MoveKind::Optional
-        && now < *owned.postponement_time.lock().get_or_insert(now) + MAX_POSTPONEMENT
-    {
-        return refusals;
-    }
-    if is_object_store_usable(cluster, owned).await {
+    if can_start {
         let _ = owned.tasks.spawn(close_and_hand_over(cluster.clone(), owned.clone(), assignment)).await;
     }
     refusals
+}
+
+fn should_postpone_move(
+    cluster: &Cluster,
+    owned: &OwnedLog,
+    kind: MoveKind,
+    round_duration: Duration,
+) -> bool {
+    let (now, mut postponement_time) = (cluster.membership.get_time(), owned.postponement_time.lock());
+    if round_duration < MAX_OPTIONAL_ROUND_DURATION {
+        *postponement_time = None;
+        return false;
+    }
+    kind == MoveKind::Optional && now < *postponement_time.get_or_insert(now) + MAX_POSTPONEMENT
 }
 
 /// A closed partition is served again only after reads and a put, and an idle log may have sent neither for long.
@@ -170,12 +184,14 @@ pub(super) async fn hand_over(
         let has_failed = directory.get_node(successor).is_none_or(|entry| entry.get_open_log().is_none());
         (entry.epoch > epoch || has_failed).then_some(entry.epoch > epoch)
     };
-    let has_moved = matches!(reply.await, Ok(Ok(())))
-        && tokio::select! {
+    let wait_for_claim = async {
+        tokio::select! {
             biased;
             is_claimed = membership.wait_for_directory(is_claimed) => is_claimed,
             () = wait_for_claim_timeout(cluster, owned) => false,
-        };
+        }
+    };
+    let has_moved = matches!(reply.await, Ok(Ok(()))) && monitor_claim(owned, wait_for_claim).await;
     drop(fallback);
     if has_moved {
         // A route is published only after the put that it describes, so the manifest no longer names `epoch`.
@@ -259,7 +275,7 @@ async fn record_release(
     source: Option<Arc<PartitionArchive>>,
 ) -> Option<PartitionManifest> {
     // A release that was sent is irrevocable, so the lock is held until the manifest no longer names this epoch.
-    let manifest = retry_until_success(&cluster.membership, "release a partition", || async {
+    let release = retry_until_success(&cluster.membership, "release a partition", || async {
         match cluster.archive.change_partition_manifest(partition, change.clone()).await {
             Ok(manifest) => Ok(Some(manifest)),
             Err(UpdateError::Rejected(_)) => Ok(None),
@@ -270,8 +286,8 @@ async fn record_release(
                 Err(error)
             }
         }
-    })
-    .await;
+    });
+    let manifest = monitor_claim(owned, release).await;
     owned.unlock_partition(partition);
     manifest
 }

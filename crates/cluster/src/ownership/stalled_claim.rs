@@ -25,7 +25,7 @@ const CLAIM_STALL_DURATION: Duration = Duration::from_secs(10);
 const FIRST_OPEN_TIMEOUT: Duration = Duration::from_secs(30);
 const MAX_OPEN_TIMEOUT_DOUBLINGS: u32 = 4;
 
-/// Awaits `claim`, whose put may have been applied. If this host cannot reach the object store and its relays can,
+/// Awaits a claim or a release, whose put may have been applied. If this host cannot reach the object store and its relays can,
 /// they recover its log, as they do when its uploads stall.
 pub(super) async fn monitor_claim<T>(owned: &OwnedLog, claim: impl Future<Output = T>) -> T {
     let mut claim = pin!(claim);
@@ -80,11 +80,7 @@ pub(super) async fn open_or_hand_over(
             let release = Release { epoch: manifest.epoch, last_batch };
             let (cluster, task_owned) = (cluster.clone(), owned.clone());
             owned.tasks.spawn(async move {
-                monitor_claim(
-                    &task_owned,
-                    hand_over(&cluster, &task_owned, partition, release, &successor, None, None),
-                )
-                .await
+                hand_over(&cluster, &task_owned, partition, release, &successor, None, None).await
             });
             return None;
         }

@@ -14,7 +14,11 @@ use crate::Cluster;
 use crate::messages::{NotAccepting, Ping, PrepareStandby, WarmUpTail, send_request};
 use crate::standby::follower::apply_update;
 
-const MANIFEST_LIFETIME: Duration = Duration::from_secs(3);
+/// A further suspicion within this time does not read a partition's manifest again.
+const MANIFEST_READ_INTERVAL: Duration = Duration::from_secs(3);
+const PING_TIMEOUT: Duration = Duration::from_secs(3);
+/// The oldest manifest is dropped for a new one. None expires, since a slow object store delays its claim without a limit.
+const MAX_WARM_MANIFESTS: usize = 128;
 /// A host warms up one partition per `WARM_UP_INTERVAL`, after a burst. In an overloaded cluster every log is
 /// suspected, and unlimited speculative reads would add to the overload.
 const WARM_UP_INTERVAL: Duration = Duration::from_secs(1);
@@ -26,7 +30,7 @@ const DATA_READ_DELAY: Duration = Duration::from_millis(140);
 const SPECULATIVE_READ_PERIOD: Duration = Duration::from_secs(1);
 /// A later claim finds the manifest and the indexes in memory, so its own duration does not show that the store is slow.
 const SLOW_READ_LIFETIME: Duration = Duration::from_secs(60);
-/// A planned move waits this long for its reads. The manifests that it read must still be cached afterwards.
+/// A planned move waits this long for its reads.
 const MOVE_PREPARATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
@@ -42,14 +46,19 @@ pub(crate) struct WarmManifests {
 }
 
 impl WarmManifests {
-    fn remove_expired(&mut self, now: Duration) {
-        self.manifests.retain(|_, (time, _)| now < *time + MANIFEST_LIFETIME);
+    fn insert_manifest(
+        &mut self,
+        partition: PartitionId,
+        manifest: Option<PartitionManifest>,
+        now: Duration,
+    ) {
+        self.manifests.insert(partition, (now, manifest));
+        if self.manifests.len() > MAX_WARM_MANIFESTS
+            && let Some((&oldest, _)) = self.manifests.iter().min_by_key(|(_, (time, _))| *time)
+        {
+            self.manifests.remove(&oldest);
+        }
         self.early_tails.retain(|partition, _| self.manifests.contains_key(partition));
-    }
-
-    fn insert_manifest(&mut self, manifest: PartitionManifest, now: Duration) {
-        self.remove_expired(now);
-        self.manifests.insert(manifest.partition, (now, Some(manifest)));
     }
 
     /// Records the duration of the reads since `start_time`, and returns whether the partition's data may be read too.
@@ -85,13 +94,15 @@ pub(crate) fn start_warm_up(cluster: &Arc<Cluster>, owned: &OwnedLog, partitions
     }
     let now = cluster.membership.get_time();
     let mut warm = cluster.warm_manifests.lock();
-    warm.remove_expired(now);
     for partition in partitions {
         if warm.refill_time < now + WARM_UP_BURST * WARM_UP_INTERVAL
-            && !warm.manifests.contains_key(&partition)
+            && warm.manifests.get(&partition).is_none_or(|(time, _)| *time + MANIFEST_READ_INTERVAL <= now)
         {
             warm.refill_time = warm.refill_time.max(now) + WARM_UP_INTERVAL;
-            warm.manifests.insert(partition, (now, None));
+            warm.early_tails.remove(&partition);
+            // A later relay's recovery repeats the warm-up, and the claim must not wait for that read.
+            let previous = warm.manifests.remove(&partition).and_then(|(_, manifest)| manifest);
+            warm.insert_manifest(partition, previous, now);
             let cluster = cluster.clone();
             owned.tasks.spawn(async move { warm_up_while_silent(&cluster, partition).await });
         }
@@ -112,7 +123,7 @@ async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
     }
     let Ownership::Owned { node_id, log_id } = &manifest.ownership else { return };
     let is_owner_alive = async {
-        let reply = send_request(&cluster.membership.context, node_id, Ping, MANIFEST_LIFETIME).await;
+        let reply = send_request(&cluster.membership.context, node_id, Ping, PING_TIMEOUT).await;
         matches!(reply, Ok(Some(record)) if record.log_id == Some(*log_id))
     };
     let early_tail = cluster.warm_manifests.lock().early_tails.remove(&partition);
@@ -244,6 +255,10 @@ pub(crate) async fn read_partition(
 
 pub(super) async fn read_manifest(cluster: &Cluster, partition: PartitionId) -> Option<PartitionManifest> {
     let manifest = cluster.archive.read_checked_partition_manifest(partition).await.ok()??;
-    cluster.warm_manifests.lock().insert_manifest(manifest.clone(), cluster.membership.get_time());
+    cluster.warm_manifests.lock().insert_manifest(
+        partition,
+        Some(manifest.clone()),
+        cluster.membership.get_time(),
+    );
     Some(manifest)
 }

@@ -339,15 +339,15 @@ impl FailureDetector {
                 && (self.is_port_closed || vote.first_receive_time + failure_timeout / 4 <= now)
         };
         let vote_count = 1 + voters().filter(|(_, vote)| is_valid(vote)).count();
-        let is_justified = self.is_sealed || has_timed_out && vote_count >= ensemble.get_seal_quorum();
+        // The members' turns begin with their reads, which a slow object store would otherwise let end after all turns.
+        let is_justified = suspicion.has_read_manifest
+            && (self.is_sealed || has_timed_out && vote_count >= ensemble.get_seal_quorum());
         suspicion.justified_time = is_justified.then(|| suspicion.justified_time.unwrap_or(now));
         // Every live member before this one gets a turn first, and so does the recovery that sealed this relay.
         let turn = earlier_member_count as u64 + u64::from(self.is_sealed);
         let start_delay = vote_delay + Duration::from_millis(turn * config.recovery_takeover_ms);
         let is_recovery_due = suspicion.justified_time.is_some_and(|time| time + start_delay <= now);
-        if !suspicion.has_read_manifest {
-            return;
-        }
+        // The upload runs beside the read of the manifest, which saves a round trip of a slow object store.
         if is_preparation_due
             && turn == 0
             && (vote_delay.is_zero() || is_recovery_due)

@@ -11,8 +11,8 @@ pub use self::action::RelayAction;
 pub use self::config::RelayCoreConfig;
 use self::failure_detector::{CHECK_INTERVAL, FailureDetector};
 use crate::{
-    Batch, BatchIndex, BootId, Generation, LogId, LogManifest, MemberStatus, Mutation, NodeId, NodeInstance,
-    RelayMessage, RelayProgress, RelayResponse, SealReply, WriterMessage,
+    Batch, BatchIndex, BootId, Generation, LogDescription, LogId, LogManifest, MemberStatus, Mutation,
+    NodeId, NodeInstance, RelayMessage, RelayProgress, RelayResponse, SealReply, WriterMessage,
 };
 
 /// An upper bound on what the disk log adds to a batch's payload.
@@ -154,6 +154,12 @@ impl RelayCore {
     pub fn get_silence(&self, now: Duration, log_id: LogId) -> Duration {
         let log = self.logs.get(&log_id).filter(|log| !log.detector.is_sealed);
         log.map_or(Duration::MAX, |log| log.detector.get_silence(now))
+    }
+
+    /// The log's description, and a lower bound on its archived index that needs no read of the manifest.
+    pub fn describe_log(&self, log_id: LogId) -> Option<(LogDescription, BatchIndex)> {
+        let log = self.logs.get(&log_id)?;
+        Some((log.detector.description.clone()?, log.archived_index))
     }
 
     /// Whether the writer reports that it cannot reach the object store. A read of the manifest then counts only if a

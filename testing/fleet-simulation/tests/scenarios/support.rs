@@ -19,7 +19,6 @@ pub fn build_config(host_count: usize, site_count: usize, seed: u64) -> FleetCon
         writes_per_host_per_second: 20,
         standby_hosts: pindb_cluster::ClusterConfig::default().standby_hosts,
         saturation_percent: pindb_cluster::ClusterConfig::default().saturation_percent,
-        stores_replicas: true,
         has_three_buckets: false,
         seed,
     }

@@ -64,13 +64,9 @@ impl ObjectChecker {
     }
 
     pub fn check_put(&mut self, path: &str, content: &[u8]) -> Result<ObjectEvent, Violation> {
-        match self.take_damaged_version(path) {
-            Some(damaged) if damaged == content => return Ok(ObjectEvent::Other("manifest_repairs")),
-            Some(damaged) => ensure(get_nonce(content, 1) == get_nonce(&damaged, 0), || {
-                format!("R11: the repair of {path} is neither its last version nor a successor of that")
-            })?,
-            None => {}
-        }
+        ensure(!self.damaged_versions.contains_key(path), || {
+            format!("R11: a put has replaced the damaged {path}")
+        })?;
         if path.starts_with("logs/") {
             return self.check_log(parse_manifest(path, content)?);
         }
@@ -205,10 +201,6 @@ fn parse_manifest<T: DeserializeOwned>(path: &str, content: &[u8]) -> Result<T, 
     }
     let envelope = serde_json::from_slice::<Envelope<T>>(content);
     envelope.map(|envelope| envelope.body).map_err(|error| format!("{path} is not a manifest: {error}"))
-}
-
-fn get_nonce(manifest: &[u8], index: usize) -> Option<u64> {
-    serde_json::from_slice::<serde_json::Value>(manifest).ok()?["nonces"][index].as_u64()
 }
 
 /// The random number in the name of a segment or a layer part: its last field of 16 hexadecimal digits.

@@ -61,16 +61,23 @@ fn measure_failovers_and_requests() {
 
 #[test]
 fn random_faults_break_no_promise_while_one_bucket_fails() {
-    let mut counter_names = std::collections::BTreeSet::new();
-    for seed in 0..20 {
+    let mut missing_names = vec![
+        "fault_bucket_wipe",
+        "preempted_rounds",
+        "closed_logs",
+        "splits",
+        "compactions",
+        "deleted_objects",
+    ];
+    // Only about one seed in ten has a split.
+    for seed in 0..200 {
         let report = run_bucket_seed(seed, false);
         assert_eq!(report.violation, None, "replay with `pindb-simulation --three-buckets --seed {seed}`");
-        counter_names.extend(report.counters.into_keys());
+        missing_names.retain(|name| !report.counters.contains_key(name));
+        if seed >= 19 && missing_names.is_empty() {
+            break;
+        }
     }
-    for name in
-        ["fault_bucket_wipe", "preempted_rounds", "closed_logs", "splits", "compactions", "deleted_objects"]
-    {
-        assert!(counter_names.contains(name), "no seed has {name}");
-    }
+    assert!(missing_names.is_empty(), "no seed has {missing_names:?}");
     assert_eq!(run_bucket_seed(0, false), run_bucket_seed(0, false));
 }

@@ -7,6 +7,7 @@ use pindb_simulation::{Operation, Settings, Step};
 use pindb_transport::Service;
 use tokio::time::timeout;
 
+use crate::standby_support::check_standby_scenario;
 use crate::support::*;
 
 #[test]
@@ -152,6 +153,37 @@ fn failover_follows_a_crash_sooner_than_a_silent_death() {
             sleep_ms(max_duration_ms - 3 * site_delay_ms).await;
             let owner = world.find_owner(&target.key);
             assert!(owner.is_some(), "no owner after {max_duration_ms} ms");
+        });
+    }
+}
+
+#[test]
+fn failover_after_a_crash_takes_three_round_trips_of_a_slow_store() {
+    check_failover_round_trips(true);
+}
+
+#[test]
+fn failover_after_a_silent_death_takes_three_round_trips_of_a_slow_store() {
+    check_failover_round_trips(false);
+}
+
+/// Each round trip is longer than the detection of the failure, so the simulated time gives their number.
+fn check_failover_round_trips(is_port_closed: bool) {
+    for round_trip_ms in [2000, 4000, 8000] {
+        check_standby_scenario(3, async |world, target, _| {
+            world.store_faults.lock().delay_ms = round_trip_ms / 2;
+            target.call_owner(WRITE).await.unwrap();
+            let start_time = world.simulator.get_time();
+            target.owner.kill();
+            sleep_ms(15).await;
+            if is_port_closed {
+                world.report_closed_port(&target.owner);
+            }
+            world.write_until_confirmed(&target.key).await;
+            let duration_ms = (world.simulator.get_time() - start_time).as_millis() as u64;
+            println!("round_trip_ms {round_trip_ms}: the first write took {duration_ms} ms");
+            assert!(duration_ms <= 1000 + 3 * round_trip_ms, "{duration_ms} ms");
+            world.store_faults.lock().delay_ms = 0;
         });
     }
 }

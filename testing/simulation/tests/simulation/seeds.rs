@@ -41,12 +41,12 @@ fn check_random_faults(is_upgrading: bool) {
 }
 
 #[test]
-fn a_damaged_manifest_is_never_repaired_to_an_earlier_version() {
+fn a_damaged_manifest_loses_no_write_once_it_is_put_back() {
     let mut repair_count = 0;
     for seed in 0..30 {
         let report = run_manifest_damage_seed(seed);
         assert_eq!(report.violation, None, "replay with `pindb-simulation --manifest-damage --seed {seed}`");
-        repair_count += report.counters.get("manifest_repairs").unwrap_or(&0);
+        repair_count += report.counters.get("manifests_put_back").unwrap_or(&0);
     }
     assert!(repair_count > 100, "repair_count is {repair_count}");
 }

@@ -86,18 +86,23 @@ fn paused_former_owner_answers_no_read_after_its_successor_has_served() {
 }
 
 async fn stall_split(world: &World, target: &Target) {
-    stall_split_at_put(world, target, &format_manifest_path(target)).await;
+    stall_split_at_put(world, target, true).await;
 }
 
-/// The object store fails after the split's first put to a path that starts with `path_prefix`.
-async fn stall_split_at_put(world: &World, target: &Target, path_prefix: &str) {
+/// The object store fails at the put of the split, which takes effect only if `is_applied`.
+async fn stall_split_at_put(world: &World, target: &Target, is_applied: bool) {
     *world.traffic.lock() = None;
     sleep_ms(3000).await;
     target.call_owner(WRITE).await.unwrap();
     sleep_ms(20_000).await;
-    let (path_prefix, owner_index) = (path_prefix.to_owned(), target.owner.node_index);
+    let (path, owner_index, faults) =
+        (format_manifest_path(target), target.owner.node_index, world.store_faults.clone());
     let split = world.simulator.pause_at_step(move |node_index, step| {
-        node_index == owner_index && matches!(step, Step::Put(put) if put.starts_with(&path_prefix))
+        let is_split = node_index == owner_index && matches!(step, Step::Put(put) if put == path);
+        if is_split && !is_applied {
+            faults.lock().error_fraction = 1.0;
+        }
+        is_split
     });
     let (key, pin) = (target.key.clone(), PinTarget::Node(target.owner.context.instance.node_id.clone()));
     let set_pin =
@@ -136,10 +141,9 @@ fn splitting_host_answers_reads_until_another_host_claims_a_child() {
 }
 
 #[test]
-#[should_panic(expected = "accepts no write")]
 fn idle_owner_that_loses_the_store_before_its_split_is_recorded_is_replaced() {
     check_scenario(create_runtime_settings(), async |world, target| {
-        stall_split_at_put(world, target, "replicas/partitions-").await;
+        stall_split_at_put(world, target, false).await;
         world.store_faults.lock().blocked_nodes.insert(target.owner.node_index);
         world.store_faults.lock().error_fraction = 0.0;
         world.write_until_confirmed(&target.key).await;

@@ -24,10 +24,6 @@ fn format_record_path(log_id: LogId) -> String {
     format!("{EPOCH_DIRECTORY}/{}", format_log_path(log_id))
 }
 
-pub(in crate::store) fn is_progress_record(path: &str) -> bool {
-    path.split('/').take(2).eq([EPOCH_DIRECTORY, LOG_DIRECTORY])
-}
-
 impl ProgressRecord {
     pub fn from_manifest(manifest: &LogManifest) -> Self {
         Self {
@@ -68,9 +64,6 @@ impl Archive {
         };
         if check_manifest(&manifest).is_err() {
             // The record bounds only a manifest that is read after it.
-            manifest = self.read_versioned(&path).await?;
-        }
-        if check_manifest(&manifest).is_err() && self.repair_manifest(&path).await? {
             manifest = self.read_versioned(&path).await?;
         }
         check_manifest(&manifest).map(|()| manifest)

@@ -1,0 +1,150 @@
+//! A damaged manifest is replaced only by an operator, and only by a version that reaches its record.
+
+use bytes::Bytes;
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
+use pindb_archive::{Archive, UpdateError};
+use pindb_protocol::partition_manifest::{Ownership, PartitionChange};
+use pindb_protocol::{BatchIndex, Epoch, LogId};
+
+use crate::faulty_store::FaultyStore;
+use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
+use crate::model::{Model, create_key};
+
+async fn write_object(store: &FaultyStore, path: &Path, content: Option<Bytes>) {
+    match content {
+        Some(content) => drop(store.objects.put(path, content.into()).await.unwrap()),
+        None => store.objects.delete(path).await.unwrap(),
+    }
+}
+
+async fn assert_repair_is_refused(archive: &Archive, path: &Path, content: &Bytes, reason: &str) {
+    let error = archive.repair_manifest(path.as_ref(), content.clone()).await.unwrap_err();
+    assert!(error.to_string().contains(reason), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_keeps_every_commit_after_the_repair_of_a_manifest() {
+    for (is_log, damage_index) in
+        [false, true].into_iter().flat_map(|is_log| (0..4).map(move |index| (is_log, index)))
+    {
+        let store = FaultyStore::new(1);
+        let cluster = TestCluster::new(store.clone(), create_eager_config(0), 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+        let log_id = host.log_id;
+        let paths = [format!("partitions/{ROOT_PARTITION}"), format!("logs/{log_id}")].map(Path::from);
+        let (path, other_path) = (&paths[usize::from(is_log)], &paths[usize::from(!is_log)]);
+        let earlier_version = store.read_object(path).await;
+        for delay_seconds in [20, 20, 1] {
+            (0..8).for_each(|index| host.append_commit(&mut model, &create_key(index), 2));
+            host.archive_tail().await;
+            sleep_seconds(delay_seconds).await;
+        }
+        let (archive, original) = (cluster.create_archive(), store.read_object(path).await);
+        assert_repair_is_refused(&archive, path, &original, "it is intact").await;
+        let replacements =
+            [Some(Bytes::new()), Some(original.slice(..100)), Some(earlier_version.clone()), None];
+        write_object(&store, path, replacements[damage_index].clone()).await;
+        let is_readable = async || {
+            archive.read_log_manifest(log_id).await.is_ok()
+                && archive.read_checked_partition_manifest(ROOT_PARTITION).await.is_ok()
+        };
+        assert_repair_is_refused(&archive, path, &earlier_version, "earlier than the recorded version").await;
+        assert_repair_is_refused(&archive, path, &store.read_object(other_path).await, "another manifest")
+            .await;
+        assert_repair_is_refused(&archive, path, &original.slice(..100), "cannot be read").await;
+        assert!(!is_readable().await, "{path}, damage_index {damage_index}");
+        archive.repair_manifest(path.as_ref(), original).await.unwrap();
+        assert!(is_readable().await, "{path}, damage_index {damage_index}");
+        cluster.fail_over(host).await.assert_contents(&model).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repaired_manifest_still_fences_the_previous_owner() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let (host, previous_owner) = (cluster.start_first_host(1).await, cluster.create_archive());
+    // This caches the version before the failover as the base of the next put.
+    previous_owner.read_partition_manifest(ROOT_PARTITION).await.unwrap();
+    let (successor, path) = (cluster.fail_over(host).await, format!("partitions/{ROOT_PARTITION}").into());
+    let original = store.read_object(&path).await;
+    write_object(&store, &path, Some("damaged".into())).await;
+    cluster.create_archive().repair_manifest(path.as_ref(), original).await.unwrap();
+    let release = PartitionChange::Release { epoch: Epoch(1), last_batch: BatchIndex(0) };
+    let result = previous_owner.change_partition_manifest(ROOT_PARTITION, release).await;
+    assert!(matches!(result, Err(UpdateError::Rejected(_))), "{result:?}");
+    let manifest = cluster.create_archive().read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+    assert!(matches!(manifest.ownership, Ownership::Owned { log_id, .. } if log_id == successor.log_id));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_claim_from_an_old_read_takes_one_put_and_detects_a_rollback_to_that_version() {
+    for is_rolled_back in [false, true] {
+        let store = FaultyStore::new(1);
+        let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+        let epoch = host.release_partition(&mut model, ROOT_PARTITION, false).await[0].epoch;
+        let (archive, path) = (cluster.create_archive(), format!("partitions/{ROOT_PARTITION}").into());
+        let released_version = store.read_object(&path).await;
+        archive.read_checked_partition_manifest(ROOT_PARTITION).await.unwrap();
+        if is_rolled_back {
+            let mut other = cluster.start_host().await;
+            other.claim_partition(ROOT_PARTITION, epoch, None).await;
+            other
+                .archive
+                .raise_epoch_record(&other.partitions[&ROOT_PARTITION].1.get_manifest())
+                .await
+                .unwrap();
+            write_object(&store, &path, Some(released_version)).await;
+        }
+        sleep_seconds(600).await;
+        *store.state.lock() = Default::default();
+        let claim = PartitionChange::Claim {
+            previous_epoch: epoch,
+            previous_log_end: None,
+            node_id: "successor".into(),
+            log_id: LogId(1),
+            first_batch: BatchIndex(1),
+        };
+        match archive.record_claim(ROOT_PARTITION, claim).await {
+            Ok(_) if !is_rolled_back => {
+                let state = store.state.lock();
+                assert_eq!((state.put_count, state.get_count), (1, 1), "the put, and the read of the record");
+            }
+            Err(error) if is_rolled_back => assert!(error.to_string().contains("earlier version"), "{error}"),
+            result => panic!("is_rolled_back is {is_rolled_back}: {result:?}"),
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_of_a_later_format_is_not_replaced() {
+    let store = FaultyStore::new(1);
+    let (archive, path) =
+        (TestCluster::new(store.clone(), Default::default(), 1).create_archive(), "counter".into());
+    archive.create_manifest("counter", 1).await.unwrap();
+    let original = store.read_object(&path).await;
+    write_object(&store, &path, Some(r#"{"format_version":2}"#.into())).await;
+    assert_repair_is_refused(&archive, &path, &original, "another build's format").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_manifest_of_settings_is_repaired_only_to_its_recorded_version() {
+    let store = FaultyStore::new(1);
+    let (archive, path) =
+        (TestCluster::new(store.clone(), Default::default(), 1).create_archive(), "counter".into());
+    archive.enable_version_records();
+    let mut versions = Vec::new();
+    for _ in 0..2 {
+        archive
+            .update_checked_manifest("counter", Some(0), |count: &u64| Ok::<_, ()>(count + 1))
+            .await
+            .unwrap();
+        versions.push(store.read_object(&path).await);
+    }
+    write_object(&store, &path, None).await;
+    assert_repair_is_refused(&archive, &path, &versions[0], "earlier than the recorded version").await;
+    archive.repair_manifest("counter", versions[1].clone()).await.unwrap();
+    assert_eq!(archive.read_checked_manifest("counter").await, Ok(Some(2)));
+}
