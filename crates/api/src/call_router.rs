@@ -8,9 +8,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use pindb_cluster::{Cluster, Route, run_ordered_call};
-use pindb_flow_control::{MemoryBudget, RefusalPacer};
+use pindb_flow_control::MemoryBudget;
 use pindb_javascript::ISOLATE_LOST_MESSAGE;
 use pindb_protocol::{DecodeError, EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
 use pindb_runtime::{
@@ -37,7 +36,7 @@ mod path_probes;
 mod reply_window;
 
 const MESSAGE_VERSION: u8 = 1;
-/// The version of a reply that is a refusal followed by a number of credits.
+/// The version of a reply that is a refusal followed by a number. Only nodes of protocol 3 send it.
 const GRANT_VERSION: u8 = 2;
 /// The version of a reply that is a result followed by its timings.
 const TIMED_RESULT_VERSION: u8 = 3;
@@ -90,7 +89,6 @@ pub(crate) struct CallRouter {
     memory: Arc<MemoryBudget>,
     credits: ForwardingCredits,
     paths: Arc<PathMonitor<ClusterPaths>>,
-    refusal_pacer: Mutex<RefusalPacer>,
     reply_windows: ReplyWindows,
     cancellable_requests: Arc<CancellableRequests>,
     next_request_id: AtomicU64,
@@ -117,7 +115,6 @@ impl CallRouter {
             forwarded_count,
             memory,
             credits: ForwardingCredits::default(),
-            refusal_pacer: Mutex::default(),
             reply_windows: ReplyWindows::default(),
             cancellable_requests: Arc::default(),
             next_request_id: AtomicU64::default(),
@@ -217,10 +214,6 @@ impl CallRouter {
                 || !is_repeatable
                 || !matches!(error.code, ErrorCode::NotOwner | ErrorCode::NoOwner)
             {
-                if error.code == ErrorCode::Overloaded && request.call_depth == 0 {
-                    drop(request);
-                    Box::pin(self.delay_refusal(deadline)).await;
-                }
                 return Err(error);
             }
             let Some(_charge) = self.memory.try_charge_waiting_request(request.operation.get_payload_bytes())
@@ -238,16 +231,6 @@ impl CallRouter {
                 && request.call_depth == 0
                 && !can_abandon_attempt(&request);
             route = next_route;
-        }
-    }
-
-    async fn delay_refusal(&self, deadline: Instant) {
-        let now = Instant::now().into_std();
-        let time = self.refusal_pacer.lock().schedule_refusal(now, deadline.into());
-        if time > now
-            && let Some(_charge) = self.memory.try_charge_waiting_request(0)
-        {
-            tokio::time::sleep_until(time.into()).await;
         }
     }
 
@@ -364,8 +347,7 @@ impl CallRouter {
             Err(_) => {}
         }
         let reply = reply.map_err(|error| convert_request_error(ErrorCode::NoOwner, owner, error))?;
-        if let Ok((error, credit_count)) = decode_versioned(GRANT_VERSION, &reply) {
-            self.credits.handle_grant(owner, request, credit_count);
+        if let Ok((error, _)) = decode_versioned::<(CallError, u32)>(GRANT_VERSION, &reply) {
             return Err(error);
         }
         if reply.len() > MemoryBudget::REQUEST_OVERHEAD_BYTES && !self.memory.has_space(reply.len(), 0) {
@@ -411,15 +393,6 @@ impl CallRouter {
         reply
     }
 
-    fn encode_refusal(&self, forwarder: NodeId, handler_id: u64, error: CallError) -> Bytes {
-        match self.runtime.as_ref().and_then(|runtime| runtime.get_concurrency_limit(handler_id)) {
-            Some(limit) => {
-                encode_versioned(GRANT_VERSION, &(error, self.credits.compute_grant(forwarder, limit)))
-            }
-            None => encode_versioned(MESSAGE_VERSION, &CallResult::Err(error)),
-        }
-    }
-
     async fn answer_forwarded_request(&self, sender: NodeInstance, payload: Bytes) -> Bytes {
         let (recipient, mut deadline) = (sender.node_id.clone(), Instant::now());
         let reply = self.create_reply(sender, payload, &mut deadline).await;
@@ -447,17 +420,9 @@ impl CallRouter {
             )),
             Ok(ForwardedRequest { owner, mut request }) if owner == self.context.instance.node_id => {
                 request.client_id = sender.boot_id.0;
-                let handler_id = request.get_handler_id();
                 let result;
                 (result, report) = TimingReport::collect_from(pin!(self.execute_locally(&request))).await;
-                match result {
-                    Err(error) if error.code == ErrorCode::Overloaded => {
-                        drop((request, payload));
-                        self.delay_refusal(*deadline).await;
-                        return self.encode_refusal(sender.node_id, handler_id, error);
-                    }
-                    result => result,
-                }
+                result
             }
             Ok(ForwardedRequest { owner, request }) => {
                 match self.send_payload(&owner, payload, request.call_depth, *deadline).await {

@@ -2,15 +2,23 @@
 //! could have observed are durable and the host is known to have been the owner when it was produced.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use futures::future::BoxFuture;
+use parking_lot::MutexGuard;
 use pindb_protocol::{EntityMetadata, LogEnded, Mutation, Sequence};
 
 use crate::ErrorCode;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::web_socket::OutgoingFrame;
+
+/// Each task or frame wakes a task of an event loop. A confirmation releases at most this many at once.
+const MAX_IMMEDIATE_WAKEUPS: usize = 16;
+/// The others leave this many at a time, which occupies an event loop for about a millisecond.
+const WAKEUPS_PER_STEP: usize = 128;
+/// While the gate holds more outputs and is releasing them in steps, its entity starts no turn.
+const MAX_PACED_OUTPUTS: usize = 4096;
 
 /// How a request that wrote nothing proves ownership.
 #[derive(Clone, Copy, Default)]
@@ -49,6 +57,10 @@ pub(crate) struct OutputGate {
     requested_round: u64,
     confirmed_round: u64,
     has_failed: bool,
+    /// Set with the first entry, for the task of [`Slot::release_in_steps`].
+    slot: Weak<Slot>,
+    /// Whether that task is running. It then releases all entries.
+    is_paced: bool,
 }
 
 impl OutputGate {
@@ -87,7 +99,18 @@ impl OutputGate {
 
 impl Slot {
     /// Queues the output of a transaction that has ended at `sequence`.
-    pub fn send_output(self: &Arc<Self>, sequence: Sequence, has_committed: bool, mut output: Output) {
+    pub fn send_output(self: &Arc<Self>, sequence: Sequence, has_committed: bool, output: Output) {
+        self.send_outputs(sequence, has_committed, output, Vec::new());
+    }
+
+    /// The same for several outputs, which share one proof of ownership. `later_outputs` has no response.
+    pub fn send_outputs(
+        self: &Arc<Self>,
+        sequence: Sequence,
+        has_committed: bool,
+        mut output: Output,
+        later_outputs: Vec<Output>,
+    ) {
         // The log's quorum and lease outlive a move, so they prove ownership only for an output that precedes the
         // close. No commit follows the close, so no output follows one that is dropped here.
         if !has_committed && self.partition.is_closed() {
@@ -124,12 +147,22 @@ impl Slot {
         if let Output::Response(responder, Ok(response)) = &mut output {
             responder.memory.add_bytes(response.body.len());
         }
-        let entry = Entry { sequence, key_store_sequence: gate.appended_key_store_sequence, proof, output };
-        if gate.entries.is_empty() && gate.is_ready(&entry) {
+        let key_store_sequence = gate.appended_key_store_sequence;
+        let create_entry = |output| Entry { sequence, key_store_sequence, proof, output };
+        let entry = create_entry(output);
+        let is_ready = gate.entries.is_empty() && gate.is_ready(&entry);
+        if is_ready && later_outputs.is_empty() {
             return self.release_output(entry.output);
         }
+        if gate.slot.strong_count() == 0 {
+            gate.slot = Arc::downgrade(self);
+        }
         gate.entries.push_back(entry);
+        gate.entries.extend(later_outputs.into_iter().map(create_entry));
         drop(gate);
+        if is_ready {
+            self.advance_gate(Ok(()), |_| {});
+        }
         if let OwnershipProof::QuorumRound(round) = proof {
             self.get_host().metrics.quorum_reads.increment(1);
             let slot = self.clone();
@@ -150,20 +183,61 @@ impl Slot {
         }
         let mut gate = self.gate.lock();
         confirm(&mut gate);
-        let ready_count = gate.entries.iter().take_while(|entry| gate.is_ready(entry)).count();
-        let mut responses = Vec::with_capacity(ready_count);
-        for entry in gate.entries.drain(..ready_count) {
-            match entry.output {
-                Output::Response(..) => responses.push(entry),
-                output => self.release_output(output),
+        if !gate.is_paced
+            && let Some(slot) = self.release_ready_outputs(gate, MAX_IMMEDIATE_WAKEUPS)
+        {
+            self.get_host().tasks.spawn(slot.release_in_steps());
+        }
+    }
+
+    /// Returns the slot if `max_wakeup_count` has left outputs that are ready.
+    fn release_ready_outputs(
+        &self,
+        mut gate: MutexGuard<'_, OutputGate>,
+        max_wakeup_count: usize,
+    ) -> Option<Arc<Self>> {
+        let (mut responses, mut wakeup_count) = (Vec::new(), 0);
+        gate.is_paced = false;
+        while gate.entries.front().is_some_and(|entry| gate.is_ready(entry)) {
+            if wakeup_count == max_wakeup_count && !matches!(gate.entries[0].output, Output::Response(..)) {
+                gate.is_paced = true;
+                break;
+            }
+            match gate.entries.pop_front().expect("the gate has an entry").output {
+                output @ Output::Response(..) => responses.push(output),
+                output => {
+                    wakeup_count += 1;
+                    self.release_output(output);
+                }
             }
         }
         if gate.entries.is_empty() {
             gate.entries = VecDeque::new();
         }
+        let paced_slot = gate.is_paced.then(|| gate.slot.upgrade()).flatten();
         // Responses need no order. Each can wake a thread, which the entity's next turn must not wait for.
         drop(gate);
-        responses.into_iter().for_each(|entry| self.release_output(entry.output));
+        responses.into_iter().for_each(|output| self.release_output(output));
+        paced_slot
+    }
+
+    /// Releases a broadcast or a fan-out. The host's entities take turns, each step waits in the scheduler's queue as a
+    /// call does, and the event loops finish its work before the next. So they never have more than a step ahead of a call.
+    async fn release_in_steps(self: Arc<Self>) {
+        let (host, mut suspension) = (self.get_host(), None);
+        loop {
+            // An entity that sends faster than this gets a backlog of requests, which can be refused.
+            if suspension.is_none() && self.gate.lock().entries.len() > MAX_PACED_OUTPUTS {
+                suspension = Some(self.suspend_jobs());
+            }
+            let (_turn, slot) = (host.output_turn.lock().await, self.clone());
+            let release_step = move || slot.release_ready_outputs(slot.gate.lock(), WAKEUPS_PER_STEP);
+            let has_more = host.scheduler.run_closure(release_step).await.is_some();
+            host.scheduler.wait_for_event_loops().await;
+            if !has_more {
+                return;
+            }
+        }
     }
 
     fn release_output(&self, output: Output) {

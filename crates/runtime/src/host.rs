@@ -38,6 +38,8 @@ pub(crate) struct Host {
     pub quarantine: ArcSwap<QuarantineList>,
     pub handlers: HandlerTable,
     pub memory: Arc<MemoryBudget>,
+    /// Held during each step of a broadcast or a fan-out. Its waiters are served in order.
+    pub output_turn: tokio::sync::Mutex<()>,
     pub activation: BackgroundActivation,
     /// A moving average.
     pub cpu_usage: Mutex<CpuUsage>,

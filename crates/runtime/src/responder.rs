@@ -13,9 +13,10 @@ use pindb_protocol::Mutation;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use crate::backlog::BacklogEntry;
 use crate::call_timings::PhaseClock;
 use crate::gate::ReadPolicy;
-use crate::handlers::{BacklogEntry, Handler};
+use crate::handlers::Handler;
 use crate::submission::RequestMemory;
 use crate::{CallError, Response};
 
@@ -41,12 +42,12 @@ impl RequestState {
     }
 }
 
-/// Keeps a request in its handler's backlog until its first turn has ended.
+/// Keeps a request in its backlog until its first turn has ended.
 pub(crate) struct FirstTurnGuard(Arc<RequestState>);
 
 impl Drop for FirstTurnGuard {
     fn drop(&mut self) {
-        self.0.backlog_entry.mark_finished();
+        self.0.backlog_entry.mark_finished(true);
         self.0.clock.end_first_turn();
     }
 }
@@ -184,7 +185,7 @@ impl Drop for PendingResponse {
     fn drop(&mut self) {
         self.try_abandon();
         if !Mutation::LeakBacklogEntries.is_active() {
-            self.state.backlog_entry.mark_finished();
+            self.state.backlog_entry.mark_finished(false);
         }
     }
 }

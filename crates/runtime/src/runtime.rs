@@ -21,6 +21,7 @@ use pindb_transport::NodeContext;
 
 use crate::application::{Deployment, MigrationEdits};
 use crate::gate::ReadPolicy;
+use crate::handlers::HandlerTable;
 use crate::host::Host;
 use crate::host_metrics::HostMetrics;
 use crate::idempotency::check_key_length;
@@ -86,6 +87,7 @@ impl Runtime {
             storage: Storage::new(storage_config, Some(Arc::new(PageFaultObserver)))?,
             scheduler,
             memory,
+            handlers: HandlerTable::new(Duration::from_millis(config.max_queue_ms)),
             config,
             environment,
             get_cluster_version: Box::new(get_cluster_version),
@@ -93,7 +95,7 @@ impl Runtime {
             deployment: Default::default(),
             router: Default::default(),
             quarantine: Default::default(),
-            handlers: Default::default(),
+            output_turn: Default::default(),
             activation: Default::default(),
             cpu_usage: Default::default(),
             instances: Default::default(),
@@ -223,14 +225,6 @@ impl Runtime {
                 None => Err(CallError::not_owner()),
             }
         }
-    }
-
-    /// If the handler with [`Request::get_handler_id`] is overloaded, returns how many of its requests the host starts
-    /// within `host.max_queue_ms`.
-    pub fn get_concurrency_limit(&self, handler_id: u64) -> Option<f64> {
-        let rate =
-            self.host.handlers.get_handler(handler_id).get_overloaded_rate(tokio::time::Instant::now())?;
-        Some(rate * self.host.config.max_queue_ms as f64 / 1000.0)
     }
 
     /// Returns once a task has run, and the host has a lease or a quorum for the partitions that it owns.

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use crate::CallError;
 use crate::activation::BUSY_JOB_COUNT;
+use crate::backlog::Backlog;
 use crate::gate::OutputGate;
 use crate::host::Host;
 use crate::idempotency::IdempotencyKeys;
@@ -59,6 +60,18 @@ struct Inbox {
     pause_end_time: Option<Instant>,
     /// Set while an operator's request is the first of `jobs` and has waited too long.
     interruption: Option<Interruption>,
+    /// The number of [`JobSuspension`]s.
+    suspension_count: u8,
+}
+
+/// While it exists, the entity starts no job.
+pub(crate) struct JobSuspension<'a>(&'a Arc<Slot>);
+
+impl Drop for JobSuspension<'_> {
+    fn drop(&mut self) {
+        self.0.inbox.lock().suspension_count -= 1;
+        self.0.enqueue(Job::CheckTimeouts);
+    }
 }
 
 pub(crate) struct Slot {
@@ -69,6 +82,8 @@ pub(crate) struct Slot {
     pub state: Mutex<EntityState>,
     pub gate: Mutex<OutputGate>,
     pub keys: Mutex<IdempotencyKeys>,
+    /// The requests that wait behind others of this entity. Most entities never have any.
+    pub backlog: OnceLock<Arc<Backlog>>,
     /// The memory of the entity's unanswered requests.
     pub request_bytes: AtomicUsize,
     /// The sum of the entity's `TransferMemory`.
@@ -91,6 +106,7 @@ impl Slot {
             state: Mutex::default(),
             gate: Mutex::default(),
             keys: Mutex::default(),
+            backlog: OnceLock::new(),
             request_bytes: AtomicUsize::new(0),
             transfer_bytes: AtomicUsize::new(0),
             latest_slice_id: AtomicU64::new(0),
@@ -180,21 +196,18 @@ impl Slot {
         self.partition.owned.source.get_metadata(&self.key).is_some()
     }
 
-    /// Whether the entity has been waiting for its database at any point since `time`. That is not queue delay: refusing
-    /// requests would not shorten it.
-    pub fn has_waited_for_data_since(&self, time: Instant) -> bool {
-        let Inbox { has_run, restore_time, .. } = *self.inbox.lock();
-        restore_time.is_some_and(|restore_time| restore_time > time)
-            || self
-                .state
-                .try_lock()
-                .is_some_and(|state| state.is_restoring || (!has_run && self.is_only_archived()))
+    pub fn has_run(&self) -> bool {
+        self.inbox.lock().has_run
     }
 
-    /// Whether the entity's restore has yet to begin. It then waits for CPU time, and not for the object store.
-    pub fn is_awaiting_activation(&self) -> bool {
-        let has_run = self.inbox.lock().has_run;
-        !has_run && self.state.try_lock().is_some_and(|state| !state.is_restoring && state.stored.is_none())
+    /// Whether the entity has waited for its data, or has been in a long pause, within the last `host.max_queue_ms`.
+    /// That is not queue delay: refusing requests would not shorten it.
+    pub fn was_recently_blocked(&self, now: Instant) -> bool {
+        let Inbox { restore_time, pause_start_time, pause_end_time, .. } = *self.inbox.lock();
+        let max_queue_time = Duration::from_millis(self.get_host().config.max_queue_ms);
+        restore_time.max(pause_end_time).is_some_and(|end_time| now - end_time < max_queue_time)
+            || pause_start_time.is_some_and(|start_time| now - start_time >= MIN_PAUSE_DURATION)
+            || self.state.try_lock().is_some_and(|state| state.is_restoring)
     }
 
     /// Records whether a deploy, a migration, a transaction, an import or an event block keeps requests from starting.
@@ -205,13 +218,6 @@ impl Slot {
         } else if inbox.pause_start_time.take().is_some_and(|time| now - time >= MIN_PAUSE_DURATION) {
             inbox.pause_end_time = Some(now);
         }
-    }
-
-    /// Whether a long pause has lasted past `time`. Refusing requests would not shorten it.
-    pub fn was_paused_since(&self, time: Instant) -> bool {
-        let Inbox { pause_start_time, pause_end_time, .. } = *self.inbox.lock();
-        pause_start_time.is_some_and(|start_time| start_time.elapsed() >= MIN_PAUSE_DURATION)
-            || pause_end_time.is_some_and(|end_time| end_time > time)
     }
 
     /// Makes an operator's request the next job, and stops the turn that it waits for.
@@ -234,8 +240,16 @@ impl Slot {
         self.inbox.lock().interruption
     }
 
+    pub fn suspend_jobs(self: &Arc<Self>) -> JobSuspension<'_> {
+        self.inbox.lock().suspension_count += 1;
+        JobSuspension(self)
+    }
+
     /// Deferred jobs precede those in the inbox, except for an operator's request that has waited too long.
     fn take_next_job(&self, state: &mut EntityState) -> Option<Job> {
+        if self.inbox.lock().suspension_count > 0 {
+            return None;
+        }
         let can_resume = !state.deferred_jobs.is_empty() && self.get_interruption().is_none();
         let deferred_job = can_resume.then(|| state.resume_deferred_job(self)).flatten();
         let mut inbox = self.inbox.lock();
@@ -327,6 +341,7 @@ impl Task for Slot {
             if inbox.jobs.is_empty() && !has_resumable_job {
                 (inbox.jobs, inbox.is_scheduled) = (VecDeque::new(), false);
             }
+            inbox.is_scheduled &= inbox.suspension_count == 0;
             if was_restoring || take_blocked_duration() >= MIN_RESTORE_DURATION {
                 inbox.restore_time = Some(Instant::now());
             }

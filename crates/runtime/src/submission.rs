@@ -1,35 +1,31 @@
 //! A request's way into its entity's inbox, and what its caller does when it is late. See docs/overload.md.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use pindb_flow_control::{MemoryBudget, MemoryCharge};
+use futures::future::OptionFuture;
+use pindb_flow_control::{MemoryBudget, MemoryCharge, QueuedRequest};
 use tokio::time::Instant;
 
+use crate::backlog::BacklogEntry;
 use crate::gate::ReadPolicy;
-use crate::handlers::{BacklogEntry, compute_handler_id};
+use crate::handlers::compute_handler_id;
 use crate::job::Job;
 use crate::responder::{CallResult, PendingResponse, Responder};
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::{CallError, Operation};
 
-/// A request is late after its timeout divided by this. The rest is for its turn, the relays and the network.
-const QUEUE_TIME_DIVISOR: u32 = 4;
-/// Any host has shorter delays, so a tiny timeout must not make them look like an overload.
-const MIN_LATE_DURATION: Duration = Duration::from_millis(10);
 /// Refusing a call from an entity wastes its caller's work, so it may wait this many times as long as a client's.
 const NESTED_CALL_FACTOR: u32 = 4;
-/// In a growing backlog, a request may wait for its timeout divided by this before its restore begins. The rest is for the
-/// restore and its turn.
-const ACTIVATION_TIME_DIVISOR: u32 = 2;
-/// A request whose restore has not begun is examined at least this often within its timeout.
-const ACTIVATION_CHECK_COUNT: u32 = 8;
+/// A late request is examined at least this often within its timeout.
+const MIN_CHECK_COUNT: u32 = 8;
 /// How long an operator's request lets the entity's other work go on.
 const INTERRUPTION_DELAY: Duration = Duration::from_secs(1);
 
-/// What happens to a request that is late and has not started.
+/// What happens to a request that would wait too long for its start.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum LatePolicy {
     /// It waits until its deadline. Its sender has one request at a time, so waiting slows the sender.
@@ -47,6 +43,14 @@ impl LatePolicy {
             Operation::SqlStream(request) if request.is_in_transaction => Self::Wait,
             _ if call_depth > 0 => Self::RefuseNestedCall,
             _ => Self::Refuse,
+        }
+    }
+
+    fn get_delay_factor(self) -> Option<u32> {
+        match self {
+            Self::Wait | Self::Interrupt => None,
+            Self::Refuse => Some(1),
+            Self::RefuseNestedCall => Some(NESTED_CALL_FACTOR),
         }
     }
 }
@@ -95,20 +99,29 @@ impl Slot {
         let timeout_ms = submission.timeout_ms.unwrap_or(host.config.default_timeout_ms);
         let deadline = arrival_time + Duration::from_millis(timeout_ms.min(host.config.max_timeout_ms));
         let memory = self.charge_memory(&submission, deadline).await?;
-        let handler = host.handlers.get_handler(submission.handler_id);
-        let is_overloaded = handler.get_overloaded_rate(arrival_time).is_some();
-        let flow = host.create_flow(handler.id, submission.client_id, is_overloaded);
-        let (responder, mut response) = Responder::new(
-            memory,
-            BacklogEntry::new(handler),
-            flow,
-            arrival_time..deadline,
-            submission.read_policy,
-        );
+        let request = QueuedRequest {
+            arrival_time: arrival_time.into(),
+            timeout: deadline - arrival_time,
+            handler_id: submission.handler_id,
+            flow_id: submission.client_id,
+            delay_factor: submission.late_policy.get_delay_factor(),
+        };
+        let Some(admission) = BacklogEntry::admit_request(self, request, memory.charge.get_byte_count())
+        else {
+            return Err(self.refuse_request());
+        };
+        let flow = host.create_flow(admission.entry.handler.id, submission.client_id, admission.is_refusing);
+        let (responder, mut response) =
+            Responder::new(memory, admission.entry, flow, arrival_time..deadline, submission.read_policy);
         let drain_token = self.partition.drain.track_work();
         self.enqueue(create_job(responder));
-        let result =
-            self.wait_for_response(&mut response, submission.late_policy, arrival_time, deadline).await;
+        let result = match response.receive_until(admission.late_time.min(deadline)).await {
+            Some(result) => result,
+            None => {
+                let lifetime = arrival_time..deadline;
+                Box::pin(self.wait_for_late_response(&mut response, submission.late_policy, lifetime)).await
+            }
+        };
         drop(drain_token);
         if result.is_ok() {
             response.get_backlog_entry().handler.record_duration(arrival_time.elapsed());
@@ -155,60 +168,42 @@ impl Slot {
         Ok(RequestMemory { slot: self.clone(), charge: host.memory.charge_bytes(byte_count) })
     }
 
-    /// Examines the request once it is late, and again each time that its age has doubled.
-    async fn wait_for_response(
+    fn refuse_request(&self) -> CallError {
+        self.get_host().metrics.refused_requests.increment(1);
+        CallError::overloaded("the host gets more such requests than it can start within host.max_queue_ms")
+    }
+
+    /// Examines the request now, each time that its age has doubled, and when its backlog becomes overloaded.
+    async fn wait_for_late_response(
         self: &Arc<Self>,
         response: &mut PendingResponse,
         policy: LatePolicy,
-        arrival_time: Instant,
-        deadline: Instant,
+        Range { start: arrival_time, end: deadline }: Range<Instant>,
     ) -> CallResult {
-        let (host, timeout) = (self.get_host(), deadline - arrival_time);
-        let max_queue_time = Duration::from_millis(host.config.max_queue_ms);
-        let late_duration = match policy {
-            LatePolicy::Wait | LatePolicy::Refuse => max_queue_time,
-            LatePolicy::RefuseNestedCall => max_queue_time * NESTED_CALL_FACTOR,
-            LatePolicy::Interrupt => INTERRUPTION_DELAY,
-        };
-        let late_duration = late_duration.min(timeout / QUEUE_TIME_DIVISOR).max(MIN_LATE_DURATION);
-        let mut check_time = arrival_time + late_duration;
         loop {
-            if let Some(result) = response.receive_until(check_time.min(deadline)).await {
-                return result;
-            }
             let (now, entry) = (Instant::now(), response.get_backlog_entry());
-            let age = now - arrival_time;
-            let is_late =
-                !entry.is_finished() && age >= late_duration && !self.was_paused_since(now - late_duration);
-            let is_activation_late = is_late && self.is_awaiting_activation();
-            // The backlog of first calls grows after any failover. Until requests have expired, its growth therefore refuses
-            // only those that are running out of time.
-            let is_activation_overdue = is_activation_late
-                && entry.handler.record_late_activation(now, timeout)
-                && age >= timeout / ACTIVATION_TIME_DIVISOR;
-            let is_activation_overloaded = || {
-                is_activation_late && (now >= deadline || entry.handler.has_expired_requests(now, timeout))
-            };
-            let is_overloaded = is_late
-                && (!self.has_waited_for_data_since(now - late_duration) || is_activation_overloaded())
-                && entry.handler.record_late_request(now, timeout, now >= deadline);
-            match policy {
-                _ if now >= deadline => return Err(response.abandon(CallError::deadline_exceeded())),
-                LatePolicy::Interrupt if entry.is_queued() => self.interrupt_for_operator(),
-                LatePolicy::Refuse | LatePolicy::RefuseNestedCall
-                    if (is_overloaded || is_activation_overdue)
-                        && entry.is_queued()
-                        && response.try_abandon() =>
-                {
-                    host.metrics.refused_requests.increment(1);
-                    let message =
-                        "the host gets more such requests than it can start within host.max_queue_ms";
-                    return Err(CallError::overloaded(message));
-                }
-                _ => {}
+            let (is_refused, overload) = entry.examine_late_request(self, now);
+            if is_refused && entry.is_queued() && response.try_abandon() {
+                return Err(self.refuse_request());
             }
-            check_time =
-                now + if is_activation_late { age.min(timeout / ACTIVATION_CHECK_COUNT) } else { age };
+            if now >= deadline {
+                return Err(response.abandon(CallError::deadline_exceeded()));
+            }
+            let (age, timeout) = (now - arrival_time, deadline - arrival_time);
+            let mut check_time = now + age.min(timeout / MIN_CHECK_COUNT);
+            if policy == LatePolicy::Interrupt && entry.is_queued() {
+                match arrival_time + INTERRUPTION_DELAY.min(timeout / 4) {
+                    interruption_time if now < interruption_time => check_time = interruption_time,
+                    _ => self.interrupt_for_operator(),
+                }
+            }
+            tokio::select! {
+                biased;
+                result = response.receive_until(check_time.min(deadline)) => if let Some(result) = result {
+                    return result;
+                },
+                Some(()) = OptionFuture::from(overload) => {}
+            }
         }
     }
 }

@@ -158,6 +158,13 @@ impl Scheduler {
         receiver.await.expect("the scheduler runs every task")
     }
 
+    /// Returns once each event loop has run the asynchronous tasks that are ready now.
+    pub async fn wait_for_event_loops(&self) {
+        for marker in Vec::from_iter(self.runtimes.iter().map(|runtime| runtime.spawn(async {}))) {
+            _ = marker.await;
+        }
+    }
+
     /// Lets a suspended slice run to its next suspension without waiting for a worker, so that it sees a request to stop.
     pub fn wake_slice(&self, slice_id: u64) {
         let mut state = self.state.lock();

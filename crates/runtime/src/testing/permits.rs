@@ -10,7 +10,7 @@ impl Runtime {
             partitions.iter().flat_map(|partition| partition.table.lock().slots.clone().into_values());
         let busy_slots = slots.filter(|slot| slot.state.try_lock().is_none_or(|state| !state.is_idle()));
         [
-            ("backlog entries", self.host.handlers.count_requests() as usize),
+            ("backlog entries", self.host.handlers.count_requests()),
             ("drain tokens", partitions.iter().map(|partition| partition.drain.count_tokens()).sum()),
             ("busy entities", busy_slots.count()),
         ]

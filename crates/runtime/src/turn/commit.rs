@@ -84,17 +84,17 @@ impl ActiveTurn<'_> {
     }
 
     fn send_effects(&mut self) {
-        for effect in self.effects.drain(..) {
-            match effect {
-                Effect::Operation(_, task) | Effect::ReadOnlyOperation(_, task) | Effect::Sync(_, task) => {
-                    self.store.send_output(Output::Task(task))
-                }
-                Effect::WebSocketFrame(socket_id, frame) => {
-                    if let Some(frame) = self.web_sockets.sockets.prepare_frame(socket_id, frame) {
-                        self.store.send_output(Output::WebSocketFrame(frame));
-                    }
-                }
+        let mut outputs = self.effects.drain(..).filter_map(|effect| match effect {
+            Effect::Operation(_, task) | Effect::ReadOnlyOperation(_, task) | Effect::Sync(_, task) => {
+                Some(Output::Task(task))
             }
+            Effect::WebSocketFrame(socket_id, frame) => {
+                self.web_sockets.sockets.prepare_frame(socket_id, frame).map(Output::WebSocketFrame)
+            }
+        });
+        if let Some(output) = outputs.next() {
+            let store = &self.store;
+            store.slot.send_outputs(store.get_sequence(), store.has_committed, output, outputs.collect());
         }
     }
 

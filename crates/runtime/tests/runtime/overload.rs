@@ -1,5 +1,6 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -53,6 +54,32 @@ async fn a_growing_backlog_over_many_entities_is_refused_without_effect_and_a_la
         total += get_value(&host, "Counter", &index.to_string()).await.as_i64().unwrap();
     }
     assert_eq!(total, success_count + 3_000);
+}
+
+/// A client that queues calls behind a pool of connections shows the host a backlog that never grows.
+#[tokio::test]
+async fn a_large_level_backlog_is_refused_on_arrival_and_other_entities_are_served() {
+    let class = create_counter_class().with_method("addSlowly", |_, turn, ()| {
+        let start_time = tokio::time::Instant::now();
+        while start_time.elapsed() < Duration::from_millis(2) {}
+        add_amount(turn, 1)
+    });
+    let host = TestHost::start(create_application(class));
+    call_counter(&host, "addSlowly", json!([])).await.unwrap();
+    let mut calls = JoinSet::new();
+    loop {
+        let runtime = host.runtime.clone();
+        let mut call = Box::pin(async move { runtime.execute(create_call("addSlowly", json!([]))).await });
+        match futures::poll!(&mut call) {
+            Poll::Ready(Err(error)) => break assert_eq!(error.code, ErrorCode::Overloaded),
+            Poll::Ready(Ok(_)) => {}
+            Poll::Pending => drop(calls.spawn(call)),
+        }
+        if calls.len() > 300 {
+            calls.join_next().await;
+        }
+    }
+    host.call_method("Counter", "b", "addSlowly", json!([])).await.unwrap();
 }
 
 /// Calls 20 entities, and returns the codes of the errors.
@@ -128,7 +155,6 @@ async fn a_growing_backlog_of_first_calls_with_time_left_is_served() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "calls expired instead of being refused")]
 async fn first_calls_are_refused_by_an_event_loop_that_only_admits_requests() {
     let (host, _is_occupied) = start_occupied_host().await;
     tokio::time::pause();
