@@ -76,4 +76,45 @@ export class Neighbor extends Entity {
   loopForever() {
     for (;;);
   }
+
+  /** @returns {Response} */
+  fetch() {
+    const { 0: client, 1: server } = new WebSocketPair();
+    this.ctx.acceptWebSocket(server);
+    return new Response(null, { status: 101, webSocket: client });
+  }
+
+  /** @returns {number} */
+  broadcast() {
+    const sockets = this.ctx.getWebSockets();
+    for (const socket of sockets) socket.send("seat 14A is now held");
+    return sockets.length;
+  }
+
+  /** @param {string[]} names @returns {Promise<number>} */
+  async callEntities(names) {
+    const results = await Promise.all(names.map((name) => this.env.Neighbor.getByName(name).recordCall()));
+    return results.length;
+  }
+
+  /** @returns {void} */
+  recordCall() {
+    this.ctx.storage.kv.put("callTime", Date.now());
+  }
+
+  /** @param {number} time @returns {void} */
+  scheduleAlarm(time) {
+    this.ctx.storage.kv.put("dueTime", time);
+    void this.ctx.storage.setAlarm(time);
+  }
+
+  /** @returns {void} */
+  alarm() {
+    this.ctx.storage.kv.put("alarmDelay", Date.now() - Number(this.ctx.storage.kv.get("dueTime")));
+  }
+
+  /** @returns {unknown} */
+  getAlarmDelay() {
+    return this.ctx.storage.kv.get("alarmDelay") ?? null;
+  }
 }

@@ -66,15 +66,12 @@ impl FlightSession for ClientSession {
         request: &HoldRequest,
     ) -> Result<Option<String>, Error> {
         let arguments = (request.hold.seat, &request.hold.hold_id, &request.hold.passenger, request.ttl_ms);
-        Ok(self
-            .call::<HoldReference>(
-                flight,
-                "holdSeat",
-                arguments,
-                Idempotency::NewKey(format!("{:032x}", request.idempotency_key)),
-            )
-            .await?
-            .hold_id)
+        let key = format!("{:032x}", request.idempotency_key);
+        let reference: HoldReference = match &flight.plain_client_config {
+            Some(config) => self.get_plain_client(config)?.call(flight, "holdSeat", arguments, &key).await?,
+            None => self.call(flight, "holdSeat", arguments, Idempotency::NewKey(key)).await?,
+        };
+        Ok(reference.hold_id)
     }
 
     async fn get_seat_hold(&self, flight: &EntityAddress, seat: u32) -> Result<Option<String>, Error> {

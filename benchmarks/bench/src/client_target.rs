@@ -1,5 +1,6 @@
 //! Calls entities through `pindb_client`. Each generator thread has its own client, as each process of an application would.
 
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,6 +9,7 @@ use pindb_client::{Client, ClientConfig, Entity, Error, ErrorKind, Idempotency, 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::plain_client::{PlainClient, PlainClientConfig};
 use crate::report::create_wrong_answer;
 
 /// The timeout of the calls that prepare and verify a run.
@@ -15,15 +17,17 @@ pub const SETUP_TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
 pub struct EntityAddress {
-    class: &'static str,
+    pub(crate) class: &'static str,
     pub name: String,
     /// Whether calls go to the target's forwarding host instead of the owner.
     pub is_forwarded: bool,
+    /// Whether holds go through a [`PlainClient`].
+    pub(crate) plain_client_config: Option<Arc<PlainClientConfig>>,
 }
 
 impl EntityAddress {
     pub fn new(class: &'static str, name: &str) -> Self {
-        Self { class, name: name.to_owned(), is_forwarded: false }
+        Self { class, name: name.to_owned(), is_forwarded: false, plain_client_config: None }
     }
 }
 
@@ -56,6 +60,7 @@ impl ClientTarget {
         Rc::new(ClientSession {
             client: Client::new(ClientConfig { timeout, ..self.config.clone() }),
             forwarding_client: self.forwarding_url.as_ref().map(|url| self.connect_to_node(url, timeout)),
+            plain_client: OnceCell::new(),
         })
     }
 }
@@ -64,6 +69,7 @@ impl ClientTarget {
 pub struct ClientSession {
     client: Result<Client, Error>,
     forwarding_client: Option<Result<Client, Error>>,
+    plain_client: OnceCell<Result<PlainClient, Error>>,
 }
 
 /// A successful response of an unexpected type is a wrong answer, and not a mere failure.
@@ -77,6 +83,10 @@ fn classify_error(entity: &EntityAddress, error: Error) -> Error {
 }
 
 impl ClientSession {
+    pub(crate) fn get_plain_client(&self, config: &PlainClientConfig) -> Result<&PlainClient, Error> {
+        self.plain_client.get_or_init(|| PlainClient::new(config.clone())).as_ref().map_err(Error::clone)
+    }
+
     fn get_entity(&self, address: &EntityAddress) -> Result<Entity, Error> {
         let client = self.forwarding_client.as_ref().filter(|_| address.is_forwarded).unwrap_or(&self.client);
         client.as_ref().map_err(Error::clone)?.get_entity(address.class, &address.name)

@@ -8,12 +8,13 @@ use std::time::{Duration, Instant};
 use pindb_client::{ErrorKind, Idempotency, Method, Statement, format_entity_path};
 use serde_json::json;
 
-use crate::Scenario;
 use crate::client_flights::decode_rows;
 use crate::client_target::{ClientSession, ClientTarget, SETUP_TIMEOUT};
 use crate::flight::{FlightSession, check_answer};
 use crate::generator::{Pace, Sample, Stream};
+use crate::mass_neighbors::{build_alarm_stream, build_broadcast_stream, build_fan_out_stream};
 use crate::placement::Placement;
+use crate::{Options, Scenario};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE_BETWEEN_CALLS: Duration = Duration::from_secs(1);
@@ -70,10 +71,11 @@ async fn build_page_in_stream(placement: &Placement, target: Arc<ClientTarget>) 
 
 /// Returns the scenario's noisy neighbor, if it has one.
 pub async fn build_neighbor_stream(
-    scenario: Scenario,
+    options: &Options,
     placement: &Placement,
     target: Arc<ClientTarget>,
 ) -> anyhow::Result<Option<Stream>> {
+    let scenario = options.scenario;
     let (class, statements) = match scenario {
         Scenario::LargeCommit => ("Flight", build_insert(1_000, 100_000)),
         Scenario::IndexBuild => (
@@ -84,6 +86,9 @@ pub async fn build_neighbor_stream(
         ),
         Scenario::EndlessLoop => ("Neighbor", Vec::new()),
         Scenario::PageIn => return build_page_in_stream(placement, target).await.map(Some),
+        Scenario::Broadcast => return build_broadcast_stream(options, placement, target).await.map(Some),
+        Scenario::FanOut => return build_fan_out_stream(options, placement, target).await.map(Some),
+        Scenario::AlarmBurst => return build_alarm_stream(options, placement, target).await.map(Some),
         _ => return Ok(None),
     };
     let entity = placement.find_entities(class, &format!("{scenario:?}"), 1).await?.remove(0);

@@ -30,12 +30,15 @@ pub struct Options {
     /// The time under load before the measurement starts
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     pub warmup: u64,
-    /// Holds per second over the hot flights [default: 3000; 30000 for overload; 0 for archive]
+    /// Holds per second over the hot flights [default: 3000; 30000 for overloads; 0 for archive]
     #[arg(long, value_name = "RATE")]
     pub hot_rate: Option<u32>,
     /// Holds per second over the cold flights [default: 300; 208 for archive]
     #[arg(long, value_name = "RATE")]
     pub cold_rate: Option<u32>,
+    /// Reads per second over the hot flights [default: 300; 0 with --holds-only]
+    #[arg(long, value_name = "RATE")]
+    pub hot_read_rate: Option<u32>,
     /// Reads per second over the cold flights [default: 300; 0 with --holds-only]
     #[arg(long, value_name = "RATE")]
     pub cold_read_rate: Option<u32>,
@@ -84,6 +87,15 @@ pub struct Options {
     /// The parts of matrix to run [default: all]
     #[arg(long, value_delimiter = ',')]
     pub cases: Vec<MatrixCase>,
+    /// The WebSockets of broadcast, the callees of fan-out or the alarms of alarm-burst
+    #[arg(long, value_name = "COUNT")]
+    pub neighbor_size: Option<NonZeroUsize>,
+    /// The connections of each thread in retry-storm
+    #[arg(long, value_name = "COUNT", default_value = "16")]
+    pub connections: NonZeroUsize,
+    /// Send the holds of retry-storm through nginx, which must be on the PATH
+    #[arg(long)]
+    pub nginx: bool,
     /// Use HTTP/1.1 instead of HTTP/2
     #[arg(long)]
     pub http1: bool,
@@ -100,14 +112,15 @@ pub struct Options {
     /// Floor probes per second. With 0, the floor is measured before the load instead
     #[arg(long, value_name = "RATE", default_value_t = 200)]
     pub floor_rate: u32,
-    /// The client's attempt_timeout [default: 3000]
+    /// The client's attempt_timeout [default: 3000; 400 for the plain client]
     #[arg(long, value_name = "MS")]
     pub attempt_timeout_ms: Option<NonZeroU64>,
     /// Do not read the nodes' metrics. Of several generators, one needs to
     #[arg(long)]
     pub no_server_metrics: bool,
-    /// The resolution of the timeline, which is 100 for overload-end
+    /// The resolution of the timeline, which is 100 for overload-end and retry-storm
     #[arg(long, value_name = "MS", default_value = "1000")]
     #[arg(default_value_if("scenario", "overload-end", "100"))]
+    #[arg(default_value_if("scenario", "retry-storm", "100"))]
     pub timeline_interval_ms: NonZeroU64,
 }

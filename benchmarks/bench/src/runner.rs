@@ -16,12 +16,16 @@ use crate::generator::{Schedule, run_streams};
 use crate::matrix::run_matrix;
 use crate::memory::sample_memory;
 use crate::neighbors::build_neighbor_stream;
+use crate::nginx::NginxProxy;
 use crate::options::ForwardedFlights;
 use crate::placement::Placement;
+use crate::plain_client::PlainClientConfig;
 use crate::report::{FORMAT_VERSION, Failover, Report};
 use crate::usage::{UsageMonitor, connect_to_node};
 use crate::workload::{FlightGroup, Workload};
 use crate::{Options, Scenario};
+
+const PLAIN_ATTEMPT_TIMEOUT_MS: u64 = 400;
 
 pub struct ClusterAccess {
     pub client_config: ClientConfig,
@@ -46,6 +50,10 @@ pub async fn run_benchmark(options: &Options, access: &ClusterAccess) -> anyhow:
     ensure!(
         options.hold_ttl.is_none() || options.scenario == Scenario::Peak,
         "--hold-ttl needs the scenario peak"
+    );
+    ensure!(
+        !options.nginx || options.scenario == Scenario::RetryStorm,
+        "--nginx needs the scenario retry-storm"
     );
     let placement = Placement::discover(Client::new(access.client_config.clone())?, options).await?;
 
@@ -98,6 +106,18 @@ impl Runner<'_> {
                     .any(|node| node.id == id && node.site == placement.loaded_hosts[0].site);
             !placement.is_loaded(id) && !is_in_dead_site
         };
+        let node_url = options.forward.and_then(|_| placement.find_forwarding_url());
+        let node_url = node_url.unwrap_or_else(|| placement.loaded_hosts[0].url.clone());
+        let proxy =
+            OptionFuture::from(options.nginx.then(|| NginxProxy::start(&node_url))).await.transpose()?;
+        let plain_client_config = Arc::new(PlainClientConfig {
+            url: proxy.as_ref().map_or(node_url, |proxy| proxy.url.clone()),
+            token: target.config.token.clone(),
+            connection_count: options.connections,
+            attempt_timeout: Duration::from_millis(
+                options.attempt_timeout_ms.map_or(PLAIN_ATTEMPT_TIMEOUT_MS, Into::into),
+            ),
+        });
         let locate_flights = async |group: FlightGroup, label: &str, count: usize| match group {
             FlightGroup::Survivor => placement.find_entities_where("Flight", label, count, is_survivor).await,
             _ => {
@@ -108,6 +128,10 @@ impl Runner<'_> {
                 {
                     target.ensure_forwarding_host()?;
                     flights.iter_mut().for_each(|flight| flight.is_forwarded = true);
+                }
+                if options.scenario == Scenario::RetryStorm && group == FlightGroup::Hot {
+                    let config = Some(plain_client_config.clone());
+                    flights.iter_mut().for_each(|flight| flight.plain_client_config = config.clone());
                 }
                 Ok(flights)
             }
@@ -125,7 +149,7 @@ impl Runner<'_> {
         let Location { epoch: initial_epoch, url: owner_url, .. } = entity.get_location().await?;
 
         let mut streams = workload.build_streams();
-        streams.extend(build_neighbor_stream(options.scenario, placement, target.clone()).await?);
+        streams.extend(build_neighbor_stream(options, placement, target.clone()).await?);
         if options.has_floor_probe() && options.floor_rate > 0 {
             streams.push(build_floor_stream(options, target.clone(), owner_url));
         } else if options.has_floor_probe() {
@@ -158,7 +182,7 @@ impl Runner<'_> {
         )?;
 
         report.fault_offset_ms = fault_time.map(|time| (time - schedule.start).as_millis() as u64);
-        if options.scenario == Scenario::OverloadEnd {
+        if options.scenario.has_overload_end() {
             report.overload_recovery_ms = report.compute_recovery_ms();
         }
         report.has_owner_changed =
@@ -199,7 +223,7 @@ impl Runner<'_> {
                 schedule.end,
             )
             .await
-        } else if scenario == Scenario::OverloadEnd {
+        } else if scenario.has_overload_end() {
             Some(*workload.overload_end_time.get_or_init(|| planned_time))
         } else if let Some(cluster) = self.get_temporary_cluster() {
             if scenario != Scenario::SlowRelays {

@@ -32,6 +32,14 @@ pub enum Scenario {
     Overload,
     /// The same until the hot load drops to peak's: the time until latency is normal again
     OverloadEnd,
+    /// The same from a plain HTTP/2 client, which abandons slow attempts without cancelling them, and retries
+    RetryStorm,
+    /// Peak, beside an entity that sends to 10,000 WebSockets 20 times a second
+    Broadcast,
+    /// Peak, beside an entity that calls 5,000 others at a time
+    FanOut,
+    /// Peak, while 100,000 alarms become due at once
+    AlarmBurst,
     /// Peak, beside an entity that commits 100 MB at a time
     LargeCommit,
     /// Peak, beside an entity that builds an index over a million rows
@@ -65,12 +73,17 @@ impl Scenario {
     pub fn needs_temporary_cluster(self) -> bool {
         use Scenario::*;
         self.needs_benchmark_classes()
-            || matches!(self, PageIn | SlowRelays | RelayDeath | ShortPause | Handoff)
+            || matches!(self, RetryStorm | PageIn | SlowRelays | RelayDeath | ShortPause | Handoff)
             || (self.has_failover() && self != ExternalFailover)
     }
 
     pub fn needs_benchmark_classes(self) -> bool {
-        matches!(self, Self::Matrix | Self::EndlessLoop)
+        matches!(self, Self::Matrix | Self::EndlessLoop | Self::Broadcast | Self::FanOut | Self::AlarmBurst)
+    }
+
+    /// Whether the hot load drops to a tenth during the run.
+    pub fn has_overload_end(self) -> bool {
+        matches!(self, Self::OverloadEnd | Self::RetryStorm)
     }
 
     pub fn stops_host(self) -> bool {
@@ -106,7 +119,7 @@ impl Options {
             Saturation => (closed, open(self.cold_rate, 0)),
             ColdSaturation => (open(self.hot_rate, 0), closed),
             Archive => (open(self.hot_rate, 0), open(self.cold_rate, 208)),
-            Overload | OverloadEnd => (open(self.hot_rate, 30_000), open(self.cold_rate, 300)),
+            Overload | OverloadEnd | RetryStorm => (open(self.hot_rate, 30_000), open(self.cold_rate, 300)),
             _ => (open(self.hot_rate, 3_000), open(self.cold_rate, 300)),
         };
         let count_if_loaded = |pace: Pace, count: usize| if pace == open(None, 0) { 0 } else { count };
@@ -135,6 +148,7 @@ impl Options {
             hold_ttl: self.hold_ttl.map(Duration::from_secs),
             max_size_kb: self.max_size_kb,
             max_closed_loop_rate: 200_000.0,
+            hot_read_rate: self.hot_read_rate.map(f64::from),
             cold_read_rate: self.cold_read_rate.map(f64::from),
             has_surrounding_traffic: !self.holds_only && self.has_floor_probe(),
             duration: self.get_duration() + Duration::from_secs(self.warmup),

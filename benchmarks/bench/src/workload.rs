@@ -63,6 +63,8 @@ pub struct WorkloadConfig {
     pub has_surrounding_traffic: bool,
     /// Replaces the rate of cold reads that `has_surrounding_traffic` selects.
     pub cold_read_rate: Option<f64>,
+    /// The same for hot reads.
+    pub hot_read_rate: Option<f64>,
     /// The duration of the warm-up and the measurement together.
     pub duration: Duration,
     /// The number of hosts that own the flights.
@@ -235,15 +237,18 @@ impl Workload {
         let WorkloadConfig { hot_pace, cold_pace, has_surrounding_traffic, .. } = self.config;
         let surround =
             |rate: f64| Pace::Open { rate_per_second: if has_surrounding_traffic { rate } else { 0.0 } };
+        let select_read_pace = |rate: Option<f64>| {
+            rate.map_or(surround(READ_RATE), |rate_per_second| Pace::Open { rate_per_second })
+        };
         let mut streams = Vec::new();
         if !self.hot_flights.is_empty() {
             streams.push(self.build_stream("hot_hold", hot_pace, Self::hold_hot_seat));
-            streams.push(self.build_stream("hot_read", surround(READ_RATE), Self::read_hot_seat));
+            let read_pace = select_read_pace(self.config.hot_read_rate);
+            streams.push(self.build_stream("hot_read", read_pace, Self::read_hot_seat));
         }
         if !self.cold_flights.is_empty() {
             streams.push(self.build_stream("cold_hold", cold_pace, Self::hold_cold_seat));
-            let read_pace = (self.config.cold_read_rate)
-                .map_or(surround(READ_RATE), |rate_per_second| Pace::Open { rate_per_second });
+            let read_pace = select_read_pace(self.config.cold_read_rate);
             streams.push(self.build_stream("cold_read", read_pace, Self::read_cold_seat));
         }
         if !self.survivor_flights.is_empty() {

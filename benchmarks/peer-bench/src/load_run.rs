@@ -102,6 +102,7 @@ async fn run_on_peer(
         max_closed_loop_rate: 40_000.0,
         has_surrounding_traffic: false,
         cold_read_rate: (traffic == Traffic::Open).then_some(READ_RATE),
+        hot_read_rate: None,
         duration: WARMUP + duration,
     };
     let locate_flights = async |_, label: &str, count: usize| Ok(name_flights(label, count));
