@@ -21,7 +21,12 @@ async fn serve_connections(listener: TcpListener) -> anyhow::Result<()> {
         let stream = listener.accept().await?.0.into_std()?;
         stream.set_nodelay(true)?;
         let service = service_fn(async |request: http::Request<Incoming>| {
-            request.collect().await.map(|_| http::Response::new(r#"{"result":null,"sequence":1}"#.to_owned()))
+            let body = request.collect().await?.to_bytes();
+            // A call alone has no class in its body.
+            let call_count = String::from_utf8_lossy(&body).matches(r#"{"class":"#).count().max(1);
+            let lines = (0..call_count)
+                .map(|index| format!("{{\"index\":{index},\"result\":null,\"sequence\":1}}\n"));
+            Ok::<_, hyper::Error>(http::Response::new(String::from_iter(lines)))
         });
         tokio::spawn(run_on_thread(async move || {
             let stream = TokioIo::new(TcpStream::from_std(stream)?);

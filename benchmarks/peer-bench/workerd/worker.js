@@ -37,6 +37,8 @@ export default {
   /** @param {Request} request @param {{Flight: DurableObjectNamespace}} env @returns {Promise<Response>} */
   fetch(request, env) {
     if (request.method === "GET") return Promise.resolve(new Response("ok"));
+    // The client then sends each call alone, as a Worker's callers do.
+    if (request.url.endsWith("/v1/batch")) return Promise.resolve(new Response(null, { status: 404 }));
     return env.Flight.getByName(request.url.split("/")[6]).fetch(request);
   },
 };

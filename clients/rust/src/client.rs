@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use crate::key_clock::KeyClock;
 use crate::network::Network;
 use crate::node::{format_url, parse_url, uses_tls};
-use crate::request::Request;
+use crate::request::{Request, parse_retry_after};
 use crate::reserved_keys::Checked;
 use crate::retries::{Retries, RetryBudget};
 use crate::routes::Routes;
@@ -24,8 +24,8 @@ pub struct ClientConfig {
     pub token: String,
     /// The deadline of a request over all its attempts.
     pub timeout: Duration,
-    /// How long a request that is safe to repeat waits for a node that is not silent, before it sends a copy to
-    /// another node. It doubles with each copy.
+    /// How long a request that is safe to repeat waits for a part of its response, before it sends a copy.
+    /// It doubles with each copy, and each MiB of the request's body adds a second.
     pub attempt_timeout: Duration,
     /// PEM certificates to trust instead of the system's.
     pub ca_certificate_pem: Option<Vec<u8>>,
@@ -140,7 +140,9 @@ impl Client {
         let idempotency = if is_read_only { Idempotency::ReadOnly } else { Idempotency::None };
         let mut request = Request::new(method, path.to_owned(), &idempotency)?;
         request.body = body.map(|body| body.to_string().into()).unwrap_or_default();
-        self.send_with_retries(&request, None, self.shared.config.timeout).await.map(|Checked(value)| value)
+        self.send_with_retries(&request.into(), None, self.shared.config.timeout)
+            .await
+            .map(|Checked(value)| value)
     }
 
     /// Starts an authenticated request for [`Client::send_request`], for bodies that are streamed.
@@ -173,13 +175,13 @@ impl Client {
                 Error::from_transport(&std::io::Error::other(format!("cannot resolve {host}: {error}")), true)
             })?;
         }
-        let mut response = network.http.execute(request).await?;
+        let response = network.http.execute(request).await?;
         let status = response.status();
         if status.is_success() {
             return Ok(Ok(response));
         }
-        let headers = std::mem::take(response.headers_mut());
-        Ok(Err(Error::from_http_response(status, &headers, &response.bytes().await?)))
+        let retry_after = parse_retry_after(response.headers());
+        Ok(Err(Error::from_http_response(status, retry_after, &response.bytes().await?)))
     }
 
     /// Like [`Client::send_request`], but builds and sends the request again after a transient failure that had

@@ -8,13 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use h2::client::SendRequest;
-use h2::{Ping, Reason, SendStream};
+use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
 use http::{Request, Response};
 use parking_lot::Mutex;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::Instant;
 
-use crate::pings::Pings;
 use crate::socket::{Activity, ByteStream, Socket};
 use crate::{Error, Outcome};
 
@@ -26,30 +24,25 @@ pub(crate) const PING_DELAY: Duration = Duration::from_millis(100);
 pub(crate) const PING_TIMEOUT: Duration = Duration::from_millis(150);
 /// A connection that stays silent this long is replaced, since a firewall may have dropped it.
 const MAX_SILENCE: Duration = Duration::from_secs(2);
-/// The longest time that a ping may wait in the queues of a link, if no upload of its connection precedes it.
-const MAX_QUEUE_DELAY: Duration = Duration::from_secs(3);
 /// The flow control windows are large, so that a large response needs no extra round trip.
 const STREAM_WINDOW_BYTES: u32 = 16 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 64 << 20;
 
 #[derive(Clone)]
 pub(crate) struct Connection {
-    pub open_time: Instant,
     sender: SendRequest<Bytes>,
     activity: Arc<Mutex<Activity>>,
-    pings: Arc<Mutex<Pings>>,
 }
 
 /// Reads and writes a connection's socket.
-pub(crate) struct Driver {
-    connection: h2::client::Connection<Socket>,
-    pings: Arc<Mutex<Pings>>,
-}
+pub(crate) struct Driver(h2::client::Connection<Socket>);
 
 /// Detects a silent server. It must be polled by the task of the [`Driver`], which all activity wakes.
 pub(crate) struct Monitor {
     activity: Arc<Mutex<Activity>>,
-    pings: Arc<Mutex<Pings>>,
+    ping_pong: PingPong,
+    ping_timeout: Duration,
+    has_unanswered_ping: bool,
 }
 
 /// Returns once the server has answered a ping, which follows its `SETTINGS`.
@@ -72,21 +65,35 @@ pub(crate) async fn open_connection(
         result = &mut connection => return Err(result.err().unwrap_or_else(|| Reason::CONNECT_ERROR.into())),
         result = ping_pong.ping(Ping::opaque()) => result?,
     };
-    let pings = Arc::new(Mutex::new(Pings::new(ping_pong, PING_TIMEOUT + 2 * start_time.elapsed())));
-    let monitor = Monitor { activity: activity.clone(), pings: pings.clone() };
-    let driver = Driver { connection, pings: pings.clone() };
-    Ok((Connection { open_time: Instant::now(), sender, activity, pings }, driver, monitor))
+    let ping_timeout = PING_TIMEOUT + 2 * start_time.elapsed().min(PING_DELAY + PING_TIMEOUT);
+    let monitor = Monitor { activity: activity.clone(), ping_pong, ping_timeout, has_unanswered_ping: false };
+    Ok((Connection { sender, activity }, Driver(connection), monitor))
 }
 
 /// Counts a request as open until it is dropped.
-struct OpenRequest<'a> {
-    activity: &'a Mutex<Activity>,
-    latency: Option<Duration>,
+struct OpenRequest {
+    activity: Arc<Mutex<Activity>>,
+    is_answered: bool,
 }
 
-impl Drop for OpenRequest<'_> {
+impl Drop for OpenRequest {
     fn drop(&mut self) {
-        self.activity.lock().record_request_end(self.latency);
+        self.activity.lock().record_request_end(self.is_answered);
+    }
+}
+
+pub(crate) struct Http2Body {
+    stream: RecvStream,
+    request: OpenRequest,
+}
+
+impl Http2Body {
+    pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, Error> {
+        let convert_error = |error| Error { outcome: Outcome::Unknown, ..convert_stream_error(error) };
+        let chunk = self.stream.data().await.transpose().map_err(convert_error)?;
+        _ = self.stream.flow_control().release_capacity(chunk.as_ref().map_or(0, Bytes::len));
+        self.request.is_answered = chunk.is_none() || self.stream.is_end_stream();
+        Ok(chunk)
     }
 }
 
@@ -97,8 +104,8 @@ fn convert_stream_error(error: h2::Error) -> Error {
     if error.is_reset() { Error { code: STREAM_RESET_CODE.to_owned(), ..converted } } else { converted }
 }
 
-/// Holds `_permit` until the flow control windows have taken all of `body`, or the stream has ended.
-async fn upload_body(stream: &mut SendStream<Bytes>, mut body: Bytes, _permit: OwnedSemaphorePermit) {
+/// Returns once the flow control windows have taken all of `body`, or the stream has ended.
+async fn upload_body(stream: &mut SendStream<Bytes>, mut body: Bytes) {
     while !body.is_empty() {
         stream.reserve_capacity(body.len());
         if stream.capacity() == 0
@@ -113,89 +120,26 @@ async fn upload_body(stream: &mut SendStream<Bytes>, mut body: Bytes, _permit: O
     }
 }
 
-/// What one attempt can learn about the queues of its connection.
-pub(crate) struct QueueProbe {
-    activity: Arc<Mutex<Activity>>,
-    pings: Arc<Mutex<Pings>>,
-    /// What the connection had received when the attempt was sent.
-    initial_bytes: u64,
-    /// The same at the latest call of `confirm_backlog`.
-    checked_bytes: u64,
-}
-
-impl QueueProbe {
-    pub fn get_answered_send_time(&self) -> Option<Instant> {
-        self.activity.lock().answered_send_time
-    }
-
-    /// Returns whether the connection has received over `min_bytes`, and a response may be queued behind further ones.
-    pub fn probe_backlog(&self, min_bytes: usize) -> bool {
-        let activity = self.activity.lock();
-        let is_receiving = activity.received_bytes - self.initial_bytes > min_bytes as u64
-            && activity.quiet_since.is_some_and(|time| time.elapsed() < MAX_SILENCE);
-        drop(activity);
-        is_receiving && self.pings.lock().probe_backlog()
-    }
-
-    /// Returns whether over `min_bytes` have arrived since the previous call, and have delayed a ping.
-    pub fn confirm_backlog(&mut self, min_bytes: usize) -> bool {
-        let byte_count = self.activity.lock().received_bytes - self.checked_bytes;
-        self.checked_bytes += byte_count;
-        byte_count > min_bytes as u64 && self.probe_backlog(min_bytes) && self.has_delayed_ping()
-    }
-
-    /// Returns whether data has recently arrived after the timeout of a ping.
-    pub fn has_delayed_ping(&self) -> bool {
-        let receive_time = self.activity.lock().quiet_since;
-        receive_time
-            .and_then(|time| self.pings.lock().get_delayed_ping_time(time))
-            .is_some_and(|time| time.elapsed() < MAX_SILENCE)
-    }
-
-    /// Returns the time after which no upload explains the server's silence, if that is known.
-    pub fn get_silence_deadline(&self) -> Option<Instant> {
-        let ping_time = self.pings.lock().get_undelayed_ping_time()?;
-        Some(ping_time.max(self.activity.lock().quiet_since?) + MAX_QUEUE_DELAY)
-    }
-}
-
 impl Connection {
-    pub fn create_queue_probe(&self) -> QueueProbe {
-        let initial_bytes = self.activity.lock().received_bytes;
-        QueueProbe {
-            activity: self.activity.clone(),
-            pings: self.pings.clone(),
-            initial_bytes,
-            checked_bytes: initial_bytes,
-        }
-    }
-
-    /// Fails with the outcome `not_applied` if the server has stopped accepting streams. `record_progress` gets the
-    /// size of each part of the response's body.
+    /// Fails with the outcome `not_applied` if the server has stopped accepting streams. `upload_permit` is dropped once
+    /// the flow control windows have taken the body.
     pub async fn send_request(
         mut self,
         request: Request<Bytes>,
-        upload_permit: Option<OwnedSemaphorePermit>,
-        record_progress: impl Fn(usize),
-    ) -> Result<Response<Bytes>, Error> {
-        let ((head, body), start_time) = (request.into_parts(), Instant::now());
-        let had_open_requests = self.activity.lock().record_request_start(start_time);
-        if !had_open_requests {
-            self.pings.lock().record_idle_connection();
-        }
-        if upload_permit.is_some() {
-            self.pings.lock().record_upload_start();
-        }
-        let mut open_request = OpenRequest { activity: &self.activity, latency: None };
+        upload_permit: Option<impl Send>,
+    ) -> Result<Response<Http2Body>, Error> {
+        let (head, body) = request.into_parts();
+        self.activity.lock().record_request_start();
+        let request = OpenRequest { activity: self.activity, is_answered: false };
         let (mut response, mut stream) = (self.sender)
             .send_request(Request::from_parts(head, ()), body.is_empty())
             .map_err(|error| Error::from_transport(&error, true))?;
         // Sending fails only if the stream has ended, in which case `response` has the reason.
         let mut early_result = None;
-        if let Some(permit) = upload_permit {
+        if let Some(_permit) = upload_permit {
             tokio::select! {
                 biased;
-                () = Box::pin(upload_body(&mut stream, body, permit)) => {}
+                () = upload_body(&mut stream, body) => {}
                 result = &mut response => early_result = Some(result),
             }
         } else if !body.is_empty() {
@@ -205,24 +149,7 @@ impl Connection {
             Some(result) => result,
             None => response.await,
         };
-        let (head, mut body) = result.map_err(convert_stream_error)?.into_parts();
-        let convert_error = |error| Error { outcome: Outcome::Unknown, ..convert_stream_error(error) };
-        let mut bytes = body.data().await.transpose().map_err(convert_error)?.unwrap_or_default();
-        if !body.is_end_stream() {
-            let mut buffer = Vec::from(bytes);
-            record_progress(buffer.len());
-            while let Some(chunk) = body.data().await.transpose().map_err(convert_error)? {
-                _ = body.flow_control().release_capacity(chunk.len());
-                buffer.extend_from_slice(&chunk);
-                record_progress(chunk.len());
-            }
-            bytes = buffer.into();
-        }
-        open_request.latency = Some(start_time.elapsed());
-        drop(open_request);
-        let mut activity = self.activity.lock();
-        activity.answered_send_time = activity.answered_send_time.max(Some(start_time));
-        Ok(Response::from_parts(head, bytes))
+        Ok(result.map_err(convert_stream_error)?.map(|stream| Http2Body { stream, request }))
     }
 }
 
@@ -231,9 +158,8 @@ impl Driver {
     pub async fn run(mut self, set_stream_limit: impl Fn(usize)) {
         let mut reported_limit = None;
         poll_fn(|context| {
-            let poll = Pin::new(&mut self.connection).poll(context).map(drop);
-            self.pings.lock().poll_answer(context);
-            let limit = self.connection.max_concurrent_send_streams();
+            let poll = Pin::new(&mut self.0).poll(context).map(drop);
+            let limit = self.0.max_concurrent_send_streams();
             if reported_limit.replace(limit) != Some(limit) {
                 set_stream_limit(limit);
             }
@@ -245,7 +171,7 @@ impl Driver {
 
 impl Monitor {
     /// Calls `set_silent` whenever the server becomes silent or is heard again. Returns after `MAX_SILENCE`.
-    pub async fn run(self, set_silent: impl Fn(bool)) {
+    pub async fn run(mut self, set_silent: impl Fn(bool)) {
         loop {
             let quiet_since = self.wait_for_activity(|activity| activity.quiet_since).await;
             tokio::time::sleep_until(quiet_since + PING_DELAY).await;
@@ -255,8 +181,7 @@ impl Monitor {
                 continue;
             }
             self.send_ping().await;
-            let timeout = self.pings.lock().timeout;
-            if tokio::time::timeout(timeout, self.wait_for_activity(detect_bytes)).await.is_err() {
+            if tokio::time::timeout(self.ping_timeout, self.wait_for_activity(detect_bytes)).await.is_err() {
                 set_silent(true);
                 if tokio::time::timeout(MAX_SILENCE, self.wait_for_activity(detect_bytes)).await.is_err() {
                     return;
@@ -266,11 +191,15 @@ impl Monitor {
         }
     }
 
-    /// Returns once the ping has been written, so that a lagging client does not blame the server.
-    async fn send_ping(&self) {
-        self.pings.lock().send_ping();
+    /// h2 allows one ping at a time, and an unanswered one serves as well. This returns once the driver has run, so that
+    /// a lagging client does not blame the server.
+    async fn send_ping(&mut self) {
+        if !self.has_unanswered_ping
+            || futures::poll!(poll_fn(|context| self.ping_pong.poll_pong(context))).is_ready()
+        {
+            self.has_unanswered_ping = self.ping_pong.send_ping(Ping::opaque()).is_ok();
+        }
         tokio::task::yield_now().await;
-        self.wait_for_activity(|activity| activity.delayed_writer.is_none().then_some(())).await;
     }
 
     async fn wait_for_activity<T>(&self, check: impl Fn(&Activity) -> Option<T>) -> T {

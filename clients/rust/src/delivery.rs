@@ -10,14 +10,14 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::Response;
 use serde::de::DeserializeOwned;
 use tokio::time::Instant;
 
 use crate::changes::CHANGES_PATH;
 use crate::client::Shared;
-use crate::node::{AttemptTimes, MAX_SMALL_TRANSFER_BYTES, Node};
-use crate::request::{NO_ENTITY_HASH, Request};
+use crate::node::Node;
+use crate::outbox::PendingReply;
+use crate::request::{Reply, Request};
 use crate::retries::Retries;
 use crate::route_table::Route;
 use crate::routes::Routes;
@@ -28,47 +28,42 @@ const FIRST_LOOKUP_AGE: Duration = Duration::from_millis(500);
 const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
 /// The standby learns of a failover first. After this age it may be isolated together with the owner.
 const MAX_STANDBY_LOOKUP_AGE: Duration = Duration::from_secs(2);
-const BACKLOG_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Each this many bytes of a request's body add a second to its `attempt_timeout`.
+const BODY_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
+/// On a slow link a larger body delays the pings behind it, so silence does not show that its connection has failed.
+const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
 
 type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
 
-struct Attempt<'a> {
+struct Attempt {
     node: Arc<Node>,
     /// Whether the route named `node` as the owner when the attempt started.
     is_direct: bool,
     /// Whether `attempt_timeout` has passed, after which the request no longer counts on a response.
     is_overdue: bool,
-    times: Arc<AttemptTimes>,
-    response: BoxFuture<'a, Result<Response<Bytes>, Error>>,
+    has_large_body: bool,
+    reply: PendingReply,
 }
 
-impl Attempt<'_> {
+impl Attempt {
     fn is_sent(&self) -> bool {
-        self.times.send_time.get().is_some()
+        self.reply.get_progress().is_some()
     }
 
     /// Leaves the connection on which this attempt failed, if a TCP load balancer may have chosen its node.
     fn replace_connection(&self) {
-        if let Some(&send_time) =
-            self.times.send_time.get().filter(|_| self.node.is_configured && !self.is_direct)
+        if let Some(progress) =
+            self.reply.get_progress().filter(|_| self.node.is_configured && !self.is_direct)
         {
-            self.node.replace_connection(send_time);
+            self.node.replace_connection(progress.link_id);
         }
     }
 
-    fn get_received_bytes(&self) -> usize {
-        self.times.progress.lock().received_bytes
-    }
-
-    fn is_silence_expected(&self) -> bool {
-        self.node.is_silence_expected(&self.times.progress.lock())
-    }
-
-    /// Whether the attempt's node is silent outside a transfer, or has been replaced as the owner.
+    /// Whether the attempt's node is silent, or has been replaced as the owner.
     fn is_stalled(&self, route: Option<&Route>) -> bool {
         let is_replaced = |route: &Route| route.owner.is_some() && !route.is_owner(&self.node);
-        let is_silent = !self.node.is_usable() && !self.is_silence_expected();
-        is_silent || (self.is_direct && route.is_some_and(is_replaced))
+        let may_delay_pings = self.has_large_body && self.is_sent();
+        (!self.node.is_usable() && !may_delay_pings) || (self.is_direct && route.is_some_and(is_replaced))
     }
 }
 
@@ -76,21 +71,20 @@ fn suggests_isolation(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Timeout)
 }
 
-enum Event<'a> {
-    AttemptEnded(Attempt<'a>, Result<Response<Bytes>, Error>),
+enum Event {
+    AttemptEnded(Attempt, Result<Reply, Error>),
     RetryDue,
 }
 
 struct Delivery<'a> {
     shared: &'a Shared,
-    request: &'a Request,
-    entity_hash: u64,
+    request: &'a Arc<Request>,
     /// Present if the request follows its entity's route.
     routed_entity: Option<&'a Entity>,
     start_time: Instant,
     retries: Retries<'a>,
     /// The attempts that still run, oldest first. Only the last can be unsent.
-    attempts: Vec<Attempt<'a>>,
+    attempts: Vec<Attempt>,
     /// The wait for the backoff and the retry budget. No attempt starts during it.
     retry_wait: Option<BoxFuture<'a, ()>>,
     has_taken_token: bool,
@@ -107,7 +101,7 @@ impl Client {
     /// Sends `request` until it has a result or `timeout` has passed. An empty response is decoded as `null`.
     pub(crate) async fn send_with_retries<T: DeserializeOwned>(
         &self,
-        request: &Request,
+        request: &Arc<Request>,
         entity: Option<&Entity>,
         timeout: Duration,
     ) -> Result<T, Error> {
@@ -122,7 +116,6 @@ impl Client {
         let mut delivery = Delivery {
             shared,
             request,
-            entity_hash: entity.map_or(NO_ENTITY_HASH, |entity| entity.key.hash),
             routed_entity,
             start_time,
             retries: Retries::new(&shared.config, start_time, timeout, request.is_repeatable),
@@ -180,21 +173,11 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event<'a>> {
-        // The most bytes of a response that has grown in this poll.
-        let mut downloaded_bytes = 0;
+    fn poll_event(&mut self, context: &mut Context<'_>) -> Poll<Event> {
         for index in 0..self.attempts.len() {
-            let previous_bytes = self.attempts[index].get_received_bytes();
-            if let Poll::Ready(result) = self.attempts[index].response.as_mut().poll(context) {
+            if let Poll::Ready(result) = Pin::new(&mut self.attempts[index].reply).poll(context) {
                 return Poll::Ready(Event::AttemptEnded(self.attempts.remove(index), result));
             }
-            let received_bytes = self.attempts[index].get_received_bytes();
-            if received_bytes > previous_bytes {
-                downloaded_bytes = downloaded_bytes.max(received_bytes);
-            }
-        }
-        if downloaded_bytes > MAX_SMALL_TRANSFER_BYTES {
-            self.cancel_attempts(0, |attempt| attempt.get_received_bytes() < downloaded_bytes);
         }
         match self.retry_wait.take_if(|wait| wait.as_mut().poll(context).is_ready()) {
             Some(_) => Poll::Ready(Event::RetryDue),
@@ -241,15 +224,16 @@ impl<'a> Delivery<'a> {
         if self.retry_wait.is_none()
             && Instant::now() < self.retries.send_deadline
             && self.attempts.iter().all(|attempt| attempt.is_stalled(route))
-            && (self.request.is_repeatable || !self.attempts.iter().any(Attempt::is_sent))
             && let Some(node) = routes.find_usable_node(route, |node| self.has_attempt_on(node))
+            && (self.request.is_repeatable
+                || self.attempts.iter().all(|attempt| attempt.reply.try_withdraw()))
         {
             self.start_attempt(node, route);
         }
     }
 
     fn start_attempt(&mut self, node: Arc<Node>, route: Option<&Route>) {
-        self.attempts.retain(Attempt::is_sent);
+        self.attempts.retain(|attempt| !attempt.reply.try_withdraw());
         // Any other attempt may be about to finish a long call.
         self.cancel_attempts(1, |attempt| attempt.is_stalled(route));
         if self.request.path == CHANGES_PATH
@@ -258,30 +242,27 @@ impl<'a> Delivery<'a> {
             // Each attempt downloads the page from the object store, so only two run.
             self.cancel_attempts(index + 1, |_| true);
         }
-        let Self { shared, request, entity_hash, start_time, retries: Retries { deadline, .. }, .. } = *self;
-        let times = Arc::<AttemptTimes>::default();
-        let response = Box::pin({
-            let (node, times) = (node.clone(), times.clone());
-            async move {
-                let build_request = |now| request.build_attempt(&shared.network, deadline - now);
-                let (lifetime, body_bytes) = (start_time..deadline, request.body.len());
-                node.send_request(entity_hash, lifetime, body_bytes, build_request, &times).await
-            }
+        self.attempts.push(Attempt {
+            is_direct: route.is_some_and(|route| route.is_owner(&node)),
+            is_overdue: false,
+            has_large_body: self.request.body.len() > MAX_SMALL_BODY_BYTES,
+            reply: node.send_request(self.request.clone(), self.retries.deadline),
+            node,
         });
-        let is_direct = route.is_some_and(|route| route.is_owner(&node));
-        self.attempts.push(Attempt { node, is_direct, is_overdue: false, times, response });
         self.schedule_copy(Instant::now());
     }
 
-    fn schedule_copy(&mut self, send_time: Instant) {
-        self.copy_time = send_time.checked_add(self.attempt_timeout).unwrap_or(self.retries.deadline);
+    fn schedule_copy(&mut self, activity_time: Instant) {
+        let transfer_time = Duration::from_secs_f64(self.request.body.len() as f64 / BODY_BYTES_PER_SECOND);
+        let timeout = self.attempt_timeout.saturating_add(transfer_time);
+        self.copy_time = activity_time.checked_add(timeout).unwrap_or(self.retries.deadline);
     }
 
     /// Cancels the selected attempts after the first `kept_count`. One that was sent may still take effect.
-    fn cancel_attempts(&mut self, kept_count: usize, is_selected: impl Fn(&Attempt<'a>) -> bool) {
+    fn cancel_attempts(&mut self, kept_count: usize, is_selected: impl Fn(&Attempt) -> bool) {
         let start_index = kept_count.min(self.attempts.len());
         for attempt in self.attempts.extract_if(start_index.., |attempt| is_selected(attempt)) {
-            if attempt.is_sent() {
+            if !attempt.reply.try_withdraw() {
                 self.retries.outcome = Outcome::Unknown;
             }
         }
@@ -290,22 +271,25 @@ impl<'a> Delivery<'a> {
     /// Returns the body of a successful response, the request's final error, or `None` if the request goes on.
     fn handle_result(
         &mut self,
-        attempt: Attempt<'a>,
-        result: Result<Response<Bytes>, Error>,
+        attempt: Attempt,
+        result: Result<Reply, Error>,
     ) -> Result<Option<Bytes>, Error> {
-        let result = result.and_then(|response| {
-            if let Some(entity) = self.routed_entity {
-                entity.check_route(&attempt.node, &response);
+        if let Ok(reply) = &result {
+            self.may_have_proxy_copy |= !reply.status.is_success()
+                && self.request.can_have_effect
+                && !self.shared.config.urls_never_repeat
+                && !attempt.node.is_advertised.load(Relaxed);
+            if reply.is_batch_refusal {
+                let routes = self.shared.routes.read();
+                self.start_attempt(attempt.node, self.find_route(&routes));
+                return Ok(None);
             }
-            match response.status().is_success() {
-                true => Ok(response.into_body()),
-                false => {
-                    self.may_have_proxy_copy |= self.request.can_have_effect
-                        && !self.shared.config.urls_never_repeat
-                        && !attempt.node.is_advertised.load(Relaxed);
-                    Err(Error::from_http_response(response.status(), response.headers(), response.body()))
-                }
-            }
+            self.routed_entity
+                .inspect(|entity| entity.check_route(&attempt.node, reply.owner_url.as_deref()));
+        }
+        let result = result.and_then(|reply| match reply.status.is_success() {
+            true => Ok(reply.body),
+            false => Err(Error::from_http_response(reply.status, reply.retry_after, &reply.body)),
         });
         match result {
             Err(error) if error.kind.is_transient() => {
@@ -334,7 +318,7 @@ impl<'a> Delivery<'a> {
         let can_retry_at_once =
             error.kind == ErrorKind::Connection && (self.last_failure.is_none() || is_unreachable);
         self.last_failure = Some((node, error));
-        let (shared, entity_hash) = (self.shared, self.entity_hash);
+        let (shared, entity_hash) = (self.shared, self.request.entity_hash);
         let routes = shared.routes.read();
         let route = self.find_route(&routes);
         let has_alternative =
@@ -342,10 +326,9 @@ impl<'a> Delivery<'a> {
                 || (can_retry_at_once && routes.find_usable_node(route, |_| false).is_some());
         drop(routes);
         if !has_alternative {
-            let lifetime = self.start_time..self.retries.deadline;
             self.retry_wait = Some(Box::pin(async move {
                 tokio::time::sleep_until(retry_time).await;
-                shared.retry_budget.take_token(entity_hash, lifetime).await;
+                shared.retry_budget.take_token(entity_hash).await;
             }));
         } else if self.attempts.is_empty() {
             self.start_next_attempt();
@@ -360,59 +343,34 @@ impl<'a> Delivery<'a> {
         }
         if now >= self.lookup_time {
             self.lookup_time = now + MIN_LOOKUP_INTERVAL.max((now - self.start_time) / 4);
-            self.cancel_copies_of_queued_attempt();
             let prefers_standby = now - self.start_time < MAX_STANDBY_LOOKUP_AGE;
             self.routed_entity.inspect(|entity| entity.look_for_successor(prefers_standby));
         }
         if now >= self.copy_time {
             self.copy_overdue_attempt(now);
         }
-        // Unlike a ping, the handshake of a new connection does not wait behind the body.
-        for attempt in self.attempts.iter().filter(|attempt| attempt.is_silence_expected()) {
-            attempt.node.reconnect_if_due();
-        }
         Ok(())
     }
 
-    /// A backlog can start after the copies were sent. Their responses would take a share of its link.
-    fn cancel_copies_of_queued_attempt(&mut self) {
-        let [attempt, _, ..] = &self.attempts[..] else { return };
-        let is_stalled = attempt.is_stalled(self.find_route(&self.shared.routes.read()));
-        if !is_stalled && attempt.times.progress.lock().confirm_backlog() {
-            self.cancel_attempts(1, |copy| copy.get_received_bytes() == 0);
-        }
-    }
-
     fn copy_overdue_attempt(&mut self, now: Instant) {
-        self.schedule_copy(now);
-        // A copy would compete with an upload, or with a response that is arriving.
-        let receive_time =
-            self.attempts.iter().filter_map(|attempt| attempt.times.progress.lock().receive_time).max();
-        let Some(attempt) = self.attempts.last_mut() else { return };
-        let Some(&send_time) = attempt.times.send_time.get() else { return };
-        let progress_time = send_time.max(receive_time.unwrap_or(send_time));
-        if now - progress_time < self.attempt_timeout {
-            return self.schedule_copy(progress_time);
-        }
-        if attempt.times.progress.lock().probe_backlog(progress_time + self.attempt_timeout) {
-            self.copy_time = now + BACKLOG_CHECK_INTERVAL;
+        // An attempt that has not been sent counts as active.
+        let get_activity_time = |attempt: &Attempt| {
+            attempt.reply.get_progress().map_or(now, |progress| *progress.activity_time.lock())
+        };
+        self.schedule_copy(self.attempts.iter().map(get_activity_time).max().unwrap_or(now));
+        if now < self.copy_time {
             return;
         }
+        self.schedule_copy(now);
+        let Some(attempt) = self.attempts.last_mut() else { return };
         // The probe would hold back every call to the only usable URL, although that may be a load balancer.
         if self.shared.routes.read().find_usable_node(None, |node| Arc::ptr_eq(node, &attempt.node)).is_some()
+            && let Some(progress) = attempt.reply.get_progress()
         {
-            attempt.node.record_timeout();
-        }
-        if let Some(transfer_deadline) = attempt.node.get_transfer_deadline(&attempt.times.progress.lock()) {
-            // The deadline becomes earlier when other uploads end.
-            self.copy_time = self.copy_time.min(transfer_deadline);
-            return;
+            attempt.node.record_timeout(progress.link_id);
         }
         attempt.is_overdue = true;
-        // A connection that answers later requests works, and a second one would compete for the link.
-        if !attempt.times.progress.lock().is_overtaken {
-            attempt.replace_connection();
-        }
+        attempt.replace_connection();
         if self.request.is_repeatable
             && self.retry_wait.is_none()
             && self.shared.retry_budget.try_take_token()
@@ -425,7 +383,7 @@ impl<'a> Delivery<'a> {
     /// Cancels whatever has not been sent, and fails unless a sent attempt can still be answered in time.
     fn stop_sending(&mut self, now: Instant) -> Result<(), Error> {
         let timeout = self.retries.deadline - self.start_time;
-        let unsent_attempt = self.attempts.pop_if(|attempt| !attempt.is_sent());
+        let unsent_attempt = self.attempts.pop_if(|attempt| attempt.reply.try_withdraw());
         self.retry_wait = None;
         if !self.attempts.is_empty() {
             return if now < self.retries.deadline { Ok(()) } else { Err(Error::from_timeout(timeout)) };

@@ -1,6 +1,7 @@
 //! Requests to one entity.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 use std::time::Duration;
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
@@ -11,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::non_finite_floats::encode_json;
-use crate::request::Request;
+use crate::request::{Request, encode_batch_prefix};
 use crate::reserved_keys::Checked;
 use crate::routes::RouteKey;
 use crate::{Client, Error, Idempotency, Outcome, RequestOptions, SqlResponse, Statement, StatementResult};
@@ -79,13 +80,16 @@ impl Location {
 #[derive(Clone)]
 pub struct Entity {
     pub(crate) client: Client,
+    class: String,
+    name: String,
     pub(crate) path: String,
     pub(crate) key: RouteKey,
 }
 
 impl Entity {
     pub(crate) fn new(client: Client, class: &str, name: &str) -> Result<Self, Error> {
-        Ok(Self { client, path: format_entity_path(class, name)?, key: RouteKey::new(class, name) })
+        let (path, key) = (format_entity_path(class, name)?, RouteKey::new(class, name));
+        Ok(Self { client, class: class.to_owned(), name: name.to_owned(), path, key })
     }
 
     /// Calls `method`, which is applied at most once however many attempts it takes.
@@ -115,9 +119,11 @@ impl Entity {
     ) -> Result<CallResponse<T>, Error> {
         let body = encode_json(&arguments).map_err(Error::invalid_request)?;
         let body = if body == b"null" { b"[]".to_vec() } else { body };
-        let suffix = ["call/", &encode_name(method)?].concat();
+        let mut request =
+            self.create_request(Method::POST, ["/call/", &encode_name(method)?], Some(body), options)?;
+        request.batch_prefix = Some(encode_batch_prefix(&self.class, &self.name, method));
         let CallResponse { result: Checked(result), sequence } =
-            self.send(Method::POST, &suffix, Some(body), options).await?;
+            self.deliver_request(request, options).await?;
         Ok(CallResponse { result, sequence })
     }
 
@@ -159,18 +165,39 @@ impl Entity {
         body: Option<Vec<u8>>,
         options: &RequestOptions,
     ) -> Result<T, Error> {
-        let mut request = Request::new(method, [&self.path, "/", suffix].concat(), &options.idempotency)?;
+        self.deliver_request(self.create_request(method, ["/", suffix], body, options)?, options).await
+    }
+
+    fn create_request(
+        &self,
+        method: Method,
+        [separator, suffix]: [&str; 2],
+        body: Option<Vec<u8>>,
+        options: &RequestOptions,
+    ) -> Result<Request, Error> {
+        let mut request =
+            Request::new(method, [&self.path, separator, suffix].concat(), &options.idempotency)?;
+        request.entity_hash = self.key.hash;
         // Only calls and SQL have a body, and only they can be restricted.
         request.is_read_only = body.is_some() && options.idempotency == Idempotency::ReadOnly;
         request.is_quorum_read = options.is_quorum_read;
         request.body = body.unwrap_or_default().into();
+        Ok(request)
+    }
+
+    async fn deliver_request<T: DeserializeOwned>(
+        &self,
+        request: Request,
+        options: &RequestOptions,
+    ) -> Result<T, Error> {
+        let mut request = Arc::new(request);
         let timeout = options.timeout.unwrap_or(self.client.get_config().timeout);
         let (clock, start_time) = (&self.client.shared.key_clock, Instant::now());
         let has_generated_key = options.idempotency == Idempotency::GeneratedKey;
         let (mut remaining_time, mut is_key_replaced) = (timeout, false);
         loop {
             if has_generated_key {
-                request.generate_key(clock)?;
+                Arc::make_mut(&mut request).generate_key(clock)?;
             }
             let result = self.client.send_with_retries(&request, Some(self), remaining_time).await;
             let Err(Error { cluster_time_ms: Some(time_ms), outcome, .. }) = result else { return result };

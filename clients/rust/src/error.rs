@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use http::header::RETRY_AFTER;
-use http::{HeaderMap, StatusCode};
+use http::StatusCode;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -147,11 +146,9 @@ impl Error {
     }
 
     /// Like [`Error::from_response`], and takes the delay from `Retry-After` if the body has no more exact one.
-    pub(crate) fn from_http_response(status: StatusCode, headers: &HeaderMap, body: &[u8]) -> Self {
+    pub(crate) fn from_http_response(status: StatusCode, retry_after: Option<Duration>, body: &[u8]) -> Self {
         let error = Self::from_response(status.as_u16(), body);
-        let parse_header =
-            || Duration::try_from_secs_f64(headers.get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?).ok();
-        Self { retry_after: error.retry_after.or_else(parse_header), ..error }
+        Self { retry_after: error.retry_after.or(retry_after), ..error }
     }
 
     /// Describes a transport failure. Only a connection that never opened is known to have sent nothing.

@@ -19,12 +19,14 @@ mod connection;
 mod delivery;
 mod entity;
 mod error;
+mod exchange;
 mod key_clock;
+mod link;
 mod name_resolver;
 mod network;
 mod node;
 mod non_finite_floats;
-mod pings;
+mod outbox;
 mod raw_json;
 mod readiness;
 mod request;
@@ -35,8 +37,6 @@ mod route_table;
 mod routes;
 mod socket;
 mod sql;
-mod stream_queue;
-mod uploads;
 
 #[doc(hidden)]
 pub use certificates::{DirectTrustVerifier, parse_certificates, strip_byte_order_marks};

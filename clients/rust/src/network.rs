@@ -13,7 +13,6 @@ use tokio::time::Instant;
 use tokio_rustls::TlsConnector;
 
 use crate::name_resolver::NameResolver;
-use crate::uploads::Uploads;
 use crate::{ClientConfig, DirectTrustVerifier, Error, parse_certificates};
 
 /// The interval between connections to nodes from the routes while none is reachable. It bounds the sockets that a
@@ -38,7 +37,6 @@ pub(crate) struct Network {
     /// Signals that a node has become usable or unusable, or that a route has changed.
     /// It wakes requests in the order of their start, so that a node gets their copies in that order too.
     pub changes: Notify,
-    pub uploads: Uploads,
     direct_access: Mutex<DirectAccess>,
 }
 
@@ -99,7 +97,6 @@ impl Network {
             resolver,
             use_http2: config.use_http2,
             changes: Notify::new(),
-            uploads: Uploads::default(),
             direct_access: Mutex::new(DirectAccess::Untried),
         })
     }

@@ -1,149 +1,53 @@
-//! A node or a load balancer as the client sees it: its connection, and whether calls should go to it.
+//! A node or a load balancer as the client sees it: its links, and whether calls should go to it.
 
-use std::io;
-use std::ops::Range;
-use std::pin::pin;
+use std::future::poll_fn;
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::{Arc, OnceLock, Weak};
+use std::sync::atomic::Ordering::{AcqRel, Release};
+use std::task::Poll;
 use std::time::Duration;
 
-use bytes::Bytes;
-use http::uri::{PathAndQuery, Scheme};
-use http::{Request, Response, StatusCode, Uri};
-use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
-use tokio::sync::watch;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use http::Uri;
+use http::uri::Scheme;
+use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::connection::{
-    Connection, Driver, Monitor, PING_DELAY, PING_TIMEOUT, QueueProbe, STREAM_RESET_CODE, open_connection,
-};
+use crate::connection::STREAM_RESET_CODE;
+use crate::exchange::Exchange;
+use crate::link::{LinkEvent, LinkTask, Transport};
 use crate::network::Network;
-use crate::stream_queue::StreamQueue;
-use crate::uploads::{MIN_UPLOAD_BYTES_PER_SECOND, Uploads};
+use crate::outbox::{Outbox, PendingReply, Progress};
+use crate::request::Request;
 use crate::{Error, ErrorKind, Outcome};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const LOOKUP_TIMEOUT: Duration = Duration::from_secs(30);
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
-/// Applies until the server has sent its limit. HTTP/2 recommends that servers allow at least this many.
-const INITIAL_STREAM_LIMIT: usize = 100;
-const MAX_HTTP1_CONNECTIONS: usize = 4096;
 /// Failed attempts replace a connection at most this often.
 const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
-/// Bodies up to this size need no upload permit, since those of all of an entity's streams fit a connection's window.
-const MAX_SMALL_BODY_BYTES: usize = 4 << 10;
-/// Copies of a larger request or response would take a slow link from the attempt that is transferring it.
-pub(crate) const MAX_SMALL_TRANSFER_BYTES: usize = 64 << 10;
-const MAX_DOWNLOAD_PAUSE: Duration = Duration::from_secs(2);
-/// A connection that has received more than this carries responses, and not only answers to pings.
-const MIN_BACKLOG_BYTES: usize = 4 << 10;
 
-#[derive(Default)]
-pub(crate) struct Progress {
-    /// When a part of the response's body last arrived.
-    pub receive_time: Option<Instant>,
-    pub received_bytes: usize,
-    /// The size of the body once it is sent, unless it is small.
-    upload_bytes: usize,
-    /// The longest period that the upload may get.
-    upload_period: Option<Range<Instant>>,
-    /// Present once the attempt is sent over HTTP/2.
-    queue_probe: Option<QueueProbe>,
-    /// Whether a request that was sent after this one became overdue was answered first, despite a backlog.
-    pub is_overtaken: bool,
-}
-
-impl Progress {
-    /// Returns whether the response may be queued behind others that its connection is receiving.
-    pub fn probe_backlog(&mut self, overdue_time: Instant) -> bool {
-        let Some(probe) = &self.queue_probe else { return false };
-        self.is_overtaken = self.received_bytes == 0
-            && probe.get_answered_send_time() > Some(overdue_time)
-            && probe.has_delayed_ping();
-        !self.is_overtaken && probe.probe_backlog(MIN_BACKLOG_BYTES)
-    }
-
-    /// Returns whether responses have arrived since the previous call, and have delayed a ping.
-    pub fn confirm_backlog(&mut self) -> bool {
-        (!self.is_overtaken || self.received_bytes > 0)
-            && self.queue_probe.as_mut().is_some_and(|probe| probe.confirm_backlog(MIN_BACKLOG_BYTES))
-    }
-
-    fn record_part(&mut self, byte_count: usize) {
-        self.receive_time = Some(Instant::now());
-        self.received_bytes += byte_count;
-    }
-
-    fn compute_transfer_deadline(&self, uploads: &Uploads) -> Option<Instant> {
-        if self.received_bytes > MAX_SMALL_TRANSFER_BYTES {
-            return Some(self.receive_time? + MAX_DOWNLOAD_PAUSE);
-        }
-        let (period, mut upload_time) = (self.upload_period.as_ref()?, uploads.estimate_time());
-        if self.upload_bytes > MAX_SMALL_TRANSFER_BYTES {
-            let min_seconds = self.upload_bytes as f64 / MIN_UPLOAD_BYTES_PER_SECOND;
-            upload_time = upload_time.max(Duration::from_secs_f64(min_seconds));
-        }
-        let silence_deadline = self.queue_probe.as_ref().and_then(QueueProbe::get_silence_deadline);
-        Some(period.end.min(period.start + upload_time).min(silence_deadline.unwrap_or(period.end)))
-    }
-}
-
-#[derive(Default)]
-pub(crate) struct AttemptTimes {
-    /// Empty while the attempt waits for a connection or a stream, and so can be cancelled without any effect.
-    pub send_time: OnceLock<Instant>,
-    pub progress: parking_lot::Mutex<Progress>,
-}
-
-#[derive(Clone)]
-enum Transport {
-    Http2(Connection),
-    Http1,
-}
-
-#[derive(Default)]
-enum Link {
-    #[default]
-    Closed,
-    Connecting,
-    Open(Transport),
+struct Link {
+    id: u64,
+    start_time: Instant,
+    /// Absent during the handshake.
+    transport: Option<Transport>,
+    stream_limit: usize,
+    open_count: usize,
+    has_sent: bool,
+    /// It is false after the server has refused a batch. An upgraded node gets a new link.
+    allows_batch: bool,
 }
 
 #[derive(Default)]
 struct State {
-    link: Link,
-    /// Rises whenever `link` closes, after which the task of that connection can no longer change this state.
-    generation: u64,
+    /// The links that are opening, or accept requests. There are several only if the streams of one have not sufficed.
+    links: Vec<Link>,
+    next_link_id: u64,
     /// When and why the node last failed or became silent. It is `None` if the node has been heard since.
     failure: Option<(Instant, String)>,
     reconnect_interval: Duration,
-}
-
-impl State {
-    fn get_transport(&self) -> Option<(Transport, u64)> {
-        match &self.link {
-            Link::Open(transport) if self.failure.is_none() => Some((transport.clone(), self.generation)),
-            _ => None,
-        }
-    }
-
-    fn close_link(&mut self) {
-        self.link = Link::Closed;
-        self.generation += 1;
-    }
-
-    fn set_silent(&mut self, is_silent: bool) {
-        self.failure = is_silent.then(|| (Instant::now(), "it does not answer".to_owned()));
-    }
-
-    fn record_failure(&mut self, error: &Error) {
-        self.failure = Some((Instant::now(), error.message.clone()));
-        self.reconnect_interval =
-            (2 * self.reconnect_interval).clamp(MIN_RECONNECT_INTERVAL, MAX_RECONNECT_INTERVAL);
-        self.close_link();
-    }
+    outbox: Outbox,
 }
 
 pub(crate) struct Node {
@@ -153,9 +57,9 @@ pub(crate) struct Node {
     pub is_configured: bool,
     /// Whether a route has named the URL. Any other URL may be a load balancer that repeats requests.
     pub is_advertised: AtomicBool,
-    network: Arc<Network>,
-    state: watch::Sender<State>,
-    queue: StreamQueue,
+    pub network: Arc<Network>,
+    state: Mutex<State>,
+    is_flush_scheduled: AtomicBool,
 }
 
 /// Parses a base URL, so that all spellings of it are equal.
@@ -175,318 +79,264 @@ pub(crate) fn format_url(base_url: &Uri, path: &str) -> String {
 
 impl Node {
     pub fn new(url: Uri, is_configured: bool, network: Arc<Network>) -> Arc<Self> {
-        let (state, queue) = (watch::Sender::default(), StreamQueue::new(INITIAL_STREAM_LIMIT));
-        Arc::new(Self { url, is_configured, is_advertised: AtomicBool::new(false), network, state, queue })
+        let [is_advertised, is_flush_scheduled] = Default::default();
+        Arc::new(Self {
+            url,
+            is_configured,
+            is_advertised,
+            network,
+            state: Mutex::default(),
+            is_flush_scheduled,
+        })
     }
 
     pub fn get_failure_time(&self) -> Option<Instant> {
-        self.state.borrow().failure.as_ref().map(|(time, _)| *time)
+        self.state.lock().failure.as_ref().map(|(time, _)| *time)
     }
 
     pub fn is_connected(&self) -> bool {
-        self.state.borrow().get_transport().is_some()
+        let state = self.state.lock();
+        state.failure.is_none() && state.links.iter().any(|link| link.transport.is_some())
     }
 
     pub fn is_usable(&self) -> bool {
-        let state = self.state.borrow();
-        state.failure.is_none()
-            && (self.is_configured
-                || matches!(state.link, Link::Open(_))
-                || !self.network.is_direct_access_failing())
-    }
-
-    /// Returns `None` unless the attempt's upload or large response counts as being transferred.
-    pub fn get_transfer_deadline(&self, progress: &Progress) -> Option<Instant> {
-        progress
-            .compute_transfer_deadline(&self.network.uploads)
-            .filter(|deadline| Instant::now() < *deadline)
-    }
-
-    /// Whether the attempt's large transfer may delay the pings. An upload does not explain a failed connection.
-    pub fn is_silence_expected(&self, progress: &Progress) -> bool {
-        let has_connection_failed = || !self.state.borrow().reconnect_interval.is_zero();
-        let is_uploading = progress.upload_bytes > MAX_SMALL_TRANSFER_BYTES && !has_connection_failed();
-        let is_downloading = progress.received_bytes > MAX_SMALL_TRANSFER_BYTES;
-        (is_uploading || is_downloading) && self.get_transfer_deadline(progress).is_some()
+        self.state.lock().failure.is_none()
+            && (self.is_configured || !self.network.is_direct_access_failing())
     }
 
     /// Starts a connection to an unusable node in the background, unless the last one failed too recently.
     pub fn reconnect_if_due(self: &Arc<Self>) {
-        let (now, state) = (Instant::now(), self.state.borrow());
-        let is_due = matches!(state.link, Link::Closed)
+        let (now, state) = (Instant::now(), self.state.lock());
+        let is_due = state.links.is_empty()
             && state.failure.as_ref().is_none_or(|(time, _)| *time + state.reconnect_interval <= now);
-        drop(state);
         if is_due && (self.is_configured || self.network.try_start_probe(now)) {
-            self.start_connection();
+            self.open_link(state);
         }
     }
 
     /// Closes an HTTP/1.1 link after a timeout. It has no pings, so only a new handshake shows whether the node is silent.
-    pub fn record_timeout(&self) {
-        let transport = self.state.borrow().get_transport();
-        if let Some((Transport::Http1, generation)) = transport {
-            self.update_state(generation, State::close_link);
-        }
+    pub fn record_timeout(self: &Arc<Self>, link_id: u64) {
+        self.close_link_if(link_id, |link| matches!(link.transport, Some(Transport::Http1)));
     }
 
-    /// Lets the open requests finish, and sends further ones on a new HTTP/2 connection, unless the present one has
-    /// opened after `send_time`.
-    pub fn replace_connection(&self, send_time: Instant) {
-        let transport = self.state.borrow().get_transport();
-        if let Some((Transport::Http2(connection), generation)) = transport
-            && connection.open_time <= send_time
-            && connection.open_time.elapsed() >= MIN_CONNECTION_AGE
-        {
-            self.update_state(generation, State::close_link);
+    /// Lets the open requests of an HTTP/2 link finish, and sends further ones on a new connection.
+    pub fn replace_connection(self: &Arc<Self>, link_id: u64) {
+        self.close_link_if(link_id, |link| {
+            matches!(link.transport, Some(Transport::Http2(_)))
+                && link.start_time.elapsed() >= MIN_CONNECTION_AGE
+        });
+    }
+
+    fn close_link_if(self: &Arc<Self>, link_id: u64, predicate: impl Fn(&Link) -> bool) {
+        let is_selected = self.state.lock().links.iter().any(|link| link.id == link_id && predicate(link));
+        if is_selected {
+            self.handle_link_event(link_id, LinkEvent::Closed);
         }
     }
 
     /// The error of a request that was not sent because of this node's failure.
     pub fn create_connection_error(&self) -> Error {
-        let state = self.state.borrow();
+        self.describe_failure(&self.state.lock())
+    }
+
+    fn describe_failure(&self, state: &State) -> Error {
         let reason = state.failure.as_ref().map_or("no connection is open", |(_, reason)| reason);
         let message = format!("cannot reach {}: {reason}", format_url(&self.url, ""));
         Error::new(ErrorKind::Connection, "connection_failed", message, Outcome::NotApplied)
     }
 
-    /// Sends the result of `build_request`, whose URI is only a path, once its entity's turn has come and the node is connected. If this
-    /// future is dropped before it has set `times.send_time`, the request has not left the client.
-    pub async fn send_request(
-        self: &Arc<Self>,
-        entity_hash: u64,
-        lifetime: Range<Instant>,
-        body_bytes: usize,
-        build_request: impl FnOnce(Instant) -> Request<Bytes>,
-        times: &AttemptTimes,
-    ) -> Result<Response<Bytes>, Error> {
-        let mut permit = self.queue.acquire_permit(entity_hash, lifetime.clone()).await;
-        let upload_permit = match body_bytes > MAX_SMALL_BODY_BYTES {
-            true => Some(Box::pin(permit.acquire_upload_permit()).await),
-            false => None,
-        };
-        let open_transport = self.state.borrow().get_transport();
-        let (transport, generation) = match open_transport {
-            Some(transport) => transport,
-            None => Box::pin(self.wait_for_transport()).await?,
-        };
-        let send_time = *times.send_time.get_or_init(Instant::now);
-        let upload = (body_bytes > MAX_SMALL_BODY_BYTES).then(|| {
-            let mut progress = times.progress.lock();
-            progress.upload_bytes = body_bytes;
-            progress.upload_period = Some(send_time..send_time + (lifetime.end - send_time) * 2 / 3);
-            self.network.uploads.start_upload(body_bytes)
+    /// Sends `request` together with those of the other tasks that are ready to run, once the node is connected.
+    pub fn send_request(self: &Arc<Self>, request: Arc<Request>, deadline: Instant) -> PendingReply {
+        let reply = self.state.lock().outbox.add_attempt(request, deadline);
+        self.schedule_flush();
+        reply
+    }
+
+    /// The caller must not hold `state`, since a runtime that shuts down drops a new task at once.
+    fn schedule_flush(self: &Arc<Self>) {
+        if let Ok(runtime) = tokio::runtime::Handle::try_current()
+            && !self.is_flush_scheduled.swap(true, AcqRel)
+        {
+            runtime.spawn(ScheduledFlush(self.clone()).run());
+        }
+    }
+
+    /// Applies `change`, and sends the attempts that can leave after it.
+    fn update_state(self: &Arc<Self>, change: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        change(&mut state);
+        let can_send = state.outbox.can_send();
+        drop(state);
+        if can_send {
+            self.schedule_flush();
+        }
+    }
+
+    fn open_link(self: &Arc<Self>, mut state: parking_lot::MutexGuard<State>) {
+        let (id, start_time) = (state.next_link_id, Instant::now());
+        state.next_link_id += 1;
+        state.links.push(Link {
+            id,
+            start_time,
+            transport: None,
+            stream_limit: 0,
+            open_count: 0,
+            has_sent: false,
+            allows_batch: true,
         });
-        let mut request = build_request(send_time);
-        *request.uri_mut() = self.resolve_path(std::mem::take(request.uri_mut()))?;
-        let record_progress = |byte_count| times.progress.lock().record_part(byte_count);
-        let result = match transport {
-            Transport::Http2(connection) => {
-                let queue_probe = connection.create_queue_probe();
-                times.progress.lock().queue_probe = Some(queue_probe);
-                connection.send_request(request, upload_permit, record_progress).await
-            }
-            Transport::Http1 => {
-                drop(upload_permit);
-                Box::pin(self.send_over_http1(request, record_progress)).await
-            }
-        };
-        match &result {
-            Ok(response) => {
-                if let Some(upload) = upload.filter(|_| response.status().is_success()) {
-                    upload.record_success(send_time.elapsed());
+        drop(state);
+        LinkTask::start(self, id);
+    }
+
+    /// Assigns the waiting attempts to free streams, and opens a further connection if those run out.
+    fn take_exchanges(self: &Arc<Self>) -> Vec<Exchange> {
+        let (mut exchanges, mut guard) = (Vec::new(), self.state.lock());
+        while guard.outbox.can_send() {
+            let State { links, failure, outbox, .. } = &mut *guard;
+            let free_link =
+                links.iter_mut().find(|link| failure.is_none() && link.open_count < link.stream_limit);
+            let Some(Link { id, transport: Some(transport), open_count, has_sent, allows_batch, .. }) =
+                free_link
+            else {
+                let is_full = |link: &Link| {
+                    link.stream_limit > 0 && matches!(link.transport, Some(Transport::Http2(_)))
+                };
+                if links.is_empty() || (failure.is_none() && links.iter().all(is_full)) {
+                    self.open_link(guard);
                 }
-                permit.is_refused =
-                    matches!(response.status(), StatusCode::TOO_MANY_REQUESTS | StatusCode::GATEWAY_TIMEOUT)
-            }
-            Err(error) if error.code == STREAM_RESET_CODE => {}
-            // A server that closes a connection in good order may well accept the next one.
-            Err(error) if error.outcome == Outcome::NotApplied => {
-                self.update_state(generation, State::close_link)
-            }
-            Err(error) => self.update_state(generation, |state| state.record_failure(error)),
+                break;
+            };
+            let progress = Arc::new(Progress { link_id: *id, activity_time: Mutex::new(Instant::now()) });
+            let attempts = outbox.take_attempts(*allows_batch, &progress);
+            let Some(request) = attempts.first().map(|attempt| &attempt.request) else { break };
+            (*open_count, *has_sent) = (*open_count + 1, true);
+            let upload_permit = request
+                .is_upload()
+                .then(|| UploadPermit { node: self.clone(), entity_hash: request.entity_hash });
+            let stream = Stream { node: self.clone(), link_id: *id };
+            exchanges.push(Exchange {
+                stream,
+                transport: transport.clone(),
+                upload_permit,
+                progress,
+                attempts,
+            });
         }
-        drop(permit);
-        result
+        exchanges
     }
 
-    fn resolve_path(&self, path: Uri) -> Result<Uri, Error> {
-        let mut parts = path.into_parts();
-        if let (prefix @ [_, _, ..], Some(path)) = (self.url.path().as_bytes(), &mut parts.path_and_query) {
-            *path = PathAndQuery::try_from([prefix, path.as_str().as_bytes()].concat())
-                .map_err(Error::invalid_request)?;
-        }
-        (parts.scheme, parts.authority) = (self.url.scheme().cloned(), self.url.authority().cloned());
-        Uri::from_parts(parts).map_err(Error::invalid_request)
-    }
-
-    async fn send_over_http1(
-        &self,
-        request: Request<Bytes>,
-        record_progress: impl Fn(usize),
-    ) -> Result<Response<Bytes>, Error> {
-        let mut source = self.network.http.execute(request.try_into()?).await?;
-        let (status, headers) = (source.status(), std::mem::take(source.headers_mut()));
-        let mut body = Vec::new();
-        while let Some(chunk) = source.chunk().await? {
-            body.extend_from_slice(&chunk);
-            record_progress(chunk.len());
-        }
-        let mut response = Response::new(Bytes::from(body));
-        (*response.status_mut(), *response.headers_mut()) = (status, headers);
-        Ok(response)
-    }
-
-    async fn wait_for_transport(self: &Arc<Self>) -> Result<(Transport, u64), Error> {
-        let (generation, mut states) = (self.start_connection(), self.state.subscribe());
-        let has_result = |state: &State| state.generation != generation || state.get_transport().is_some();
-        let transport = states.wait_for(has_result).await.ok().and_then(|state| state.get_transport());
-        transport.ok_or_else(|| self.create_connection_error())
-    }
-
-    /// Connects unless the link is open or opening. Returns the link's generation.
-    fn start_connection(self: &Arc<Self>) -> u64 {
-        let mut generation = 0;
-        let is_started = self.state.send_if_modified(|state| {
-            generation = state.generation;
-            matches!(state.link, Link::Closed).then(|| state.link = Link::Connecting).is_some()
-        });
-        if is_started {
-            let task = ConnectionTask { node: Arc::downgrade(self), generation };
-            tokio::spawn(task.run(self.url.clone(), self.network.clone()));
-        }
-        generation
-    }
-
-    /// Applies `change` unless the link of `generation` has closed.
-    fn update_state(&self, generation: u64, change: impl FnOnce(&mut State)) {
+    /// The events of a link that has closed are ignored.
+    pub fn handle_link_event(self: &Arc<Self>, link_id: u64, event: LinkEvent) {
         let was_usable = self.is_usable();
-        self.state.send_if_modified(|state| {
-            if state.generation != generation {
-                return false;
+        self.update_state(|state| {
+            let Some(index) = state.links.iter().position(|link| link.id == link_id) else { return };
+            match event {
+                LinkEvent::Opened(transport) => {
+                    state.links[index].transport = Some(transport);
+                    (state.failure, state.reconnect_interval) = (None, Duration::ZERO);
+                }
+                LinkEvent::StreamLimit(limit) => state.links[index].stream_limit = limit,
+                LinkEvent::Silent => state.failure = Some((Instant::now(), "it does not answer".to_owned())),
+                LinkEvent::Heard => state.failure = None,
+                LinkEvent::Closed if !state.links[index].has_sent && state.outbox.can_send() => {
+                    self.record_failure(state, "the connection closed before its first request".to_owned());
+                }
+                LinkEvent::Closed if state.failure.is_none() => return drop(state.links.remove(index)),
+                // Only a new handshake could end the failure.
+                LinkEvent::Closed | LinkEvent::Abandoned => state.links.clear(),
+                LinkEvent::Failed(error) => self.record_failure(state, error.message),
             }
-            change(state);
             if !self.is_configured {
-                self.network.record_direct_access(matches!(state.link, Link::Open(_)));
+                self.network.record_direct_access(state.failure.is_none());
             }
-            true
         });
         if self.is_usable() != was_usable {
             self.network.changes.notify_waiters();
         }
     }
-}
 
-/// Opens and runs one connection. It does not keep its node alive, so dropping the client closes the connection.
-struct ConnectionTask {
-    node: Weak<Node>,
-    generation: u64,
-}
-
-impl ConnectionTask {
-    fn update_state(&self, change: impl FnOnce(&mut State)) {
-        if let Some(node) = self.node.upgrade() {
-            node.update_state(self.generation, change);
-        }
-    }
-
-    fn set_stream_limit(&self, limit: usize) {
-        if let Some(node) =
-            self.node.upgrade().filter(|node| node.state.borrow().generation == self.generation)
-        {
-            // With a limit of 0, no request would ever notice the connection's end. h2 holds the one stream back.
-            node.queue.set_limit(limit.max(1));
-        }
-    }
-
-    fn open_link(&self, transport: Transport) {
-        let generation = self.generation;
-        self.update_state(|state| {
-            *state = State { link: Link::Open(transport), generation, ..State::default() }
-        });
-    }
-
-    async fn run(self, url: Uri, network: Arc<Network>) {
-        match self.connect(&url, &network).await {
-            Err(error) => {
-                self.update_state(|state| state.record_failure(&Error::from_transport(&error, true)))
-            }
-            Ok(None) => {
-                self.set_stream_limit(MAX_HTTP1_CONNECTIONS);
-                self.open_link(Transport::Http1);
-            }
-            Ok(Some((connection, driver, monitor))) => {
-                self.open_link(Transport::Http2(connection));
-                let mut driver = pin!(driver.run(|limit| self.set_stream_limit(limit)));
-                tokio::select! {
-                    biased;
-                    () = &mut driver => return,
-                    () = monitor.run(|is_silent| self.update_state(|state| state.set_silent(is_silent))) => {}
-                }
-                // New requests get a new connection. The open ones can still be answered on this one.
-                self.update_state(State::close_link);
-                driver.await;
-            }
-        }
-    }
-
-    /// Returns `None` if the server is to be reached over HTTP/1.1.
-    async fn connect(
-        &self,
-        url: &Uri,
-        network: &Network,
-    ) -> io::Result<Option<(Connection, Driver, Monitor)>> {
-        let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
-        let port = url.port_u16().unwrap_or(if uses_tls(url) { 443 } else { 80 });
-        // The system's resolver has its own timeouts, and needs 5 s if its first nameserver is down.
-        let lookup = self.run_step_with_timeout(network.resolver.resolve_host(host), LOOKUP_TIMEOUT);
-        let mut addresses = lookup.await??;
-        addresses.iter_mut().for_each(|address| address.set_port(port));
-        let socket = self.run_step(TcpStream::connect(&*addresses)).await??;
-        socket.set_nodelay(true)?;
-        if !uses_tls(url) {
-            if network.use_http2
-                && let Ok(connection) = self.run_step(open_connection(Box::new(socket))).await?
-            {
-                return Ok(Some(connection));
-            }
-            // A server that is exiting or full also closes the connection, so HTTP/1.1 must prove to work.
-            let probe = network.http.get(format_url(url, "/healthz")).send();
-            return self.run_step(probe).await?.map(|_| None).map_err(io::Error::other);
-        }
-        let name = ServerName::try_from(host.to_owned()).map_err(io::Error::other)?;
-        let stream = self.run_step(network.tls.connect(name, socket)).await??;
-        if stream.get_ref().1.alpn_protocol() != Some(b"h2") {
-            return Ok(None);
-        }
-        self.run_step(open_connection(Box::new(stream))).await?.map(Some).map_err(io::Error::other)
-    }
-
-    /// Runs one round trip of the handshake. A slow one makes the node silent, so that calls go elsewhere meanwhile.
-    async fn run_step<T>(&self, step: impl Future<Output = T>) -> io::Result<T> {
-        self.run_step_with_timeout(step, CONNECT_TIMEOUT).await
-    }
-
-    async fn run_step_with_timeout<T>(
-        &self,
-        step: impl Future<Output = T>,
-        timeout: Duration,
-    ) -> io::Result<T> {
-        let mut step = pin!(step);
-        if let Ok(output) = tokio::time::timeout(PING_DELAY + PING_TIMEOUT, &mut step).await {
-            return Ok(output);
-        }
-        self.update_state(|state| state.set_silent(true));
-        Ok(tokio::time::timeout(timeout, step).await?)
+    fn record_failure(&self, state: &mut State, reason: String) {
+        state.failure = Some((Instant::now(), reason));
+        state.reconnect_interval =
+            (2 * state.reconnect_interval).clamp(MIN_RECONNECT_INTERVAL, MAX_RECONNECT_INTERVAL);
+        state.links.clear();
+        let error = self.describe_failure(state);
+        state.outbox.fail_attempts(&error);
     }
 }
 
-impl Drop for ConnectionTask {
-    /// This also runs if the task's runtime shuts down while the client lives on.
+/// Dropping it allows the next flush, also if its runtime shuts down before it has run.
+struct ScheduledFlush(Arc<Node>);
+
+impl ScheduledFlush {
+    async fn run(self) {
+        // A worker thread runs a new task first. This moves it behind the other ready tasks, which may add attempts.
+        let mut has_yielded = false;
+        poll_fn(|context| match std::mem::replace(&mut has_yielded, true) {
+            true => Poll::Ready(()),
+            false => {
+                context.waker().wake_by_ref();
+                Poll::Pending
+            }
+        })
+        .await;
+        let node = self.0.clone();
+        drop(self);
+        let exchanges: FuturesUnordered<_> = node.take_exchanges().into_iter().map(Exchange::run).collect();
+        drop(node);
+        // Without tokio's budget, the first poll sends every request, in order.
+        tokio::task::unconstrained(exchanges.count()).await;
+    }
+}
+
+impl Drop for ScheduledFlush {
     fn drop(&mut self) {
-        self.update_state(|state| {
-            if !matches!(state.link, Link::Open(Transport::Http1)) {
-                state.close_link();
-            }
+        self.0.is_flush_scheduled.store(false, Release);
+    }
+}
+
+/// Counts as one of a link's open requests until it is dropped.
+pub(crate) struct Stream {
+    pub node: Arc<Node>,
+    link_id: u64,
+}
+
+impl Stream {
+    fn update_link(&self, change: impl FnOnce(&mut Link)) {
+        self.node.update_state(|state| {
+            state.links.iter_mut().find(|link| link.id == self.link_id).map_or((), change)
         });
+    }
+
+    pub fn stop_batches(&self) {
+        self.update_link(|link| link.allows_batch = false);
+    }
+
+    pub fn record_error(&self, error: &Error) {
+        if error.kind != ErrorKind::Connection || error.code == STREAM_RESET_CODE {
+            return;
+        }
+        // A server that closes a connection in good order may well accept the next one.
+        let is_graceful = error.outcome == Outcome::NotApplied;
+        let event = if is_graceful { LinkEvent::Closed } else { LinkEvent::Failed(error.clone()) };
+        self.node.handle_link_event(self.link_id, event);
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.update_link(|link| link.open_count -= 1);
+    }
+}
+
+/// Counts as one of an entity's uploads until it is dropped.
+pub(crate) struct UploadPermit {
+    node: Arc<Node>,
+    entity_hash: u64,
+}
+
+impl Drop for UploadPermit {
+    fn drop(&mut self) {
+        self.node.update_state(|state| state.outbox.finish_upload(self.entity_hash));
     }
 }

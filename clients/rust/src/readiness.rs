@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::connection::{PING_DELAY, PING_TIMEOUT};
 use crate::node::{Node, format_url};
-use crate::request::{NO_ENTITY_HASH, Request};
+use crate::request::Request;
 use crate::{Client, Error, ErrorKind, Idempotency, Outcome};
 
 const MAX_PROBED_NODES: usize = 16;
@@ -81,9 +81,7 @@ impl Client {
     /// Returns `node` and whether it is ready, if it answers.
     async fn probe_node(self, node: Arc<Node>) -> Option<(Arc<Node>, bool)> {
         let request = Request::new(Method::GET, "/readyz".into(), &Idempotency::ReadOnly).ok()?;
-        let build_request = |_| request.build_attempt(&self.shared.network, PROBE_TIMEOUT);
-        let (lifetime, times) = (Instant::now()..Instant::now() + PROBE_TIMEOUT, Default::default());
-        let response = node.send_request(NO_ENTITY_HASH, lifetime, 0, build_request, &times).await.ok()?;
-        Some((node, response.status().is_success()))
+        let response = node.send_request(request.into(), Instant::now() + PROBE_TIMEOUT).await.ok()?;
+        Some((node, response.status.is_success()))
     }
 }

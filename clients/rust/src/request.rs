@@ -1,13 +1,17 @@
-//! A request, and the HTTP form of each of its attempts.
+//! A request, the HTTP form of its attempts, and the reply to one.
 
+use std::io::Write;
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE};
-use http::{HeaderMap, HeaderName, HeaderValue, Method, Uri};
+use http::header::{AUTHORIZATION, CONTENT_LENGTH, CONTENT_TYPE, RETRY_AFTER};
+use http::uri::PathAndQuery;
+use http::{HeaderMap, HeaderName, HeaderValue, Method, StatusCode, Uri};
+use tokio::time::Instant;
 
 use crate::key_clock::KeyClock;
-use crate::network::Network;
+use crate::node::Node;
+use crate::outbox::{MAX_BATCH_BYTES, OutgoingAttempt};
 use crate::{Error, Idempotency};
 
 /// Requests that address no entity share the queue of this hash.
@@ -19,14 +23,22 @@ const READ_ONLY_HEADER: HeaderName = HeaderName::from_static("pindb-read-only");
 const OUTCOME_HEADER: HeaderName = HeaderName::from_static("pindb-outcome");
 const READ_HEADER: HeaderName = HeaderName::from_static("pindb-read");
 const ENCODED_SLASH_HEADER: HeaderName = HeaderName::from_static("pindb-encoded-slash");
+/// The response header in which a node that does not own the entity names its owner.
+const OWNER_URL_HEADER: HeaderName = HeaderName::from_static("pindb-owner-url");
+/// More than the options and punctuation of a call in a batch, and its share of the enclosing object.
+const MAX_OPTION_BYTES: usize = 96;
 /// The server's deadline is earlier by at most this, so that its error, with an exact outcome, arrives in time.
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(250);
-/// The timeout header keeps this many significant bits, so that its value repeats and HPACK encodes it in one byte.
+/// The timeout header keeps this many significant bits, so that calls share a value and HPACK encodes it in one byte.
 const TIMEOUT_PRECISION_BITS: u32 = 6;
 
+#[derive(Clone)]
 pub(crate) struct Request {
     method: Method,
-    pub path: Uri,
+    pub path: String,
+    pub entity_hash: u64,
+    /// For a call, its JSON object in a batch up to the value of `arguments`.
+    pub batch_prefix: Option<Vec<u8>>,
     idempotency_key: Option<HeaderValue>,
     /// Whether the caller chose the key, so that an earlier request may have had it.
     pub has_caller_key: bool,
@@ -73,8 +85,9 @@ impl Request {
         };
         Ok(Self {
             method,
-            path: Uri::try_from(path)
-                .map_err(|error| Error::invalid_request(format!("the request's path is invalid: {error}")))?,
+            path,
+            entity_hash: NO_ENTITY_HASH,
+            batch_prefix: None,
             idempotency_key: key.map(encode_idempotency_key).transpose()?,
             has_caller_key: matches!(idempotency, Idempotency::Key(_)),
             is_repeatable: *idempotency != Idempotency::None,
@@ -94,10 +107,46 @@ impl Request {
         Some(String::from_utf8_lossy(self.idempotency_key.as_ref()?.as_bytes()).into_owned())
     }
 
-    pub fn build_attempt(&self, network: &Network, remaining_time: Duration) -> http::Request<Bytes> {
-        let mut headers = HeaderMap::with_capacity(6);
-        headers.insert(AUTHORIZATION, network.authorization.clone());
-        headers.insert(TIMEOUT_HEADER, compute_timeout_ms(remaining_time).into());
+    /// Whether the body needs several frames.
+    pub fn is_upload(&self) -> bool {
+        self.body.len() > MAX_BATCH_BYTES
+    }
+
+    /// Returns the size of the request in a batch, if it is a call.
+    pub fn get_batch_bytes(&self) -> Option<usize> {
+        let key_bytes = self.idempotency_key.as_ref().map_or(0, HeaderValue::len);
+        Some(self.batch_prefix.as_ref()?.len() + self.body.len() + key_bytes + MAX_OPTION_BYTES)
+    }
+
+    /// `timeout_ms` is `None` if it equals that of the batch.
+    fn write_batch_entry(&self, body: &mut Vec<u8>, timeout_ms: Option<u64>) -> std::io::Result<()> {
+        body.extend_from_slice(self.batch_prefix.as_deref().unwrap_or_default());
+        body.extend_from_slice(&self.body);
+        if let Some(key) = &self.idempotency_key {
+            body.extend_from_slice(br#","idempotency_key":"#);
+            serde_json::to_writer(&mut *body, &String::from_utf8_lossy(key.as_bytes()))?;
+        }
+        if let Some(timeout_ms) = timeout_ms {
+            write!(body, r#","timeout_ms":{timeout_ms}"#)?;
+        }
+        if self.is_read_only {
+            body.extend_from_slice(br#","read_only":true"#);
+        }
+        if self.is_quorum_read {
+            body.extend_from_slice(br#","quorum_read":true"#);
+        }
+        body.write_all(b"}")
+    }
+
+    pub fn build_attempt(
+        &self,
+        node: &Node,
+        remaining_time: Duration,
+    ) -> Result<http::Request<Bytes>, Error> {
+        let timeout_ms = compute_timeout_ms(remaining_time);
+        let mut request =
+            build_http_request(node, self.method.clone(), &self.path, self.body.clone(), timeout_ms)?;
+        let headers = request.headers_mut();
         if let Some(key) = &self.idempotency_key {
             headers.insert(IDEMPOTENCY_KEY_HEADER, key.clone());
             if !self.has_caller_key {
@@ -110,13 +159,93 @@ impl Request {
         if self.is_quorum_read {
             headers.insert(READ_HEADER, const { HeaderValue::from_static("quorum") });
         }
-        headers.extend(create_path_header(self.path.path()));
-        if !self.body.is_empty() {
-            headers.insert(CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
-            headers.insert(CONTENT_LENGTH, self.body.len().into());
-        }
-        let (mut head, body) = http::Request::new(self.body.clone()).into_parts();
-        (head.method, head.uri, head.headers) = (self.method.clone(), self.path.clone(), headers);
-        http::Request::from_parts(head, body)
+        headers.extend(create_path_header(&self.path));
+        Ok(request)
     }
+}
+
+/// Returns [`Request::batch_prefix`].
+pub(crate) fn encode_batch_prefix(class: &str, name: &str, method: &str) -> Vec<u8> {
+    let mut prefix = Vec::with_capacity(class.len() + name.len() + method.len() + 48);
+    for (field, text) in [(r#"{"class":"#, class), (r#","name":"#, name), (r#","method":"#, method)] {
+        prefix.extend_from_slice(field.as_bytes());
+        serde_json::to_writer(&mut prefix, text).expect("writing to a Vec cannot fail");
+    }
+    prefix.extend_from_slice(br#","arguments":"#);
+    prefix
+}
+
+/// The outcome of a call with a caller's key is always `unknown`, so all calls can share `Pindb-Outcome: request`.
+pub(crate) fn build_batch(
+    node: &Node,
+    attempts: &[OutgoingAttempt],
+    now: Instant,
+) -> Result<http::Request<Bytes>, Error> {
+    let latest_deadline = attempts.iter().map(|attempt| attempt.deadline).max().unwrap_or(now);
+    let batch_timeout_ms = compute_timeout_ms(latest_deadline - now);
+    let mut body =
+        Vec::with_capacity(attempts.iter().filter_map(|attempt| attempt.request.get_batch_bytes()).sum());
+    for (index, attempt) in attempts.iter().enumerate() {
+        body.extend_from_slice(if index == 0 { br#"{"calls":["# } else { b"," });
+        let timeout_ms =
+            Some(compute_timeout_ms(attempt.deadline - now)).filter(|ms| *ms != batch_timeout_ms);
+        attempt.request.write_batch_entry(&mut body, timeout_ms).expect("writing to a Vec cannot fail");
+    }
+    body.extend_from_slice(b"]}");
+    let mut request = build_http_request(node, Method::POST, "/v1/batch", body.into(), batch_timeout_ms)?;
+    request.headers_mut().insert(OUTCOME_HEADER, const { HeaderValue::from_static("request") });
+    Ok(request)
+}
+
+fn build_http_request(
+    node: &Node,
+    method: Method,
+    path: &str,
+    body: Bytes,
+    timeout_ms: u64,
+) -> Result<http::Request<Bytes>, Error> {
+    let mut headers = HeaderMap::with_capacity(6);
+    headers.insert(AUTHORIZATION, node.network.authorization.clone());
+    headers.insert(TIMEOUT_HEADER, timeout_ms.into());
+    if !body.is_empty() {
+        headers.insert(CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
+        headers.insert(CONTENT_LENGTH, body.len().into());
+    }
+    let path = PathAndQuery::try_from([node.url.path().trim_end_matches('/'), path].concat())
+        .map_err(|error| Error::invalid_request(format!("the request's path is invalid: {error}")))?;
+    let mut uri = node.url.clone().into_parts();
+    uri.path_and_query = Some(path);
+    let (mut head, body) = http::Request::new(body).into_parts();
+    (head.method, head.headers) = (method, headers);
+    head.uri = Uri::from_parts(uri).map_err(Error::invalid_request)?;
+    Ok(http::Request::from_parts(head, body))
+}
+
+/// A response, or a call's line in the response to a batch.
+#[derive(Clone, Default)]
+pub(crate) struct Reply {
+    pub status: StatusCode,
+    pub body: Bytes,
+    /// Present if the answering node is not the entity's owner.
+    pub owner_url: Option<String>,
+    /// The `Retry-After` header.
+    pub retry_after: Option<Duration>,
+    /// Whether the server takes no batches, as a node of an earlier release or a proxy with rules for paths may not.
+    pub is_batch_refusal: bool,
+}
+
+impl Reply {
+    pub fn from_response(head: &http::response::Parts, body: Bytes) -> Self {
+        Self {
+            status: head.status,
+            body,
+            owner_url: head.headers.get(OWNER_URL_HEADER).and_then(|url| Some(url.to_str().ok()?.to_owned())),
+            retry_after: parse_retry_after(&head.headers),
+            is_batch_refusal: false,
+        }
+    }
+}
+
+pub(crate) fn parse_retry_after(headers: &HeaderMap) -> Option<Duration> {
+    Duration::try_from_secs_f64(headers.get(RETRY_AFTER)?.to_str().ok()?.parse().ok()?).ok()
 }

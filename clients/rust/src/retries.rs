@@ -1,13 +1,13 @@
 //! Decides whether and when a failed request is repeated.
 
-use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::stream_queue::StreamQueue;
 use crate::{ClientConfig, Error, ErrorKind, Outcome};
 
 const INITIAL_BACKOFF: Duration = Duration::from_millis(20);
@@ -82,8 +82,25 @@ pub(crate) struct RetryBudget {
     /// The token count, and the time up to which it includes `TOKENS_PER_SECOND`.
     balance: Mutex<(f64, Instant)>,
     token_added: Notify,
-    /// Admits one waiter at a time, so that entities take turns.
-    waiters: StreamQueue,
+    /// Admits one waiter at a time, in order.
+    turn: tokio::sync::Mutex<()>,
+    /// Each admits one of an entity's waiters to `turn`, so that entities take turns.
+    entity_turns: Mutex<FxHashMap<u64, Arc<tokio::sync::Mutex<()>>>>,
+}
+
+/// Removes its entity from `RetryBudget::entity_turns` if it is the last waiter.
+struct Waiter<'a> {
+    budget: &'a RetryBudget,
+    entity_hash: u64,
+}
+
+impl Drop for Waiter<'_> {
+    fn drop(&mut self) {
+        let mut entity_turns = self.budget.entity_turns.lock();
+        if entity_turns.get(&self.entity_hash).is_some_and(|turn| Arc::strong_count(turn) == 1) {
+            entity_turns.remove(&self.entity_hash);
+        }
+    }
 }
 
 impl RetryBudget {
@@ -91,7 +108,8 @@ impl RetryBudget {
         Self {
             balance: Mutex::new((MAX_TOKENS, Instant::now())),
             token_added: Notify::new(),
-            waiters: StreamQueue::new(1),
+            turn: tokio::sync::Mutex::default(),
+            entity_turns: Mutex::default(),
         }
     }
 
@@ -119,8 +137,10 @@ impl RetryBudget {
         (*token_count >= 1.0).then(|| *token_count -= 1.0).is_some()
     }
 
-    pub async fn take_token(&self, entity_hash: u64, lifetime: Range<Instant>) {
-        let _turn = self.waiters.acquire_permit(entity_hash, lifetime).await;
+    pub async fn take_token(&self, entity_hash: u64) {
+        let _waiter = Waiter { budget: self, entity_hash };
+        let entity_turn = self.entity_turns.lock().entry(entity_hash).or_default().clone();
+        let _turns = (entity_turn.lock().await, self.turn.lock().await);
         while !self.try_take_token() {
             let refill_interval = Duration::from_secs_f64(1.0 / TOKENS_PER_SECOND);
             _ = tokio::time::timeout(refill_interval, self.token_added.notified()).await;

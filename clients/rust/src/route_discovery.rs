@@ -3,20 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
-use http::{Method, Response};
+use http::Method;
 use serde::Deserialize;
 use tokio::time::Instant;
 
 use crate::entity::encode_text;
 use crate::node::{Node, parse_url};
-use crate::request::{NO_ENTITY_HASH, Request};
+use crate::request::Request;
 use crate::route_table::Route;
 use crate::routes::{RouteKey, Routes};
 use crate::{Client, Entity, Error, Idempotency, Location};
 
-/// The response header in which a node that does not own the entity names its owner.
-const OWNER_URL_HEADER: http::HeaderName = http::HeaderName::from_static("pindb-owner-url");
 const LOAD_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a request waits for its group's first table, before it is sent without a route.
 const MAX_LOAD_WAIT: Duration = Duration::from_secs(1);
@@ -74,7 +71,7 @@ impl Client {
     async fn fetch_table(&self, key: &RouteKey) -> Result<RoutesResponse, Error> {
         let query = key.site.as_ref().map(|site| format!("?site={}", encode_text(site))).unwrap_or_default();
         let request = Request::new(Method::GET, format!("/v1/routes{query}"), &Idempotency::ReadOnly)?;
-        self.send_with_retries(&request, None, LOAD_TIMEOUT).await
+        self.send_with_retries(&request.into(), None, LOAD_TIMEOUT).await
     }
 
     async fn load_table(self, key: RouteKey) {
@@ -89,20 +86,19 @@ impl Client {
 }
 
 impl Entity {
-    /// Repairs the entity's route if `response` from `node` contradicts it.
-    pub(crate) fn check_route(&self, node: &Arc<Node>, response: &Response<Bytes>) {
+    /// Repairs the entity's route if a reply from `node` contradicts it.
+    pub(crate) fn check_route(&self, node: &Arc<Node>, owner_url: Option<&str>) {
         let shared = &self.client.shared;
         let routes = shared.routes.read();
         let owner = routes.get_route(Some(&self.key)).and_then(|route| route.owner.as_ref());
-        let is_confirmed = owner.is_some_and(|owner| match response.headers().get(OWNER_URL_HEADER) {
-            Some(url) => url.to_str().is_ok_and(|url| parse_url(url).is_ok_and(|url| url == owner.url)),
+        let is_confirmed = owner.is_some_and(|owner| match owner_url {
+            Some(url) => owner.url == url || parse_url(url).is_ok_and(|url| url == owner.url),
             None => Arc::ptr_eq(owner, node),
         });
         // Behind a load balancer even the owner's responses come from another URL than the route's.
         let is_behind_proxy =
             || owner.is_some_and(|owner| !owner.is_configured) && shared.network.is_direct_access_failing();
-        let is_stale =
-            !is_confirmed && (response.headers().contains_key(OWNER_URL_HEADER) || !is_behind_proxy());
+        let is_stale = !is_confirmed && (owner_url.is_some() || !is_behind_proxy());
         drop(routes);
         if is_stale {
             self.start_lookup(|_| Some(node.clone()));
@@ -135,11 +131,8 @@ impl Entity {
     async fn fetch_location(&self, node: &Arc<Node>, deadline: Instant) -> Option<Location> {
         let request =
             Request::new(Method::GET, format!("{}/location", self.path), &Idempotency::ReadOnly).ok()?;
-        let build_request = |now| request.build_attempt(&self.client.shared.network, deadline - now);
-        let times = Default::default();
-        let lifetime = Instant::now()..Instant::now() + LOOKUP_TIMEOUT;
-        let response = node.send_request(NO_ENTITY_HASH, lifetime, 0, build_request, &times);
-        serde_json::from_slice(tokio::time::timeout_at(deadline, response).await.ok()?.ok()?.body()).ok()
+        let reply = tokio::time::timeout_at(deadline, node.send_request(request.into(), deadline)).await;
+        serde_json::from_slice(&reply.ok()?.ok()?.body).ok()
     }
 
     async fn look_up_route(self, node: Arc<Node>, start_time: Instant) {

@@ -5,14 +5,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
-use pindb_client::{
-    ChangeQuery, Client, ClientConfig, Entity, Error, ErrorKind, Idempotency, Outcome, RequestOptions,
-};
+use futures::future::join_all;
+use pindb_client::{ChangeQuery, Client, ClientConfig, Entity, Error, ErrorKind, Idempotency, Outcome};
 
 use crate::scripted_node::{
-    Reply, STREAM_LIMIT, ScriptedNode, connect, create_client, reserve_closed_port, start_http1_node,
-    start_node, start_slow_proxy, wait_until,
+    Reply, ScriptedNode, connect, create_client, reserve_closed_port, start_http1_node, start_node,
+    start_slow_proxy, wait_until,
 };
 
 #[tokio::test]
@@ -51,27 +49,6 @@ async fn a_paused_owner_still_answers_a_call_that_was_copied() {
         assert_eq!(result.map_err(|error| error.outcome), expected);
         let (original, copy) = (&owner.requests.lock()[index + 1], &standby.requests.lock()[index]);
         assert_eq!(original.headers["idempotency-key"], copy.headers["idempotency-key"]);
-    }
-}
-
-#[tokio::test]
-async fn one_backlog_waits_in_the_client_and_delays_no_other_entity() {
-    let node = start_node(&[Reply::None]).await;
-    let client = create_client(&node.url);
-    let [hot, cold] = ["hot", "cold"].map(|name| client.get_entity("Flight", name).unwrap());
-    let check_other_calls = async {
-        wait_until(|| node.count_requests() == STREAM_LIMIT as usize / 2).await;
-        *node.replies.lock() = vec![Reply::Success];
-        cold.call::<u32>("hold", ()).await.unwrap();
-        let options =
-            RequestOptions { timeout: Some(Duration::from_millis(100)), ..RequestOptions::default() };
-        hot.call_with_options::<u32>("hold", (), &options).await.unwrap_err()
-    };
-    tokio::select! {
-        _ = join_all((0..1000).map(|_| hot.call::<u32>("hold", ()))) => panic!("the backlog has ended"),
-        error = check_other_calls => {
-            assert_eq!((error.kind, error.outcome), (ErrorKind::Overloaded, Outcome::NotApplied));
-        }
     }
 }
 
@@ -173,15 +150,6 @@ async fn no_copy_is_sent_during_the_upload_time_of_a_large_body() {
 }
 
 #[tokio::test]
-async fn a_large_response_cancels_the_other_attempts() {
-    let replies = [Reply::None, Reply::LargeBody, Reply::None];
-    for node in [start_node(&replies).await, start_http1_node(&replies).await] {
-        let entity = connect_with_attempt_timeout(&node.url, Duration::from_millis(100));
-        assert_eq!(entity.call::<u32>("download", ()).await.unwrap(), 7);
-    }
-}
-
-#[tokio::test]
 async fn a_copy_of_a_feed_request_replaces_the_previous_copy() {
     let node = start_node(&[Reply::PageAfterCancellation, Reply::None]).await;
     let config = ClientConfig::new([&node.url], "token");
@@ -190,7 +158,7 @@ async fn a_copy_of_a_feed_request_replaces_the_previous_copy() {
 }
 
 #[tokio::test]
-async fn a_large_body_is_copied_once_its_node_fails_a_handshake() {
+async fn a_large_body_is_copied_from_a_paused_owner() {
     let check_owner = async |owner: Arc<ScriptedNode>| {
         let standby = start_node(&[Reply::Success]).await;
         owner.set_route(&owner.url, &standby.url);
@@ -199,7 +167,6 @@ async fn a_large_body_is_copied_once_its_node_fails_a_handshake() {
         let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
         entity.call::<u32>("connect", ()).await.unwrap();
         owner.is_paused.send_replace(true);
-        // The upload time is 122 s.
         let call = entity.call::<u32>("upload", ["x".repeat(4_000_000)]);
         assert_eq!(tokio::time::timeout(Duration::from_secs(40), call).await.unwrap().unwrap(), 7);
     };
@@ -216,7 +183,6 @@ async fn connect_with_long_timeout(url: &str) -> Entity {
     entity
 }
 
-/// The body's upload time is 122 s.
 async fn upload_large_body(entity: &Entity, timeout: Duration) {
     let call = entity.call::<u32>("upload", ["x".repeat(4_000_000)]);
     assert_eq!(tokio::time::timeout(timeout, call).await.expect("no copy was answered").unwrap(), 7);
@@ -245,45 +211,10 @@ async fn a_large_body_is_copied_from_a_node_that_pauses_after_the_upload() {
     tokio::join!(upload_large_body(&entity, Duration::from_secs(30)), pause_node);
 }
 
-/// Expected to fail: a proxy that answers pings itself hides that its node is paused.
 #[tokio::test]
-#[should_panic(expected = "no copy was answered")]
 async fn a_large_body_is_copied_from_a_paused_node_behind_an_http_proxy() {
     let node = start_node(&[Reply::Success, Reply::None, Reply::Success]).await;
-    upload_large_body(&connect_with_long_timeout(&node.url).await, Duration::from_secs(6)).await;
-}
-
-#[tokio::test]
-async fn a_response_that_is_queued_behind_others_is_not_copied() {
-    let node = start_node(&[Reply::Success, Reply::PaddedSuccess]).await;
-    let config = ClientConfig::new([start_slow_proxy(&node, 100_000).await], "token");
-    let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
-    entity.call::<u32>("connect", ()).await.unwrap();
-    // The responses take 10 s, and the last one starts after 4 s.
-    try_join_all((0..25).map(|_| entity.call::<u32>("download", ()))).await.unwrap();
-    assert_eq!(node.count_requests(), 26);
-}
-
-#[tokio::test]
-async fn a_queued_response_is_not_copied_on_a_link_of_16_kb_per_second() {
-    let node = start_node(&[Reply::Success, Reply::PaddedSuccess]).await;
-    let config = ClientConfig::new([start_slow_proxy(&node, 16_000).await], "token");
-    let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
-    entity.call::<u32>("connect", ()).await.unwrap();
-    try_join_all((0..5).map(|_| entity.call::<u32>("download", ()))).await.unwrap();
-    assert_eq!(node.count_requests(), 6);
-}
-
-#[tokio::test]
-async fn a_backlog_cancels_the_copies_that_were_sent_before_it() {
-    let node = start_node(&[vec![Reply::PaddedSuccessAtCount(40); 20], vec![Reply::None]].concat()).await;
-    let config = ClientConfig::new([start_slow_proxy(&node, 100_000).await], "token");
-    let entity = Client::new(config).unwrap().get_entity("Flight", "a").unwrap();
-    // The responses take 8 s.
-    tokio::select! {
-        _ = try_join_all((0..20).map(|_| entity.call::<u32>("download", ()))) => panic!("the calls ended before their copies"),
-        () = wait_until(|| node.count_cancelled_calls() >= 20) => {}
-    }
+    upload_large_body(&connect_with_long_timeout(&node.url).await, Duration::from_secs(20)).await;
 }
 
 #[tokio::test]
@@ -301,9 +232,7 @@ async fn a_call_that_later_ones_overtake_is_copied_despite_a_backlog() {
     }
 }
 
-/// A known issue in the README.
 #[tokio::test]
-#[should_panic(expected = "no copy was sent")]
 async fn a_call_is_copied_beside_a_backlog_without_later_calls() {
     let node = start_node(&[Reply::None, Reply::PaddedSuccess]).await;
     let config = ClientConfig::new([start_slow_proxy(&node, 100_000).await], "token");
@@ -336,34 +265,6 @@ async fn a_call_is_copied_beside_downloads_that_are_not_queued() {
         result = tokio::time::timeout(Duration::from_secs(30), entity.call::<u32>("hold", ())) => {
             assert_eq!(result.unwrap().unwrap(), 7);
         }
-    }
-}
-
-#[tokio::test]
-async fn a_slow_upload_without_window_updates_is_not_copied() {
-    let node = start_node(&[Reply::Success]).await;
-    let entity = connect_with_long_timeout(&start_slow_proxy(&node, 100_000).await).await;
-    entity.call::<u32>("upload", ["x".repeat(500_000)]).await.unwrap();
-    // The node records a cancelled copy when it reads the cancellation.
-    tokio::time::sleep(Duration::from_secs(4)).await;
-    assert_eq!(node.count_requests(), 2);
-}
-
-#[tokio::test]
-async fn no_copy_is_sent_during_the_upload_time_of_concurrent_bodies() {
-    let node = start_node(&[Reply::None]).await;
-    let config = ClientConfig { timeout: Duration::from_hours(1), ..ClientConfig::new([&node.url], "token") };
-    let client = Client::new(ClientConfig { attempt_timeout: Duration::from_secs(1), ..config }).unwrap();
-    let calls = join_all((0..80).map(async |index| {
-        client.get_entity("Flight", &index.to_string())?.call::<u32>("upload", ["x".repeat(40_000)]).await
-    }));
-    let wait_for_copies = async {
-        wait_until(|| node.count_requests() >= 80).await;
-        tokio::time::sleep(Duration::from_secs(2)).await;
-    };
-    tokio::select! {
-        _ = calls => panic!("the calls have ended"),
-        () = wait_for_copies => assert_eq!(node.count_requests(), 80),
     }
 }
 

@@ -10,7 +10,6 @@ use axum::body::Bytes;
 use axum::http::request::Parts;
 use axum::http::{Request, StatusCode};
 use axum::response::{IntoResponse, Response};
-use futures::StreamExt;
 use hyper::body::Incoming;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioExecutor, TokioIo};
@@ -30,8 +29,6 @@ pub enum Reply {
     Success,
     /// Succeeds with a body of 40 kB.
     PaddedSuccess,
-    /// The same, once the node has received this many calls.
-    PaddedSuccessAtCount(usize),
     Forwarded {
         owner_url: String,
     },
@@ -43,8 +40,6 @@ pub enum Reply {
     SlowBody,
     /// Succeeds once the node has received this many calls.
     SuccessAtCount(usize),
-    /// Sends 100 kB, and the rest once the client has cancelled a call that got `Reply::None`.
-    LargeBody,
     /// An empty page of the change feed, once the client has cancelled a call that got `Reply::None`.
     PageAfterCancellation,
     /// An empty page of the change feed, whose cursor is the request's `limit`.
@@ -91,16 +86,14 @@ impl ScriptedNode {
             Some(json!({"owner": "a", "url": owner_url, "epoch": 2, "relays": [], "partition": partition}));
     }
 
-    /// Counts only calls that got `Reply::None`.
-    pub fn count_cancelled_calls(&self) -> usize {
-        self.unanswered_calls.lock().iter().filter(|sender| sender.is_closed()).count()
-    }
-
     async fn respond(&self, request: Parts, body: Bytes) -> Response {
         if request.method.is_safe() {
             self.probe_count.fetch_add(usize::from(request.uri == "/healthz"), Ordering::Relaxed);
             let body = if request.uri.path().ends_with("/location") { &self.location } else { &self.routes };
             return body.lock().clone().map(Json).ok_or(StatusCode::NOT_FOUND).into_response();
+        }
+        if request.uri.path() == "/v1/batch" {
+            return StatusCode::NOT_FOUND.into_response();
         }
         self.requests.lock().push(request);
         let reply = match &mut *self.replies.lock() {
@@ -116,10 +109,6 @@ impl ScriptedNode {
         match reply {
             Reply::Success => success.into_response(),
             Reply::PaddedSuccess => create_padded_success(),
-            Reply::PaddedSuccessAtCount(request_count) => {
-                wait_until(|| self.count_requests() >= request_count).await;
-                create_padded_success()
-            }
             Reply::Forwarded { owner_url } => ([("pindb-owner-url", owner_url)], success).into_response(),
             Reply::Error(status, outcome) => {
                 let exception = json!({"name": "SoldOutError"});
@@ -142,14 +131,6 @@ impl ScriptedNode {
                     (index <= 100).then_some((Ok::<_, Infallible>(part), index + 1))
                 });
                 axum::body::Body::from_stream(parts).into_response()
-            }
-            Reply::LargeBody => {
-                let last_part = futures::stream::once(async {
-                    cancellation.await;
-                    r#"{"result": 7, "sequence": 1}"#.to_owned()
-                });
-                let parts = futures::stream::iter([" ".repeat(100_000)]).chain(last_part);
-                axum::body::Body::from_stream(parts.map(Ok::<_, Infallible>)).into_response()
             }
             Reply::PageAfterCancellation => {
                 cancellation.await;
