@@ -56,26 +56,38 @@ impl HeapBudget {
 
 /// One heap's part of the total. Only the thread that runs the isolate changes it.
 #[derive(Default)]
-pub(crate) struct HeapCharge(AtomicUsize);
+pub(crate) struct HeapCharge {
+    byte_count: AtomicUsize,
+    /// The size that the heap still has of what it was last granted as a large instance.
+    large_grant_bytes: AtomicUsize,
+}
 
 impl HeapCharge {
     /// Rounding up to this keeps most allocations from touching the shared counter.
     const STEP_BYTES: usize = 64 << 10;
 
     pub fn get_byte_count(&self) -> usize {
-        self.0.load(Relaxed)
+        self.byte_count.load(Relaxed)
     }
 
     /// Raises the charge to `byte_count` if `budget` allows that for `heap_use`, and returns whether it did.
     #[cold]
     pub fn try_raise(&self, byte_count: usize, budget: HeapBudget, heap_use: HeapUse) -> bool {
+        // Small instances can fill the budget past the large ones' percentage. The large ones that it has admitted
+        // would then all fail at their next allocation, so they may grow by another eighth.
+        let is_large = matches!(heap_use, HeapUse::LargeInstance);
+        let is_within_grant = is_large && byte_count <= self.large_grant_bytes.load(Relaxed) / 8 * 9;
+        let heap_use = if is_within_grant { HeapUse::SmallInstance } else { heap_use };
         let added_bytes = byte_count.next_multiple_of(Self::STEP_BYTES) - self.get_byte_count();
         let add_bytes = |total: usize| {
             total.checked_add(added_bytes).filter(|&sum| sum <= budget.get_max_bytes(heap_use))
         };
         let is_granted = TOTAL_HEAP_BYTES.fetch_update(Relaxed, Relaxed, add_bytes).is_ok();
         if is_granted {
-            self.0.fetch_add(added_bytes, Relaxed);
+            self.byte_count.fetch_add(added_bytes, Relaxed);
+            if is_large && !is_within_grant {
+                self.large_grant_bytes.store(byte_count, Relaxed);
+            }
         }
         is_granted
     }
@@ -83,7 +95,8 @@ impl HeapCharge {
     pub fn set_byte_count(&self, byte_count: usize) {
         let (old_bytes, new_bytes) = (self.get_byte_count(), byte_count.next_multiple_of(Self::STEP_BYTES));
         if new_bytes != old_bytes {
-            self.0.store(new_bytes, Relaxed);
+            self.byte_count.store(new_bytes, Relaxed);
+            self.large_grant_bytes.fetch_min(new_bytes, Relaxed);
             TOTAL_HEAP_BYTES.fetch_add(new_bytes.wrapping_sub(old_bytes), Relaxed);
         }
     }
