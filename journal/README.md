@@ -35,6 +35,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [leaf-splits](leaf-splits.md) | Why SQLite is patched to split a full leaf, and what else would shrink the log |
 | | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
 | | [page-cache](page-cache.md) | One memory budget for all pages |
+| | [blocking-threads](blocking-threads.md) | A pool whose threads exit after a burst |
 | | [density](density.md) | 600,000 entities on one host, served from the disk cache |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [sql-semantics](sql-semantics.md) | Connection state, table rebuilds, batons and dumps |

@@ -172,4 +172,5 @@ define_catalog! {
     Gauge process_open_fds: "Open file descriptors.";
     Gauge process_peak_resident_memory_bytes: "The process's highest resident memory since it started.";
     Gauge process_resident_memory_bytes: "The process's resident memory.";
+    Gauge process_threads: "The process's threads.";
 }

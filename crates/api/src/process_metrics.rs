@@ -34,14 +34,15 @@ pub fn install_recorder(tasks: &TaskScope) -> anyhow::Result<PrometheusHandle> {
 
 /// Returns every metric in the Prometheus text format.
 pub(crate) fn render_metrics(recorder: &PrometheusHandle) -> String {
-    let descriptor_count = std::fs::read_dir("/proc/self/fd").ok().map(|entries| entries.count() as f64);
+    let count_entries = |path| std::fs::read_dir(path).ok().map(|entries| entries.count() as f64);
     let mut text = recorder.render();
     for &MetricDescription { name, kind, help, .. } in METRIC_CATALOG {
         let value = match name {
             "process_cpu_seconds_total" => Some(read_cpu_seconds()),
             "process_resident_memory_bytes" => read_resident_bytes(),
             "process_peak_resident_memory_bytes" => read_peak_resident_bytes(),
-            "process_open_fds" => descriptor_count,
+            "process_open_fds" => count_entries("/proc/self/fd"),
+            "process_threads" => count_entries("/proc/self/task"),
             _ => None,
         };
         if let Some(value) = value {

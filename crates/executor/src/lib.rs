@@ -1,6 +1,7 @@
 //! Event loops, the scheduler, tasks, timers, and the injected clock and randomness.
 
 mod background_runtime;
+mod blocking_pool;
 mod cpu_meter;
 mod environment;
 mod name_resolver;

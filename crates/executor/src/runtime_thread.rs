@@ -1,13 +1,16 @@
 //! Tokio runtimes with threads of their own, which end with a scope.
 
 use std::io;
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
 use crate::TaskScope;
+use crate::blocking_pool::BlockingPool;
 
 /// Slices and blocking work run SQLite and QuickJS, which can recurse past the default of 2 MiB.
 pub(crate) const THREAD_STACK_BYTES: usize = 8 << 20;
+const BLOCKING_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Builds a single-threaded runtime, whose tasks wake each other without a system call.
 pub(crate) fn build_event_loop() -> io::Result<Runtime> {
@@ -41,6 +44,8 @@ impl TaskScope {
             .on_thread_start(prepare_thread)
             .enable_all()
             .build()?;
+        let pool = BlockingPool::new(runtime.handle().clone(), name, prepare_thread, BLOCKING_IDLE_TIMEOUT);
+        self.blocking_pools.lock().push(pool);
         run_until_cancelled(runtime, name, self)
     }
 }

@@ -10,6 +10,7 @@ use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
 use crate::background_runtime::{has_low_priority, start_background_runtime};
+use crate::blocking_pool::BlockingPool;
 use crate::runtime_thread::start_runtime_thread;
 
 /// Called before each poll of a task. While it returns `Pending`, the task does not run.
@@ -23,6 +24,8 @@ pub struct TaskScope {
     relay_runtime: Handle,
     call_loops: Arc<Mutex<Cycle<std::vec::IntoIter<Handle>>>>,
     background_runtime: Handle,
+    /// One for each runtime of `start_thread_pool`. The event loops get little blocking work, and use tokio's pools.
+    pub(crate) blocking_pools: Arc<Mutex<Vec<Arc<BlockingPool>>>>,
     cancellation: CancellationToken,
     is_single_threaded: bool,
     gate: Option<TaskGate>,
@@ -38,6 +41,7 @@ impl TaskScope {
             relay_runtime: Handle::current(),
             call_loops: Arc::new(Mutex::new(vec![Handle::current()].into_iter().cycle())),
             background_runtime: Handle::current(),
+            blocking_pools: Arc::default(),
             cancellation: CancellationToken::new(),
             is_single_threaded: false,
             gate: None,
@@ -144,17 +148,29 @@ impl TaskScope {
         if self.is_single_threaded {
             return work();
         }
-        // A new thread of the blocking pool inherits the priority of the thread that submits the work, for good.
+        let pool =
+            self.blocking_pools.lock().iter().find(|pool| pool.runtime.id() == self.runtime.id()).cloned();
+        let runtime = self.runtime.clone();
+        let run_work = async move {
+            match pool {
+                Some(pool) => pool.submit_work(work).await.ok(),
+                None => match runtime.spawn_blocking(work).await {
+                    Ok(output) => Some(Ok(output)),
+                    Err(error) => error.try_into_panic().ok().map(Err),
+                },
+            }
+        };
+        // A new thread inherits the priority of the thread that submits the work, for good.
         let result = if has_low_priority() {
-            self.runtime.spawn(async { tokio::task::spawn_blocking(work).await }).await.flatten()
+            self.runtime.spawn(run_work).await.ok().flatten()
         } else {
-            self.runtime.spawn_blocking(work).await
+            run_work.await
         };
         match result {
-            Ok(output) => output,
-            Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+            Some(Ok(output)) => output,
+            Some(Err(panic)) => std::panic::resume_unwind(panic),
             // The runtime is shutting down and is about to drop the calling task.
-            Err(_) => std::future::pending().await,
+            None => std::future::pending().await,
         }
     }
 
