@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use pindb_bench::{BENCHMARK_CLASSES_SOURCE, ClusterAccess, Options, Report, run_benchmark};
-use pindb_javascript::{Bundle, BundleModule, bundle_example};
+use pindb_javascript::{Bundle, BundleModule, bundle_application, bundle_example};
 use pindb_local_cluster::{LocalApplication, LocalCluster, LocalClusterOptions, Topology};
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -26,6 +26,9 @@ pub struct TemporaryClusterOptions {
     /// Override a configuration key on every node, such as host.cache_mib=64
     #[arg(long = "set", requires = "local", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+    /// Deploy this application instead of the example. Its `Flight` class needs the example's tables and methods
+    #[arg(long, requires = "local", conflicts_with = "native_binary", value_name = "DIR")]
+    application: Option<PathBuf>,
     /// Run the nodes from this program with native entities, such as the example for `matrix --cases wallet`
     #[arg(long, requires = "local", value_name = "FILE")]
     native_binary: Option<PathBuf>,
@@ -50,7 +53,14 @@ pub async fn run_on_temporary_cluster(
     cluster_options: &TemporaryClusterOptions,
 ) -> anyhow::Result<Report> {
     let TemporaryClusterOptions {
-        nodes, sites, site_rtt_ms, overrides, native_binary, log_directory, ..
+        nodes,
+        sites,
+        site_rtt_ms,
+        overrides,
+        application,
+        native_binary,
+        log_directory,
+        ..
     } = cluster_options;
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let mut wait_for_signal = async || {
@@ -59,7 +69,7 @@ pub async fn run_on_temporary_cluster(
             _ = terminate.recv() => anyhow::anyhow!("terminated"),
         }
     };
-    let mut bundle = bundle_example()?;
+    let mut bundle = application.as_deref().map_or_else(bundle_example, bundle_application)?;
     if options.scenario.needs_benchmark_classes() {
         add_benchmark_classes(&mut bundle);
     }
