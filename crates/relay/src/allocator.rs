@@ -9,6 +9,7 @@ use pindb_protocol::BootId;
 use crate::catalog::{
     CATALOG_BYTES, Catalog, CatalogStore, DATA_FILE_PREFIX, FileDescription, format_file_name,
 };
+use crate::mirror::{has_marker, write_marker};
 use crate::state::{DataFile, MAX_FILE_BYTES, MIN_FILE_BYTES};
 use crate::{Disk, DiskLimits, DiskLog};
 
@@ -79,10 +80,28 @@ impl Allocator {
         if recycled_files.is_empty() && surplus_files.is_empty() {
             return Ok(());
         }
+        if log.is_mirroring_enabled() {
+            self.add_markers(log, &mut recycled_files).await?;
+        }
         self.publish_files(log, recycled_files).await?;
         surplus_files
             .iter()
             .try_for_each(|file| self.disk.remove_file(&format_file_name(file.description.number)))
+    }
+
+    /// Gives format 2 to each of the unreferenced `files` that has format 1 or a damaged marker.
+    async fn add_markers(&self, log: &DiskLog, files: &mut [DataFile]) -> io::Result<()> {
+        let mut are_files_listed = true;
+        for file in files {
+            if !file.description.has_mirrors || !has_marker(file)? {
+                if std::mem::take(&mut are_files_listed) {
+                    self.publish_files(log, Vec::new()).await?;
+                }
+                write_marker(file).await?;
+                file.description.has_mirrors = true;
+            }
+        }
+        Ok(())
     }
 
     /// Creates a file if the spare space is low and the limits allow one. Returns whether it did.
@@ -126,14 +145,24 @@ impl Allocator {
             handle.write_at(offset, &zeros)?;
             handle.sync_data().await?;
         }
+        let has_mirrors = log.is_mirroring_enabled();
+        let description = FileDescription {
+            number,
+            size_bytes: size_bytes as usize,
+            salt: 0,
+            end_offset: None,
+            has_mirrors,
+        };
+        let file = DataFile { description, handle };
+        if has_mirrors {
+            write_marker(&file).await?;
+        }
         {
             let mut state = log.state.lock();
             state.allocated_bytes += size_bytes;
             state.growth_bytes -= size_bytes;
         }
-        let description =
-            FileDescription { number, size_bytes: size_bytes as usize, salt: 0, end_offset: None };
-        self.publish_files(log, vec![DataFile { description, handle }]).await?;
+        self.publish_files(log, vec![file]).await?;
         Ok(true)
     }
 

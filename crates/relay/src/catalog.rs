@@ -6,14 +6,18 @@
 use std::io;
 use std::sync::Arc;
 
-use bytes::{Buf, BufMut};
-use pindb_protocol::{BootId, decode_versioned, encode_versioned};
+use bytes::{Buf, BufMut, Bytes};
+use pindb_protocol::{BootId, DecodeError, decode_versioned, encode_versioned};
 use serde::{Deserialize, Serialize};
 
 use crate::frame::{has_valid_checksum, write_checksum};
+use crate::mirror::get_mirror_area_bytes;
 use crate::{Disk, DiskFile, SECTOR_BYTES};
 
-const FORMAT_VERSION: u8 = 1;
+/// The body is a [`Catalog`]. It is written while no file has mirrors, so that protocol version 3 can read the disk.
+const FORMAT_1: u8 = 1;
+/// The body is a [`Catalog`], then `has_mirrors` of each file.
+const FORMAT_2: u8 = 2;
 pub(crate) const COPY_NAMES: [&str; 2] = ["catalog-a", "catalog-b"];
 const COPY_BYTES: usize = 64 << 10;
 /// The rest of a copy is reserved for the watermarks.
@@ -32,6 +36,21 @@ pub(crate) struct FileDescription {
     pub salt: u64,
     /// The end of the last frame, once no further frame can be written.
     pub end_offset: Option<usize>,
+    /// Whether the file has format 2.
+    #[serde(skip)]
+    pub has_mirrors: bool,
+}
+
+impl FileDescription {
+    /// The file offset from which the offsets of frames and entries count.
+    pub fn get_frames_offset(&self) -> usize {
+        if self.has_mirrors { get_mirror_area_bytes(self.size_bytes) } else { 0 }
+    }
+
+    /// The space for frames.
+    pub fn get_capacity_bytes(&self) -> usize {
+        self.size_bytes - self.get_frames_offset()
+    }
 }
 
 pub(crate) fn format_file_name(number: u16) -> String {
@@ -44,6 +63,26 @@ pub(crate) struct Catalog {
     pub boot_ids: Vec<BootId>,
     /// In the order in which they are written.
     pub files: Vec<FileDescription>,
+}
+
+impl Catalog {
+    fn encode(&self) -> Bytes {
+        let mirror_flags: Vec<_> = self.files.iter().map(|file| file.has_mirrors).collect();
+        if mirror_flags.contains(&true) {
+            encode_versioned(FORMAT_2, &(self, mirror_flags))
+        } else {
+            encode_versioned(FORMAT_1, self)
+        }
+    }
+
+    fn decode(body: &[u8]) -> Result<Self, DecodeError> {
+        if body.first() == Some(&FORMAT_1) {
+            return decode_versioned(FORMAT_1, body);
+        }
+        let (mut catalog, mirror_flags): (Self, Vec<bool>) = decode_versioned(FORMAT_2, body)?;
+        catalog.files.iter_mut().zip(mirror_flags).for_each(|(file, flag)| file.has_mirrors = flag);
+        Ok(catalog)
+    }
 }
 
 pub(crate) struct CatalogStore {
@@ -63,7 +102,7 @@ impl CatalogStore {
                 None => (disk.create_file(name, COPY_BYTES as u64)?, Vec::new()),
             };
             if let Some(body) = get_verified_body(&data) {
-                catalog = Some(decode_versioned(FORMAT_VERSION, body).map_err(|error| {
+                catalog = Some(Catalog::decode(body).map_err(|error| {
                     io::Error::new(
                         io::ErrorKind::InvalidData,
                         format!("cannot read the relay's {name}: {error}"),
@@ -78,7 +117,7 @@ impl CatalogStore {
     }
 
     pub async fn write_catalog(&self, catalog: &Catalog) -> io::Result<()> {
-        let body = encode_versioned(FORMAT_VERSION, catalog);
+        let body = catalog.encode();
         let mut data = Vec::new();
         data.put_u64_le(0);
         data.put_u32_le(body.len() as u32);

@@ -8,6 +8,8 @@ use pindb_executor::TaskScope;
 
 /// A power loss during a write may damage the sectors that it covers, and no others.
 pub const SECTOR_BYTES: usize = 512;
+/// A write that ends inside a page which is not cached would first have to read that page.
+pub(crate) const CACHE_PAGE_BYTES: usize = 4096;
 
 /// One directory of files with fixed sizes. Calls and their futures may block the calling thread.
 pub trait Disk: Send + Sync + 'static {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -16,13 +16,17 @@ use crate::allocator::Allocator;
 use crate::catalog::{CATALOG_BYTES, COPY_NAMES, CatalogStore, MAX_BOOT_COUNT};
 use crate::flusher::run_flusher;
 use crate::frame::{ENTRY_HEADER_BYTES, FRAME_HEADER_BYTES, decode_entry};
+use crate::mirror::get_mirror_area_bytes;
 use crate::replay::replay_files;
 use crate::state::{MIN_FILE_BYTES, State};
 use crate::watermarks::{RunProgress, Watermarks, is_rolled_back};
 use crate::{Disk, DiskContents, DiskLimits};
 
 /// The largest payload of one batch: what fits in the smallest file.
-pub const MAX_PAYLOAD_BYTES: usize = MIN_FILE_BYTES as usize - FRAME_HEADER_BYTES - ENTRY_HEADER_BYTES;
+pub const MAX_PAYLOAD_BYTES: usize = MIN_FILE_BYTES as usize
+    - get_mirror_area_bytes(MIN_FILE_BYTES as usize)
+    - FRAME_HEADER_BYTES
+    - ENTRY_HEADER_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct StoredBatch {
@@ -63,6 +67,7 @@ pub struct DiskLog {
     pub(crate) tick_count: AtomicU64,
     pub(crate) watermarks: Watermarks,
     pub(crate) progress: Mutex<RunProgress>,
+    is_mirroring_enabled: AtomicBool,
     allocator: Allocator,
     tasks: TaskScope,
 }
@@ -85,7 +90,8 @@ impl DiskLog {
             let (catalog_store, catalog) = CatalogStore::open(&*disk)?;
             let watermarks = Watermarks::new(disk.open_file(COPY_NAMES[0])?);
             let synced_ends = watermarks.read_synced_ends()?;
-            let (state, mut contents) = replay_files(&*disk, catalog.unwrap_or_default(), &synced_ends)?;
+            let (state, mut contents) =
+                replay_files(&*disk, catalog.unwrap_or_default(), &synced_ends).await?;
             let has_own_run =
                 |runs: &Vec<RunProgress>| runs.iter().any(|run| contents.boot_ids.contains(&run.boot_id));
             if published_runs.as_ref().is_none_or(has_own_run) {
@@ -107,6 +113,7 @@ impl DiskLog {
                 tick_count: AtomicU64::new(0),
                 watermarks,
                 progress: Mutex::new(RunProgress { boot_id, frame_count: 0 }),
+                is_mirroring_enabled: AtomicBool::new(false),
                 allocator: Allocator { disk, environment, limits, catalog_store, boot_ids },
                 tasks,
             });
@@ -127,6 +134,15 @@ impl DiskLog {
     pub async fn record_publication(self: &Arc<Self>) -> io::Result<()> {
         let log = self.clone();
         self.tasks.run_blocking(move || log.watermarks.record_publication()).await
+    }
+
+    /// Gives format 2 to the files that are created or recycled from now on. Protocol version 3 cannot read them.
+    pub fn enable_mirroring(&self) {
+        self.is_mirroring_enabled.store(true, Ordering::Relaxed);
+    }
+
+    pub(crate) fn is_mirroring_enabled(&self) -> bool {
+        self.is_mirroring_enabled.load(Ordering::Relaxed)
     }
 
     /// Starts to write. Call it once. The flusher runs on the relay thread, which it blocks during each sync.
@@ -187,9 +203,9 @@ impl DiskLog {
         for run in locations.chunk_by(|(_, previous), (_, next)| previous.is_shortly_before(next)) {
             let (first, last) = (run[0].1, run[run.len() - 1].1);
             let file = &files[&first.file_number];
-            let data = file
-                .handle
-                .read_at(first.offset.into(), (last.offset + last.byte_count - first.offset) as usize)?;
+            let offset = file.description.get_frames_offset() as u64 + u64::from(first.offset);
+            let data =
+                file.handle.read_at(offset, (last.offset + last.byte_count - first.offset) as usize)?;
             for &(index, location) in run {
                 let encoded =
                     &data[(location.offset - first.offset) as usize..][..location.byte_count as usize];
@@ -238,7 +254,7 @@ impl DiskLog {
         }
     }
 
-    /// Measures the free space and finishes an idle file's last frame. Call it a few times a second.
+    /// Measures the free space, records the synced end and finishes an idle file's last frame. Call it a few times a second.
     pub fn handle_tick(&self) {
         self.tick_count.fetch_add(1, Ordering::Relaxed);
         self.flusher_signal.notify_one();

@@ -3,22 +3,40 @@
 use std::io;
 use std::sync::atomic::Ordering;
 
+use pindb_protocol::Mutation;
+
+use crate::disk::CACHE_PAGE_BYTES;
 use crate::frame::encode_frame;
+use crate::mirror::MirrorWriter;
 use crate::watermarks::{RunProgress, SyncedEnd};
 use crate::{DiskLog, DiskLogListener};
 
-const CACHE_PAGE_BYTES: usize = 4096;
+/// At least one whole tick passes between a frame and the tick that is this much later.
+const DELAY_TICK_COUNT: u64 = 2;
+
+/// The end of the last frame with batches, while the catalog has no record of it.
+#[derive(Clone, Copy)]
+struct UnrecordedEnd {
+    salt: u64,
+    end_offset: usize,
+    due_tick: u64,
+}
 
 /// Returns only with the error of a failed write or fdatasync, which must not be retried (R2).
 pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -> io::Result<()> {
     let sync_counter = metrics::counter!("pindb_relay_syncs_total");
     let byte_counter = metrics::counter!("pindb_relay_written_bytes_total");
-    let mut buffer = Vec::new();
+    let (mut buffer, mut mirror_writer) = (Vec::new(), MirrorWriter::default());
     // An empty frame after a whole tick without batches tells damage to the frame before it from a torn write,
-    // even if the record of the synced end is damaged too.
+    // even if its mirror or the record of its end is damaged too.
     let mut empty_frame_tick = None;
+    let mut unrecorded_end: Option<UnrecordedEnd> = None;
     loop {
         let tick = log.tick_count.load(Ordering::Relaxed);
+        if let Some(end) = unrecorded_end.take_if(|end| tick >= end.due_tick) {
+            record_synced_end(log, end).await?;
+            sync_counter.increment(1);
+        }
         let frame = {
             let mut state = log.state.lock();
             let is_due = state.queued_bytes > 0 || empty_frame_tick.is_some_and(|due_tick| tick >= due_tick);
@@ -34,27 +52,41 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
             log.flusher_signal.notified().await;
             continue;
         };
-        let entries = encode_frame(frame.position, &frame.batches, &mut buffer);
-        let end_offset = frame.position.offset + buffer.len();
-        // A write that ends inside a page which is not cached would first have to read that page.
-        buffer.resize(end_offset.next_multiple_of(CACHE_PAGE_BYTES) - frame.position.offset, 0);
-        frame.file.handle.write_at(frame.position.offset as u64, &buffer)?;
-        frame.file.handle.sync_data().await?;
-        if !frame.batches.is_empty() {
-            // The record follows the frame's sync, or a torn frame would look like damage. It precedes the
-            // acknowledgement, or damage would look like a torn frame.
-            let previous = log.get_progress();
-            let progress = RunProgress { frame_count: previous.frame_count + 1, ..previous };
-            log.watermarks
-                .record_synced_end(SyncedEnd { salt: frame.position.salt, end_offset, progress })
-                .await?;
-            *log.progress.lock() = progress;
-            sync_counter.increment(1);
+        let (file, position) = (&frame.file, frame.position);
+        let entries = encode_frame(position, &frame.batches, &mut buffer);
+        let end_offset = position.offset + buffer.len();
+        let mirror_bytes = match file.description.has_mirrors && !entries.is_empty() {
+            true if Mutation::R2SkipMirror.is_active() => Some(0),
+            true => mirror_writer.write_mirror(file, position.offset, &buffer)?,
+            false => None,
+        };
+        buffer.resize(end_offset.next_multiple_of(CACHE_PAGE_BYTES) - position.offset, 0);
+        file.handle.write_at((file.description.get_frames_offset() + position.offset) as u64, &buffer)?;
+        file.handle.sync_data().await?;
+        if !entries.is_empty() {
+            let due_tick = unrecorded_end.map_or(tick + DELAY_TICK_COUNT, |end| end.due_tick);
+            unrecorded_end = Some(UnrecordedEnd { salt: position.salt, end_offset, due_tick });
+            // Without a mirror or a record, damage to an acknowledged frame would look like a torn write.
+            if let Some(end) = unrecorded_end.take_if(|_| mirror_bytes.is_none()) {
+                record_synced_end(log, end).await?;
+                sync_counter.increment(1);
+            }
         }
-        log.state.lock().finish_frame(frame.file.description.number, entries);
+        log.state.lock().finish_frame(file.description.number, entries);
         listener.handle_synced(&frame.batches);
-        empty_frame_tick = (!frame.batches.is_empty()).then_some(tick + 2);
+        empty_frame_tick = (!frame.batches.is_empty()).then_some(tick + DELAY_TICK_COUNT);
         sync_counter.increment(1);
-        byte_counter.increment(buffer.len() as u64);
+        byte_counter.increment((buffer.len() + mirror_bytes.unwrap_or(0)) as u64);
     }
+}
+
+/// The frame must be synced, or its record would make a torn write look like damage.
+async fn record_synced_end(log: &DiskLog, end: UnrecordedEnd) -> io::Result<()> {
+    let previous = log.get_progress();
+    let progress = RunProgress { frame_count: previous.frame_count + 1, ..previous };
+    log.watermarks
+        .record_synced_end(SyncedEnd { salt: end.salt, end_offset: end.end_offset, progress })
+        .await?;
+    *log.progress.lock() = progress;
+    Ok(())
 }

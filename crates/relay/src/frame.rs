@@ -1,6 +1,6 @@
-//! The format of data files. Its version is the catalog's.
+//! The frames of data files. The catalog has each file's format, and format 2 has a mirror area before the frames.
 //!
-//! A file is a run of frames, each padded to whole sectors. A frame is one write and one fdatasync.
+//! Frames are consecutive, and padded to whole sectors. A frame is one write and one fdatasync.
 //!
 //! ```text
 //! frame = checksum: u64, body_bytes: u32, previous_file_end_offset: u32, entry*
@@ -139,7 +139,7 @@ pub struct ScannedFile {
     pub previous_file_end_offset: Option<usize>,
 }
 
-/// Decodes the contents of a data file. It accepts any input.
+/// Decodes the frames of a data file. It accepts any input.
 pub fn scan_file(salt: u64, file: &[u8]) -> ScannedFile {
     let mut scanned = ScannedFile::default();
     while let Some((entries, end_offset)) = decode_frame(salt, scanned.end_offset, file) {

@@ -1,6 +1,6 @@
 //! The relay's disk log: the batches of all logs in shared, pre-written, recycled files.
 //!
-//! The flusher writes everything that is queued as one frame, syncs it, and then syncs the record of its end. The
+//! The flusher writes everything that is queued as one frame, and syncs it together with its mirror. The
 //! allocator prepares and recycles data files, off the write path, and lists them in the catalog.
 
 mod allocator;
@@ -12,6 +12,7 @@ mod flusher;
 mod frame;
 mod local_disk;
 mod memory_disk;
+mod mirror;
 mod replay;
 mod state;
 mod watermarks;

@@ -6,7 +6,8 @@ use std::ops::RangeInclusive;
 
 use pindb_protocol::{BatchIndex, BootId, LogId};
 
-use crate::catalog::{Catalog, FileDescription, format_file_name, read_whole_file};
+use crate::catalog::{Catalog, format_file_name, read_whole_file};
+use crate::mirror::{has_marker, restore_frames};
 use crate::state::{DataFile, State};
 use crate::watermarks::SyncedEnd;
 use crate::{Disk, scan_file};
@@ -25,7 +26,7 @@ pub struct DiskContents {
 
 /// Reads the files of `catalog`. All of them are full in the returned state, so that this run never writes
 /// behind a torn frame.
-pub(crate) fn replay_files(
+pub(crate) async fn replay_files(
     disk: &dyn Disk,
     catalog: Catalog,
     synced_ends: &[SyncedEnd],
@@ -36,11 +37,25 @@ pub(crate) fn replay_files(
     let mut unconfirmed_end_offset = None;
     for description in catalog.files {
         let name = format_file_name(description.number);
-        let Some((handle, data)) = read_whole_file(disk, &name, description.size_bytes)? else {
+        let Some((handle, mut data)) = read_whole_file(disk, &name, description.size_bytes)? else {
             corruption.get_or_insert(format!("{name} is missing or truncated"));
             continue;
         };
-        let scanned = scan_file(description.salt, &data);
+        let mut file = DataFile { description, handle };
+        if description.has_mirrors {
+            let frame_count = restore_frames(&file, &mut data).await?;
+            if frame_count > 0 {
+                tracing::info!(
+                    file = name,
+                    frame_count,
+                    "restored torn or damaged frames from their mirrors"
+                );
+            }
+            if description.end_offset.is_none() && !has_marker(&file)? {
+                corruption.get_or_insert(format!("the marker of {name} is damaged"));
+            }
+        }
+        let scanned = scan_file(description.salt, &data[description.get_frames_offset()..]);
         if let (Some(found), Some(expected)) = (unconfirmed_end_offset, scanned.previous_file_end_offset)
             && found != expected
         {
@@ -65,8 +80,8 @@ pub(crate) fn replay_files(
         unconfirmed_end_offset = description.end_offset.is_none().then_some(scanned.end_offset);
         scanned.entries.into_iter().for_each(|entry| state.locations.insert_entry(description.number, entry));
         state.allocated_bytes += description.size_bytes as u64;
-        let description = FileDescription { end_offset: Some(scanned.end_offset), ..description };
-        state.full_files.push(DataFile { description, handle });
+        file.description.end_offset = Some(scanned.end_offset);
+        state.full_files.push(file);
     }
 
     let mut contents = DiskContents {

@@ -69,10 +69,6 @@ pub(crate) struct State {
     pub has_failed: bool,
 }
 
-fn sum_sizes<'a>(files: impl IntoIterator<Item = &'a DataFile>) -> u64 {
-    files.into_iter().map(|file| file.description.size_bytes as u64).sum()
-}
-
 impl State {
     pub fn iterate_files(&self) -> impl Iterator<Item = &DataFile> {
         self.full_files.iter().chain(&self.writable_files)
@@ -88,12 +84,14 @@ impl State {
 
     /// The bytes that are queued, or written and not yet reusable.
     pub fn get_used_bytes(&self) -> u64 {
-        sum_sizes(&self.full_files) + self.write_offset as u64 + self.queued_bytes
+        let full_bytes: usize = self.full_files.iter().map(|file| file.description.size_bytes).sum();
+        (full_bytes + self.write_offset) as u64 + self.queued_bytes
     }
 
     /// The space that the flusher can use without the allocator.
     pub fn get_writable_bytes(&self) -> u64 {
-        sum_sizes(&self.writable_files) - self.write_offset as u64
+        let capacities = self.writable_files.iter().map(|file| file.description.get_capacity_bytes());
+        (capacities.sum::<usize>() - self.write_offset) as u64
     }
 
     pub fn get_credit_bytes(&self) -> u64 {
@@ -102,7 +100,10 @@ impl State {
         }
         let unused_slot_count =
             MAX_BATCH_COUNT.saturating_sub(self.locations.get_batch_count() + self.queue.len());
-        let unused_bytes = (self.allocated_bytes + self.growth_bytes).saturating_sub(self.get_used_bytes());
+        let mirror_bytes: usize =
+            self.writable_files.iter().map(|file| file.description.get_frames_offset()).sum();
+        let unused_bytes = (self.allocated_bytes + self.growth_bytes)
+            .saturating_sub(self.get_used_bytes() + mirror_bytes as u64);
         unused_bytes.min(unused_slot_count as u64 * CREDIT_BYTES_PER_BATCH)
     }
 
@@ -146,11 +147,12 @@ impl State {
     /// Takes as many queued batches as fit in one frame. Returns `None` if no file has space.
     pub fn begin_frame(&mut self) -> Option<PendingFrame> {
         let min_frame_bytes = FRAME_HEADER_BYTES + self.queue.front().map_or(0, StoredBatch::get_entry_bytes);
-        if self.write_offset + min_frame_bytes > self.writable_files.front()?.description.size_bytes {
+        if self.write_offset + min_frame_bytes > self.writable_files.front()?.description.get_capacity_bytes()
+        {
             self.close_current_file();
         }
         let file = self.writable_files.front()?.clone();
-        let max_frame_bytes = MAX_FRAME_BYTES.min(file.description.size_bytes - self.write_offset);
+        let max_frame_bytes = MAX_FRAME_BYTES.min(file.description.get_capacity_bytes() - self.write_offset);
         let mut frame_bytes = FRAME_HEADER_BYTES;
         let mut batches = Vec::new();
         while let Some(batch) =

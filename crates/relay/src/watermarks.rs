@@ -61,7 +61,7 @@ fn encode_record<const N: usize>(offset: usize, values: [u64; N]) -> [u8; SECTOR
     sector
 }
 
-/// The run `boot_id` has synced and recorded at least `frame_count` frames with batches.
+/// The run `boot_id` has synced `frame_count` records of its synced end, each for at least one frame with batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RunProgress {
     pub boot_id: BootId,

@@ -19,6 +19,8 @@ use tokio::sync::mpsc;
 const MIB: u64 = 1 << 20;
 const LIMITS: DiskLimits = DiskLimits { max_disk_bytes: 8 * MIB, min_free_bytes: MIB };
 const LOG_ID: LogId = LogId(7);
+/// Where the frames start in a file of 1 MiB with mirrors.
+const FRAMES_OFFSET: u64 = 60 << 10;
 
 struct Listener(mpsc::UnboundedSender<io::Result<StoredBatch>>);
 
@@ -46,11 +48,28 @@ impl Run {
     }
 
     async fn start_with_limits(disk: Arc<dyn Disk>, boot_id: u64, limits: DiskLimits) -> Self {
+        Self::start_with_options(disk, boot_id, limits, true).await
+    }
+
+    /// As in a cluster of protocol version 3.
+    async fn start_without_mirrors(disk: Arc<dyn Disk>, boot_id: u64) -> Self {
+        Self::start_with_options(disk, boot_id, LIMITS, false).await
+    }
+
+    async fn start_with_options(
+        disk: Arc<dyn Disk>,
+        boot_id: u64,
+        limits: DiskLimits,
+        has_mirrors: bool,
+    ) -> Self {
         let (tasks, environment) = (TaskScope::new(), Arc::new(SystemEnvironment::default()));
         let (log, contents) =
             DiskLog::open(disk, limits, BootId(boot_id), Some(Vec::new()), environment, tasks.clone())
                 .await
                 .unwrap();
+        if has_mirrors {
+            log.enable_mirroring();
+        }
         let (sender, completions) = mpsc::unbounded_channel();
         log.start_workers(Arc::new(Listener(sender))).unwrap();
         Self { log, contents, completions, tasks }
@@ -94,7 +113,7 @@ async fn real_files_survive_a_restart_and_detect_corruption() {
     assert!(LocalDisk::open(&path).is_err(), "the directory must be locked");
     let sizes = [100, 0, MAX_PAYLOAD_BYTES, 5000, 700_000, 700_000, 1];
     let batches: Vec<_> = (1..).zip(sizes).map(|(index, size)| create_batch(LOG_ID, index, size)).collect();
-    let mut run = Run::start(disk.clone(), 1).await;
+    let mut run = Run::start_without_mirrors(disk.clone(), 1).await;
     for batch in &batches {
         run.store_batch(batch.clone()).await;
     }
@@ -129,7 +148,8 @@ async fn synced_batches_survive_a_power_loss_at_any_step() {
         // For each log, the trimmed count, the synced count and all appended batches.
         let mut logs: BTreeMap<LogId, (usize, usize, Vec<StoredBatch>)> = BTreeMap::new();
         for boot_id in 0..8 {
-            let mut run = Run::start(disk.clone(), boot_id).await;
+            // The files of the first runs are converted when they are recycled.
+            let mut run = Run::start_with_options(disk.clone(), boot_id, LIMITS, boot_id >= seed % 6).await;
             assert_eq!(run.contents.boot_ids, (0..boot_id).map(BootId).collect::<Vec<_>>(), "seed {seed}");
             for (&log_id, (trimmed_count, synced_count, batches)) in &mut logs {
                 let stored = run.read_log(log_id, *trimmed_count as u64 + 1);
@@ -284,7 +304,7 @@ async fn a_failed_sync_stops_the_log() {
 async fn damage_up_to_the_last_synced_frame_is_corruption() {
     for first_damaged_offset in [0, 512, 1024] {
         let disk = MemoryDisk::new(64 * MIB);
-        let mut run = Run::start(disk.clone(), 1).await;
+        let mut run = Run::start_without_mirrors(disk.clone(), 1).await;
         for index in 1..=3 {
             run.store_batch(create_batch(LOG_ID, index, 10)).await;
         }
@@ -308,7 +328,7 @@ async fn damage_to_the_last_acknowledged_frame_is_corruption_after_a_power_loss_
         let mut random = StdRng::seed_from_u64(seed);
         let disk = MemoryDisk::new(64 * MIB);
         disk.set_sync_delay(Duration::from_millis(2));
-        let mut run = Run::start(disk.clone(), 1).await;
+        let mut run = Run::start_without_mirrors(disk.clone(), 1).await;
         let acknowledged_count = random.random_range(1..=3);
         for index in 1..=acknowledged_count {
             run.store_batch(create_batch(LOG_ID, index, 10)).await;
@@ -321,6 +341,132 @@ async fn damage_to_the_last_acknowledged_frame_is_corruption_after_a_power_loss_
         let frame_offset = (acknowledged_count - 1) * 512;
         disk.open_file("data-0000").unwrap().write_at(frame_offset, &[0; 4096]).unwrap();
         assert_eq!(Run::start(disk, 2).await.contents.boot_ids, [], "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_small_frame_takes_one_sync_and_a_large_one_two() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut run = Run::start(disk.clone(), 1).await;
+    run.wait_until_idle().await;
+    disk.set_sync_delay(Duration::from_secs(1));
+    for (index, (byte_count, expected_sync_count)) in (1..).zip([(10, 1), (28_000, 1), (29_000, 2), (10, 1)])
+    {
+        let start_time = tokio::time::Instant::now();
+        run.store_batch(create_batch(LOG_ID, index, byte_count)).await;
+        assert_eq!(start_time.elapsed().as_secs(), expected_sync_count, "{byte_count} bytes");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_file_mirrors_larger_frames() {
+    let (disk, limits) = (MemoryDisk::new(256 * MIB), DiskLimits { max_disk_bytes: 128 * MIB, ..LIMITS });
+    let mut run = Run::start_with_limits(disk.clone(), 1, limits).await;
+    for index in 1..=60 {
+        run.store_batch(StoredBatch { payload: vec![0; 900_000].into(), ..create_batch(LOG_ID, index, 0) })
+            .await;
+    }
+    disk.set_sync_delay(Duration::from_secs(1));
+    let (batch, start_time) = (create_batch(LOG_ID, 61, 100_000), tokio::time::Instant::now());
+    run.store_batch(batch.clone()).await;
+    assert_eq!(start_time.elapsed().as_secs(), 1);
+    drop(run);
+    for name in disk.list_files().unwrap() {
+        let file = disk.open_file(&name).unwrap();
+        let Ok(data) = file.read_at(0, 4 * MIB as usize) else { continue };
+        if let Some(offset) = data.windows(1000).rposition(|window| batch.payload.starts_with(window)) {
+            assert!(offset > 228 << 10, "the frame follows the mirror area");
+            file.write_at(offset as u64 / 512 * 512, &[0; 512]).unwrap();
+            return assert_eq!(Run::start_with_limits(disk, 2, limits).await.read_log(LOG_ID, 61), [batch]);
+        }
+    }
+    panic!("no file of 4 MiB has the batch");
+}
+
+#[tokio::test(start_paused = true)]
+async fn contiguous_damage_after_a_power_loss_is_restored_or_reported() {
+    let (mut restored_count, mut lost_count) = (0, 0);
+    for seed in 0..600 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let disk = MemoryDisk::new(64 * MIB);
+        disk.set_sync_delay(Duration::from_millis(2));
+        let mut run = Run::start(disk.clone(), 1).await;
+        let mut generate_batch =
+            |index| create_batch(LOG_ID, index, [10, 10, 900, 30_000][random.random_range(0..4)]);
+        let mut batches: Vec<_> = (1..=seed % 4 + 2).map(&mut generate_batch).collect();
+        let last_batch = batches.pop().unwrap();
+        for batch in &batches {
+            run.store_batch(batch.clone()).await;
+            (0..random.random_range(0..3) / 2).for_each(|_| run.log.handle_tick());
+        }
+        run.log.append_batch(last_batch);
+        tokio::time::sleep(Duration::from_millis(random.random_range(0..6))).await;
+        batches.extend(run.completions.try_recv().map(Result::unwrap));
+        drop(run);
+        disk.lose_power(|| random.random());
+        let run = Run::start(disk.copy_disk(), 2).await;
+        assert_eq!(run.contents.boot_ids, [BootId(1)], "seed {seed} took a torn write for corruption");
+        assert!(run.read_log(LOG_ID, 1).starts_with(&batches), "seed {seed} lost a batch in a power loss");
+
+        let frame_sizes = batches.iter().map(|batch| (batch.payload.len() as u64 + 44).next_multiple_of(512));
+        let end_offset = FRAMES_OFFSET + frame_sizes.sum::<u64>();
+        let offsets = [0, 28 << 10, 56 << 10, FRAMES_OFFSET, end_offset - 512, end_offset, MIB];
+        let mut range = [0, 0].map(|_| offsets[random.random_range(0..offsets.len())]);
+        range.sort_unstable();
+        let damage = vec![[0, 0xA5][random.random_range(0..2)]; (range[1] - range[0]) as usize];
+        disk.open_file("data-0000").unwrap().write_at(range[0], &damage).unwrap();
+        let run = Run::start(disk.clone(), 2).await;
+        let is_lost = run.contents.boot_ids.is_empty();
+        assert!(
+            is_lost || run.read_log(LOG_ID, 1).starts_with(&batches),
+            "seed {seed} hid damage to {range:?}"
+        );
+        lost_count += usize::from(is_lost);
+        restored_count += usize::from(!is_lost && (range[0]..range[1]).contains(&(end_offset - 512)));
+
+        drop(run);
+        disk.lose_power(|| 0);
+        let run = Run::start(disk, 3).await;
+        assert_eq!(run.contents.boot_ids, [BootId(1), BootId(2)][usize::from(is_lost)..], "seed {seed}");
+        assert!(
+            is_lost || run.read_log(LOG_ID, 1).starts_with(&batches),
+            "seed {seed} restored nothing durably"
+        );
+    }
+    assert!(restored_count > 20 && lost_count > 20, "{restored_count} were restored, and {lost_count} lost");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_old_copy_of_a_data_file_is_corruption_once_the_end_is_recorded() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut run = Run::start(disk.clone(), 1).await;
+    run.store_batch(create_batch(LOG_ID, 1, 10)).await;
+    let old_contents = disk.open_file("data-0000").unwrap().read_at(0, MIB as usize).unwrap();
+    for index in 2..=4 {
+        run.log.handle_tick();
+        run.store_batch(create_batch(LOG_ID, index, 10)).await;
+    }
+    drop(run);
+    disk.open_file("data-0000").unwrap().write_at(0, &old_contents).unwrap();
+    assert_eq!(Run::start(disk, 2).await.contents.boot_ids, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn files_keep_format_1_until_mirroring_is_enabled_and_get_their_marker_when_recycled() {
+    let disk = MemoryDisk::new(5 * MIB / 2);
+    let read_catalog_format = || disk.open_file("catalog-a").unwrap().read_at(12, 1).unwrap()[0];
+    let mut run = Run::start_without_mirrors(disk.clone(), 1).await;
+    for index in 1..=6 {
+        match index {
+            3 => run.log.enable_mirroring(),
+            5 => disk.open_file("data-0000").unwrap().write_at(56 << 10, &[0; 512]).unwrap(),
+            _ => {}
+        }
+        run.log.trim_log(LOG_ID, BatchIndex(index - 1));
+        run.wait_until_idle().await;
+        run.store_batch(create_batch(LOG_ID, index, 500_000)).await;
+        assert_eq!(read_catalog_format(), if index < 3 { 1 } else { 2 });
+        assert_eq!(Run::start(disk.copy_disk(), 2).await.contents.boot_ids, [BootId(1)], "batch {index}");
     }
 }
 
@@ -372,6 +518,7 @@ async fn only_a_disk_that_lacks_published_frames_counts_as_a_copy() {
     for index in 1..=3 {
         disks.push((disk.copy_disk(), vec![BootId(1)]));
         run.store_batch(create_batch(LOG_ID, index, 10)).await;
+        run.wait_until_idle().await;
     }
     let published_runs = vec![run.log.get_progress()];
     for sector_index in 0..128 {
@@ -440,20 +587,41 @@ async fn files_beyond_a_lowered_limit_are_removed_once_trimmed() {
 /// run 2 stored the batches 2 and 3 in `data-0001`, and exited. A fixture is never changed.
 const FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/disk-0.4.0");
 
+/// Like [`FIXTURE_DIRECTORY`]. Run 1 stored batch 1 in a file of format 1. Run 2 stored the batches 2 and 3 in
+/// `data-0001`, which has format 2, and crashed before it recorded their end.
+const FORMAT_2_FIXTURE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures/disk-0.5.0");
+
+/// Copies the files of `fixture_directory` with their trailing zeros, and zeroes `data-0001` from `damage_offset` on.
+fn copy_fixture(fixture_directory: &str, damage_offset: u64) -> tempfile::TempDir {
+    let directory = tempfile::tempdir().unwrap();
+    for entry in std::fs::read_dir(fixture_directory).unwrap().map(Result::unwrap) {
+        let mut content = std::fs::read(entry.path()).unwrap();
+        if entry.file_name() == "data-0001" {
+            content.truncate(damage_offset as usize);
+        }
+        content.resize(MIB as usize, 0);
+        std::fs::write(directory.path().join(entry.file_name()), content).unwrap();
+    }
+    directory
+}
+
+#[tokio::test]
+async fn the_files_of_version_0_5_0_are_read() {
+    for (damage_offset, intact_count, last_index) in [(MIB, 2, 3), (FRAMES_OFFSET, 2, 3), (0, 0, 1)] {
+        let directory = copy_fixture(FORMAT_2_FIXTURE_DIRECTORY, damage_offset);
+        let run = Run::start(LocalDisk::open(directory.path()).unwrap(), 3).await;
+        assert_eq!(run.contents.boot_ids, [BootId(1), BootId(2)][..intact_count]);
+        let expected: Vec<_> = (1..=last_index).map(|index| create_batch(LOG_ID, index, 40)).collect();
+        assert_eq!(run.read_log(LOG_ID, 1), expected);
+    }
+}
+
 #[tokio::test]
 async fn the_records_of_version_0_4_0_are_read() {
     for (published_count, damages_last_frame, intact_count, copied_count) in
         [(2, false, 2, 1), (3, false, 2, 2), (2, true, 0, 0)]
     {
-        let directory = tempfile::tempdir().unwrap();
-        for entry in std::fs::read_dir(FIXTURE_DIRECTORY).unwrap().map(Result::unwrap) {
-            let mut content = std::fs::read(entry.path()).unwrap();
-            if damages_last_frame && entry.file_name() == "data-0001" {
-                content.truncate(512);
-            }
-            content.resize(MIB as usize, 0);
-            std::fs::write(directory.path().join(entry.file_name()), content).unwrap();
-        }
+        let directory = copy_fixture(FIXTURE_DIRECTORY, if damages_last_frame { 512 } else { MIB });
         let (disk, environment) =
             (LocalDisk::open(directory.path()).unwrap(), Arc::new(SystemEnvironment::default()));
         let published_runs = vec![RunProgress { boot_id: BootId(2), frame_count: published_count }];

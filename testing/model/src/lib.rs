@@ -1,8 +1,9 @@
-//! Three models for exhaustive checking, each of which assumes what the one before it shows.
+//! Four models for exhaustive checking, each of which assumes what those before it show.
 //!
 //! | Model | Shows |
 //! |---|---|
 //! | [`ManifestModel`] | Late, repeated and unanswered conditional puts still apply each change once (R11). |
+//! | [`RelayDiskModel`] | A restarted relay has all that it acknowledged, or knows that it is damaged (R2). |
 //! | [`LogModel`] | A closed log holds every commit, and its writer has no lease (R1, R4 to R10). |
 //! | [`OwnershipModel`] | Claims, releases and splits leave one owner, which has every commit (R9, R10). |
 //!
@@ -12,7 +13,9 @@ pub mod buckets;
 mod log;
 mod manifest;
 mod ownership;
+mod relay_disk;
 
 pub use log::{LogFlaw, LogModel, Role};
 pub use manifest::{ManifestFlaw, ManifestModel};
 pub use ownership::{OwnershipFlaw, OwnershipModel};
+pub use relay_disk::{RelayDiskFlaw, RelayDiskModel};
