@@ -2,31 +2,34 @@
 //!
 //! ```text
 //! payload = version 1: u8, entries | version 2: u8, a zstd frame of the entries
+//!         | version 3: u8, records | version 4: u8, a zstd frame of the records
 //! entries = (postcard header, data)*
+//! records = (postcard header with the checksum 0, data, the database's checksum: u64, little-endian)*
 //! ```
 //!
-//! A frame refers to no earlier batch, because a recovery starts to read wherever the archive ends.
+//! A payload refers to no earlier batch, because a recovery starts to read wherever the archive ends. Version 3 is
+//! compressed on its way to the relays instead (`link_compression.rs`).
 
-use std::cell::RefCell;
 use std::fmt::Display;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
 
-use crate::{BatchIndex, DecodeError, EntityKey, EntityMetadata, Epoch, LogRecord, PartitionId};
+use crate::compression::{compress_frame, decompress_frame};
+use crate::page_delta::shorten_checksums;
+use crate::record_merge::merge_records;
+use crate::{
+    BatchIndex, DecodeError, EntityKey, EntityMetadata, Epoch, LogRecord, MetadataFormat, PartitionId,
+};
 
 const PLAIN_FORMAT_VERSION: u8 = 1;
 const COMPRESSED_FORMAT_VERSION: u8 = 2;
-const COMPRESSION_LEVEL: i32 = 1;
+pub(crate) const PLAIN_RECORDS_FORMAT_VERSION: u8 = 3;
+const COMPRESSED_RECORDS_FORMAT_VERSION: u8 = 4;
+/// A larger payload is compressed by itself. It would gain little from earlier ones, and relays then need not decompress it.
+pub(crate) const MAX_PLAIN_RECORDS_BYTES: usize = 16 << 10;
 /// Bounds the allocation for a damaged frame. The writer's settings keep a batch below this size.
 const MAX_CONTENT_BYTES: usize = 1 << 20;
-
-thread_local! {
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 /// The unit of replication. One index of one log never has two different payloads (R3).
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -53,11 +56,31 @@ pub struct Entry {
     pub data: Bytes,
 }
 
+impl Entry {
+    pub(crate) fn is_whole_record(&self) -> bool {
+        self.offset == 0 && self.is_last
+    }
+
+    /// Only a cluster of protocol version 4 has metadata of format 2, so all its nodes read that version's encodings.
+    pub(crate) fn permits_compact_encoding(&self) -> bool {
+        self.is_whole_record() && self.metadata.format == MetadataFormat::V2
+    }
+
+    /// Returns the data to store, for which `buffer` provides the space.
+    fn encode_data<'a>(&'a self, buffer: &'a mut Vec<u8>) -> &'a [u8] {
+        buffer.clear();
+        let is_shortened = self.permits_compact_encoding() && shorten_checksums(&self.data, buffer).is_ok();
+        if is_shortened { buffer } else { &self.data }
+    }
+}
+
 impl Batch {
     /// The size of the payload without compression.
     pub fn get_content_bytes(&self) -> usize {
         match self.payload.split_first() {
-            Some((&COMPRESSED_FORMAT_VERSION, frame)) => 1 + read_content_bytes(frame).unwrap_or(frame.len()),
+            Some((&(COMPRESSED_FORMAT_VERSION | COMPRESSED_RECORDS_FORMAT_VERSION), frame)) => {
+                1 + read_content_bytes(frame).unwrap_or(frame.len())
+            }
             _ => self.payload.len(),
         }
     }
@@ -82,16 +105,16 @@ impl Batch {
 
     fn decode_content(&self) -> Result<Bytes, DecodeError> {
         match self.payload.split_first() {
-            Some((&PLAIN_FORMAT_VERSION, _)) => Ok(self.payload.slice(1..)),
-            Some((&COMPRESSED_FORMAT_VERSION, frame)) => {
+            Some((&(PLAIN_FORMAT_VERSION | PLAIN_RECORDS_FORMAT_VERSION), _)) => Ok(self.payload.slice(1..)),
+            Some((&(COMPRESSED_FORMAT_VERSION | COMPRESSED_RECORDS_FORMAT_VERSION), frame)) => {
                 let content_bytes = read_content_bytes(frame)
                     .ok_or_else(|| self.report_malformed("the zstd frame has no valid content size"))?;
-                let content =
-                    DECOMPRESSOR.with_borrow_mut(|context| context.decompress(frame, content_bytes));
-                content.map(Bytes::from).map_err(|error| self.report_malformed(error))
+                decompress_frame(frame, content_bytes)
+                    .map(Bytes::from)
+                    .map_err(|error| self.report_malformed(error))
             }
             Some((&found, _)) => {
-                Err(DecodeError::UnsupportedVersion { found, supported: COMPRESSED_FORMAT_VERSION })
+                Err(DecodeError::UnsupportedVersion { found, supported: COMPRESSED_RECORDS_FORMAT_VERSION })
             }
             None => Err(self.report_malformed("the payload is empty")),
         }
@@ -104,9 +127,15 @@ impl Batch {
         start_offset: usize,
         previous_key: Option<EntityKey>,
     ) -> Result<(Entry, usize), DecodeError> {
-        let ((class, name, partition, epoch, metadata, offset, is_last, data), rest) =
-            postcard::take_from_bytes::<(&str, &str, _, _, _, _, _, &[u8])>(&content[start_offset..])
-                .map_err(|error| self.report_malformed(error))?;
+        let input = &content[start_offset..];
+        let fields = match self.payload[0] {
+            PLAIN_FORMAT_VERSION | COMPRESSED_FORMAT_VERSION => {
+                postcard::take_from_bytes(input).map_err(|error| error.to_string())
+            }
+            _ => take_record_fields(input),
+        };
+        let ((class, name, partition, epoch, metadata, offset, is_last, data), rest): (EntryFields<'_>, _) =
+            fields.map_err(|error| self.report_malformed(error))?;
         let key = match previous_key {
             Some(key) if key.name() == name && key.class() == class => key,
             _ => EntityKey::decode(class, name).map_err(|error| self.report_malformed(error))?,
@@ -120,21 +149,27 @@ impl Batch {
     }
 }
 
+/// The fields of [`Entry`], with the key as its class and name.
+type EntryFields<'a> = (&'a str, &'a str, PartitionId, Epoch, EntityMetadata, u64, bool, &'a [u8]);
+
+fn take_record_fields(input: &[u8]) -> Result<(EntryFields<'_>, &[u8]), String> {
+    let ((partition, epoch, class, name, metadata, data, checksum), rest) =
+        postcard::take_from_bytes(input).map_err(|error| error.to_string())?;
+    let metadata = EntityMetadata { checksum: u64::from_le_bytes(checksum), ..metadata };
+    Ok(((class, name, partition, epoch, metadata, 0, true, data), rest))
+}
+
 fn read_content_bytes(frame: &[u8]) -> Option<usize> {
     let content_bytes = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
     usize::try_from(content_bytes).ok().filter(|&bytes| bytes <= MAX_CONTENT_BYTES)
 }
 
-/// Encodes batches. Its buffer is reused from one batch to the next.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+/// Collects the entries of a batch, and encodes them. Its buffers are reused from one batch to the next.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct BatchBuilder {
-    buffer: Vec<u8>,
-}
-
-impl Default for BatchBuilder {
-    fn default() -> Self {
-        Self { buffer: vec![PLAIN_FORMAT_VERSION] }
-    }
+    entries: Vec<Entry>,
+    payload: Vec<u8>,
+    data_buffer: Vec<u8>,
 }
 
 impl BatchBuilder {
@@ -144,41 +179,74 @@ impl BatchBuilder {
 
     /// Adds `record.deltas[range]` as one entry.
     pub fn push_fragment(&mut self, record: &LogRecord, range: std::ops::Range<usize>) {
-        let is_last = range.end == record.deltas.len();
-        let header = (
-            &record.key,
-            record.partition,
-            record.epoch,
-            record.metadata,
-            range.start as u64,
-            is_last,
-            range.len(),
-        );
-        postcard::to_extend(&header, &mut self.buffer).expect("serialization into memory cannot fail");
-        self.buffer.extend_from_slice(&record.deltas[range]);
+        self.entries.push(Entry {
+            key: record.key.clone(),
+            partition: record.partition,
+            epoch: record.epoch,
+            metadata: record.metadata,
+            offset: range.start as u64,
+            is_last: range.end == record.deltas.len(),
+            data: record.deltas.slice(range),
+        });
     }
 
     pub fn is_empty(&self) -> bool {
-        self.buffer.len() == 1
+        self.entries.is_empty()
     }
 
-    /// Returns the entries that were added since the last call, in an allocation of their exact size.
+    /// Replaces consecutive records of one entity by one record with their range of sequences, where that is allowed.
+    pub fn merge_records(&mut self) {
+        merge_records(&mut self.entries);
+    }
+
+    /// Returns the entries that were added since the last call, uncompressed and in an allocation of their exact size.
     pub fn finish_batch(&mut self, index: BatchIndex) -> Batch {
-        let payload = Bytes::copy_from_slice(&self.buffer);
-        self.buffer.truncate(1);
-        Batch { index, payload }
+        self.encode_payload(PLAIN_FORMAT_VERSION);
+        Batch { index, payload: Bytes::copy_from_slice(&self.payload) }
     }
 
-    /// Like `finish_batch`, but compresses the entries if that makes them smaller.
+    /// Like `finish_batch`, but the batch is compressed if that makes it smaller, either here or on its way to the relays.
     pub fn finish_compressed_batch(&mut self, index: BatchIndex) -> Batch {
-        let entries = &self.buffer[1..];
-        if entries.len() <= MAX_CONTENT_BYTES
-            && let Ok(frame) = COMPRESSOR.with_borrow_mut(|context| context.compress(entries))
-            && frame.len() < entries.len()
-        {
-            self.buffer.truncate(1);
-            return Batch { index, payload: [&[COMPRESSED_FORMAT_VERSION], &frame[..]].concat().into() };
+        let (plain_version, compressed_version, max_plain_bytes) =
+            match self.entries.iter().all(Entry::permits_compact_encoding) {
+                true => {
+                    (PLAIN_RECORDS_FORMAT_VERSION, COMPRESSED_RECORDS_FORMAT_VERSION, MAX_PLAIN_RECORDS_BYTES)
+                }
+                false => (PLAIN_FORMAT_VERSION, COMPRESSED_FORMAT_VERSION, 0),
+            };
+        self.encode_payload(plain_version);
+        let mut payload = &self.payload;
+        if (max_plain_bytes + 1..=MAX_CONTENT_BYTES).contains(&payload.len()) {
+            self.data_buffer.clear();
+            self.data_buffer.push(compressed_version);
+            compress_frame(&payload[1..], &mut self.data_buffer);
+            payload = std::cmp::min_by_key(payload, &self.data_buffer, |payload| payload.len());
         }
-        self.finish_batch(index)
+        Batch { index, payload: Bytes::copy_from_slice(payload) }
+    }
+
+    /// Moves `entries` into `payload`.
+    fn encode_payload(&mut self, version: u8) {
+        let payload = &mut self.payload;
+        payload.clear();
+        payload.push(version);
+        for entry in self.entries.drain(..) {
+            let Entry { ref key, partition, epoch, metadata, offset, is_last, .. } = entry;
+            let data = entry.encode_data(&mut self.data_buffer);
+            let result = if version == PLAIN_FORMAT_VERSION {
+                postcard::to_extend(
+                    &(key, partition, epoch, metadata, offset, is_last, data.len()),
+                    &mut *payload,
+                )
+            } else {
+                let metadata = EntityMetadata { checksum: 0, ..metadata };
+                postcard::to_extend(&(partition, epoch, key, metadata, data.len()), &mut *payload)
+            };
+            result.expect("serialization into memory cannot fail");
+            payload.extend_from_slice(data);
+            if version != PLAIN_FORMAT_VERSION {
+                payload.extend(metadata.checksum.to_le_bytes());
+            }
+        }
     }
 }

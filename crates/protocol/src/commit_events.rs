@@ -6,7 +6,7 @@
 //! the events of a commit = JSON values, separated by commas
 //! ```
 //!
-//! The list may end before the last commit. A record without events has only its page deltas, which start with version 1. Merging deltas drops the events, so
+//! The list may end before the last commit. A record without events has only its page deltas, which start with version 1 or 3. Merging deltas drops the events, so
 //! no layer holds any.
 
 use bytes::Bytes;

@@ -39,6 +39,8 @@ bitflags::bitflags! {
         const NEEDS_PURGE = 1 << 5;
         /// Another build of SQLite has written pages, so any of them may hold data of deleted rows.
         const NEEDS_FULL_PURGE = 1 << 6;
+        /// Application code made the commit, so its batch may merge it with adjacent ones that have this flag.
+        const IS_MERGEABLE = 1 << 7;
 
         /// Format 1 has no such field, so both are set in every decoded value of that format that has pages.
         const PURGE = Self::NEEDS_PURGE.bits() | Self::NEEDS_FULL_PURGE.bits();

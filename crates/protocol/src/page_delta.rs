@@ -1,7 +1,8 @@
 //! Byte-range page deltas and page checksums.
 //!
 //! Encoded deltas are either empty (no page changed), or a version byte followed by one entry per page in
-//! strictly ascending page order. Integers are little-endian.
+//! strictly ascending page order. A commit starts in format 1, whose integers are little-endian. Its batch converts it
+//! to format 3 (`compact.rs`), and version 2 introduces events.
 //!
 //! ```text
 //! entry = header: u32 (page_index << 1 | has_zero_base), checksum: u64, range_bytes: u16, range*
@@ -11,11 +12,17 @@
 //! A commit that grows a database has a zero-base entry for **every** new page, all-zero pages included. So
 //! a page's content follows from its own entries alone, whatever truncations lie between them.
 
+mod checksum;
+mod compact;
+mod merge;
+
 use std::ops::Range;
 
 use bytes::Bytes;
-use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::checksum::{PageChecksum, compute_image_checksum, compute_page_checksum, verify_image};
+pub use self::compact::shorten_checksums;
+pub use self::merge::{merge_deltas, merge_deltas_into_chunks};
 use crate::PAGE_BYTES;
 use crate::commit_events::split_events;
 
@@ -24,51 +31,21 @@ pub type Page = [u8; PAGE_BYTES];
 pub static ZERO_PAGE: Page = [0; PAGE_BYTES];
 
 const FORMAT_VERSION: u8 = 1;
+const MAX_PAGE_INDEX: u32 = u32::MAX >> 1;
 const WORD_BYTES: usize = 8;
 const BLOCK_BYTES: usize = 64 * WORD_BYTES;
 const BLOCK_COUNT: usize = PAGE_BYTES / BLOCK_BYTES;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum DeltaError {
-    #[error("page delta format version {0} is not supported; this build reads version {FORMAT_VERSION}")]
+    #[error("page delta format version {0} is not supported; this build reads versions 1 and 3")]
     UnsupportedVersion(u8),
     #[error("malformed page deltas: {0}")]
     Malformed(&'static str),
-    #[error("page {page_index} has checksum {actual:016x} after its delta, expected {expected:016x}")]
-    PageChecksum { page_index: u32, expected: u64, actual: u64 },
+    #[error("page {page_index} has checksum {actual:016x} after its delta, expected {expected:x?}")]
+    PageChecksum { page_index: u32, expected: PageChecksum, actual: u64 },
     #[error("the database has checksum {actual:016x}, expected {expected:016x}")]
     DatabaseChecksum { expected: u64, actual: u64 },
-}
-
-/// The checksum of a page at a position. It is 0 for an all-zero page, and for no other.
-///
-/// # Panics
-/// If `page` does not have `PAGE_BYTES` bytes.
-pub fn compute_page_checksum(page_index: u32, page: &[u8]) -> u64 {
-    assert_eq!(page.len(), PAGE_BYTES);
-    if page == ZERO_PAGE {
-        return 0;
-    }
-    // This implementation of XXH3 selects AVX2 at run time.
-    let page_hash = twox_hash::XxHash3_64::oneshot(page);
-    // Hashing twice is faster than seeding XXH3, which derives a 192-byte secret for each long input.
-    xxh3_64(&(u128::from(page_index) << 64 | u128::from(page_hash)).to_le_bytes()).max(1)
-}
-
-/// The rolling checksum of a whole database file: the XOR of its page checksums.
-pub fn compute_image_checksum(image: &[u8]) -> u64 {
-    (0..)
-        .zip(image.chunks_exact(PAGE_BYTES))
-        .fold(0, |sum, (index, page)| sum ^ compute_page_checksum(index, page))
-}
-
-/// Checks that `image` consists of whole pages and has the rolling checksum `expected`.
-pub fn verify_image(image: &[u8], expected: u64) -> Result<(), DeltaError> {
-    if !image.len().is_multiple_of(PAGE_BYTES) {
-        return Err(DeltaError::Malformed("the image ends inside a page"));
-    }
-    let actual = compute_image_checksum(image);
-    if actual == expected { Ok(()) } else { Err(DeltaError::DatabaseChecksum { expected, actual }) }
 }
 
 /// The change to one page.
@@ -77,7 +54,7 @@ pub struct PageDelta<'a> {
     /// Counted from 0.
     pub page_index: u32,
     /// The checksum of the page after the change.
-    pub checksum: u64,
+    pub checksum: PageChecksum,
     /// Whether the ranges apply to an all-zero page, so that the previous content is not needed.
     pub has_zero_base: bool,
     ranges: &'a [u8],
@@ -96,15 +73,7 @@ impl PageDelta<'_> {
     /// Changes `page`, which must have `PAGE_BYTES` bytes, and verifies the checksum of the result.
     pub fn apply(&self, page: &mut [u8]) -> Result<(), DeltaError> {
         self.apply_unverified(page)?;
-        let actual = compute_page_checksum(self.page_index, page);
-        if actual != self.checksum {
-            return Err(DeltaError::PageChecksum {
-                page_index: self.page_index,
-                expected: self.checksum,
-                actual,
-            });
-        }
-        Ok(())
+        self.checksum.verify_page(self.page_index, page).map(drop)
     }
 
     fn visit_ranges(&self, mut visitor: impl FnMut(Range<usize>, &[u8])) -> Result<(), DeltaError> {
@@ -138,12 +107,14 @@ pub fn iterate_deltas(encoded: &[u8]) -> impl Iterator<Item = Result<PageDelta<'
         Ok((_, page_deltas)) => (page_deltas, None),
         Err(error) => (&[][..], Some(Err(error))),
     };
-    PageDeltas { input, previous_index: None }.chain(error)
+    PageDeltas { input, version: 0, previous_index: None }.chain(error)
 }
 
 #[derive(Clone, Debug)]
 struct PageDeltas<'a> {
     input: &'a [u8],
+    /// Read with the first entry.
+    version: u8,
     previous_index: Option<u32>,
 }
 
@@ -155,18 +126,24 @@ impl<'a> PageDeltas<'a> {
         let (ranges, rest) = rest.split_at_checked(u16::from_le_bytes(*range_bytes).into())?;
         self.input = rest;
         let header = u32::from_le_bytes(*header);
-        let checksum = u64::from_le_bytes(*checksum);
+        let checksum = PageChecksum::Full(u64::from_le_bytes(*checksum));
         Some(PageDelta { page_index: header >> 1, checksum, has_zero_base: header & 1 == 1, ranges })
     }
 
     fn read_next(&mut self) -> Result<PageDelta<'a>, DeltaError> {
         if self.previous_index.is_none()
             && let Some(&version) = self.input.split_off_first()
-            && version != FORMAT_VERSION
         {
-            return Err(DeltaError::UnsupportedVersion(version));
+            self.version = version;
         }
-        let delta = self.read_entry().ok_or(DeltaError::Malformed("an entry is truncated"))?;
+        let delta = match self.version {
+            FORMAT_VERSION => self.read_entry(),
+            compact::FORMAT_VERSION => {
+                compact::read_entry(&mut self.input, self.previous_index.map_or(0, |index| index + 1))
+            }
+            version => return Err(DeltaError::UnsupportedVersion(version)),
+        };
+        let delta = delta.ok_or(DeltaError::Malformed("an entry is truncated"))?;
         if self.previous_index.replace(delta.page_index) >= Some(delta.page_index) {
             return Err(DeltaError::Malformed("page indexes are not ascending"));
         }
@@ -182,7 +159,7 @@ impl<'a> Iterator for PageDeltas<'a> {
     }
 }
 
-/// Encodes deltas. Pages must be added in strictly ascending order.
+/// Encodes deltas in format 1. Pages must be added in strictly ascending order.
 #[derive(Debug, Default)]
 pub struct DeltaBuilder {
     encoded: Vec<u8>,
@@ -215,9 +192,10 @@ impl DeltaBuilder {
         });
     }
 
-    /// Copies an entry of other encoded deltas.
-    pub fn add_delta(&mut self, delta: &PageDelta<'_>) {
-        self.add_entry(delta.page_index, delta.checksum, delta.has_zero_base, |encoded| {
+    /// Copies an entry of other encoded deltas, which must have a full checksum.
+    fn add_delta(&mut self, delta: &PageDelta<'_>) {
+        let checksum = delta.checksum.to_full().expect("format 1 has no short checksums");
+        self.add_entry(delta.page_index, checksum, delta.has_zero_base, |encoded| {
             encoded.extend_from_slice(delta.ranges);
         });
     }
@@ -246,7 +224,7 @@ impl DeltaBuilder {
         has_zero_base: bool,
         write_ranges: impl FnOnce(&mut Vec<u8>),
     ) {
-        assert!(page_index < 1 << 31, "page_index {page_index} is too large");
+        assert!(page_index <= MAX_PAGE_INDEX, "page_index {page_index} is too large");
         match self.previous_index.replace(page_index) {
             None => self.encoded.push(FORMAT_VERSION),
             Some(previous) => assert!(previous < page_index, "page {page_index} follows page {previous}"),
@@ -394,72 +372,6 @@ pub fn apply_deltas(image: &mut Vec<u8>, encoded: &[u8], page_count: u32) -> Res
     if image.len() != image_bytes {
         return Err(DeltaError::Malformed("a new page has no entry"));
     }
-    Ok(())
-}
-
-/// Merges the deltas of consecutive commits, oldest first, into deltas with the same effect. The database is
-/// not needed. `page_count` is its size after the last commit; entries past that size are dropped.
-pub fn merge_deltas<'a>(
-    commits: impl IntoIterator<Item = &'a [u8]>,
-    page_count: u32,
-) -> Result<Bytes, DeltaError> {
-    Ok(merge_deltas_into_chunks(commits, page_count, u32::MAX)?.pop().unwrap_or_default().1)
-}
-
-/// Like `merge_deltas`, but returns the index and the deltas of each changed chunk of `chunk_pages` pages.
-pub fn merge_deltas_into_chunks<'a>(
-    commits: impl IntoIterator<Item = &'a [u8]>,
-    page_count: u32,
-    chunk_pages: u32,
-) -> Result<Vec<(u32, Bytes)>, DeltaError> {
-    let mut deltas = commits.into_iter().flat_map(iterate_deltas).collect::<Result<Vec<_>, _>>()?;
-    deltas.retain(|delta| delta.page_index < page_count);
-    // The sort is stable, so each page's entries stay in commit order.
-    deltas.sort_by_key(|delta| delta.page_index);
-    let (mut chunks, mut builder) = (Vec::new(), DeltaBuilder::default());
-    for chunk in
-        deltas.chunk_by(|left, right| left.page_index / chunk_pages == right.page_index / chunk_pages)
-    {
-        for history in chunk.chunk_by(|left, right| left.page_index == right.page_index) {
-            let first_needed = history.iter().rposition(|delta| delta.has_zero_base).unwrap_or(0);
-            merge_page_history(&mut builder, &history[first_needed..])?;
-        }
-        chunks.push((chunk[0].page_index / chunk_pages, Bytes::copy_from_slice(&builder.encoded)));
-        builder.encoded.clear();
-        builder.previous_index = None;
-    }
-    Ok(chunks)
-}
-
-fn merge_page_history(builder: &mut DeltaBuilder, history: &[PageDelta<'_>]) -> Result<(), DeltaError> {
-    let [first, .., last] = history else {
-        builder.add_delta(&history[0]);
-        return Ok(());
-    };
-    let (mut page, mut written_bits) = (ZERO_PAGE, [0_u64; PAGE_BYTES / 64]);
-    for delta in history {
-        delta.visit_ranges(|range, bytes| {
-            page[range.clone()].copy_from_slice(bytes);
-            for (index, bits) in
-                written_bits[..range.end.div_ceil(64)].iter_mut().enumerate().skip(range.start / 64)
-            {
-                let mask_from =
-                    |offset: usize| u64::MAX.unbounded_shl(offset.saturating_sub(index * 64) as u32);
-                *bits |= mask_from(range.start) & !mask_from(range.end);
-            }
-        })?;
-    }
-    // The checksum is copied, not recomputed, so that damaged input is still detected when it is applied.
-    builder.add_entry(last.page_index, last.checksum, first.has_zero_base, |encoded| {
-        if first.has_zero_base {
-            return write_differences(encoded, &ZERO_PAGE, &page);
-        }
-        let mut writer = RangeWriter { encoded, page: &page, previous_end: 0, pending: 0..0 };
-        for (offset, bits) in (0..).step_by(64).zip(written_bits) {
-            iterate_bit_runs(bits).for_each(|run| writer.add_range(offset + run.start..offset + run.end, 0));
-        }
-        writer.write_pending_range();
-    });
     Ok(())
 }
 

@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveError};
 use pindb_executor::Environment;
 use pindb_protocol::{
-    AppendRefusal, BatchIndex, CommitLog, ConfirmCallback, Ensemble, EntityKey, LogEnded, LogId, LogManifest,
-    LogRecord, LogWriter, NodeInstance, RelayLatency, RelayMessage, WriterAction,
+    AppendRefusal, BatchIndex, CommitLog, ConfirmCallback, Ensemble, EntityKey, LinkEncoder, LogEnded, LogId,
+    LogManifest, LogRecord, LogWriter, NodeInstance, RelayLatency, RelayMessage, WriterAction,
 };
 use pindb_transport::{NodeContext, Service};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -53,6 +53,8 @@ pub struct HostLog {
     /// Apart from `other_actions`, so that a callback never waits for a system call on another thread.
     completions: ActionQueue<Action>,
     other_actions: ActionQueue<Action>,
+    /// Used only by `other_actions`, which run one at a time.
+    link_encoder: Mutex<LinkEncoder>,
     wakeup: Arc<Wakeup>,
     /// Served by the lease thread, so that a busy event loop delays no heartbeat.
     heartbeat_wakeup: Arc<Wakeup>,
@@ -91,6 +93,7 @@ impl HostLog {
             writer: Mutex::new(Writer::new(config, &manifest, context.environment.get_monotonic_time())),
             completions: ActionQueue::new(),
             other_actions: ActionQueue::new(),
+            link_encoder: Mutex::default(),
             wakeup: Arc::default(),
             heartbeat_wakeup: Arc::default(),
             store_probe_permit: Semaphore::new(1),
@@ -212,12 +215,13 @@ impl HostLog {
 
     fn execute_action(self: &Arc<Self>, action: Action) {
         match action {
-            Action::Send { recipients, message } => {
-                send_to_relays(&self.context, &recipients, &message);
-                if let RelayMessage::Append { batches, .. } = &message {
+            Action::Send { recipients, mut message } => {
+                if let RelayMessage::Append { batches, .. } = &mut message {
+                    self.link_encoder.lock().encode_batches(&recipients, batches);
                     let payload_bytes: usize = batches.iter().map(|batch| batch.payload.len()).sum();
                     self.sent_byte_counter.increment((payload_bytes * recipients.len()) as u64);
                 }
+                send_to_relays(&self.context, &recipients, &message);
             }
             Action::Complete { token, result } => token(result),
             Action::UploadSegment { batches, is_urgent } => {

@@ -14,8 +14,8 @@ use parking_lot::Mutex;
 use pindb_archive::Archive;
 use pindb_executor::Timer;
 use pindb_protocol::{
-    Batch, BatchIndex, DiskContents, LogId, LogManifest, NodeInstance, RecoveryReply, RecoveryRequest,
-    RelayAction, RelayCore, RelayMessage, WireMessage,
+    Batch, BatchIndex, DiskContents, LinkDecoder, LinkError, LogId, LogManifest, NodeInstance, RecoveryReply,
+    RecoveryRequest, RelayAction, RelayCore, RelayMessage, WireMessage,
 };
 use pindb_relay::{Disk, DiskLog, DiskLogListener, MAX_PAYLOAD_BYTES, StoredBatch};
 use pindb_transport::{NodeContext, Responder, Service};
@@ -74,6 +74,7 @@ struct Relay {
     /// The manifests of silent logs, which save a recovery its first read.
     manifests: Mutex<BTreeMap<LogId, LogManifest>>,
     prepared_tails: Mutex<BTreeMap<LogId, Preparation>>,
+    link_decoders: Mutex<BTreeMap<LogId, LinkDecoder>>,
     disk_log: Arc<DiskLog>,
     read_permits: Arc<Semaphore>,
     probe_server: ProbeServer,
@@ -127,6 +128,7 @@ impl RelayService {
             wakeup: Wakeup::default(),
             manifests: Mutex::default(),
             prepared_tails: Mutex::default(),
+            link_decoders: Mutex::default(),
             disk_log,
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             probe_server: ProbeServer::new(disk),
@@ -339,6 +341,7 @@ impl Relay {
         loop {
             tokio::time::sleep(TICK_INTERVAL).await;
             self.disk_log.handle_tick();
+            self.link_decoders.lock().retain(|&log_id, _| self.core.lock().is_log_open(log_id));
             let idle_cpu_percent = self.context.environment.get_idle_cpu_percent();
             self.core.lock().set_idle_cpu_percent(idle_cpu_percent);
             let usage = self.disk_log.get_usage();
@@ -360,9 +363,19 @@ impl Relay {
     fn handle_relay_message(
         self: Arc<Self>,
         sender: &NodeInstance,
-        message: RelayMessage,
+        mut message: RelayMessage,
         _: Option<Responder>,
     ) {
+        if let RelayMessage::Append { log_id, ref mut batches, .. } = message {
+            let result = self.link_decoders.lock().entry(log_id).or_default().decode_batches(batches);
+            if let Err(error) = result {
+                if matches!(error, LinkError::InvalidBlock { .. }) {
+                    tracing::warn!(writer = %sender.node_id, %error, "dropped an append");
+                }
+                return self
+                    .update_core(|core, _| core.report_gap(&sender.node_id, log_id, error.get_index()));
+            }
+        }
         if let RelayMessage::Append { batches, .. } = &message
             && batches.iter().any(|batch| batch.payload.len() > MAX_PAYLOAD_BYTES)
         {

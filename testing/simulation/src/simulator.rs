@@ -8,7 +8,10 @@ use std::time::Duration;
 use fastrand::Rng;
 use parking_lot::Mutex;
 use pindb_protocol::partition_manifest::LogRange;
-use pindb_protocol::{EntityKey, LogId, ProtocolVersion, RelayMessage, WireMessage, WriterMessage};
+use pindb_protocol::{
+    EntityKey, LinkDecoder, LinkError, LogId, NodeId, ProtocolVersion, RelayMessage, WireMessage,
+    WriterMessage,
+};
 use pindb_transport::{Service, Transmission};
 use tokio::sync::{oneshot, watch};
 use tokio::time::Instant;
@@ -43,6 +46,8 @@ pub struct Simulator {
     pub(crate) calls: Mutex<CallChecker>,
     pub objects: Mutex<ObjectChecker>,
     pub(crate) replication: Mutex<ReplicationChecker>,
+    /// By log and relay.
+    link_decoders: Mutex<BTreeMap<(LogId, NodeId), LinkDecoder>>,
     pub(crate) violation: watch::Sender<Option<Violation>>,
     pub(crate) counters: Mutex<BTreeMap<&'static str, u64>>,
     /// The nodes that have requested a range of over 1 MiB from the object store.
@@ -69,6 +74,7 @@ impl Simulator {
             calls: Mutex::default(),
             objects: Mutex::default(),
             replication: Mutex::default(),
+            link_decoders: Mutex::default(),
             violation: watch::Sender::new(None),
             counters: Mutex::default(),
             node_versions: Mutex::default(),
@@ -179,7 +185,17 @@ impl Simulator {
     pub(crate) fn check_message(&self, message: &Transmission<'_>, max_unarchived_bytes: u64) {
         let mut replication = self.replication.lock();
         if message.service == Service::Relay {
-            let decoded = RelayMessage::decode(message.payload).expect("a relay can decode its messages");
+            let mut decoded = RelayMessage::decode(message.payload).expect("a relay can decode its messages");
+            if let RelayMessage::Append { log_id, ref mut batches, .. } = decoded {
+                let mut decoders = self.link_decoders.lock();
+                let decoder = decoders.entry((log_id, message.recipient.clone())).or_default();
+                match decoder.decode_batches(batches) {
+                    Ok(()) => {}
+                    // The messages to a dead process are not observed. Its successor cannot decode this one either.
+                    Err(LinkError::MissedBlock { .. }) => batches.clear(),
+                    Err(error) => return self.report_violation(format!("link: {error} in log {log_id}")),
+                }
+            }
             self.report_result(replication.check_relay_message(
                 &decoded,
                 &self.objects.lock(),

@@ -4,27 +4,16 @@
 //! frame = version: u8, content_bytes: u32, zstd data, CRC-32C of all preceding bytes: u32
 //! ```
 
-use std::cell::RefCell;
-use std::io::Cursor;
-
 use bytes::Bytes;
+use pindb_protocol::compression::{compress_frame, decompress_frame};
 use pindb_protocol::{DecodeError, decode_versioned, encode_versioned};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use zstd::bulk::{Compressor, Decompressor};
 
 const FORMAT_VERSION: u8 = 1;
 const HEADER_BYTES: usize = 5;
 const CHECKSUM_BYTES: usize = 4;
-const COMPRESSION_LEVEL: i32 = 1;
 const MAX_CONTENT_BYTES: usize = 1 << 30;
-
-thread_local! {
-    // Creating a context costs about as much as processing one block. Neither keeps state between frames.
-    static COMPRESSOR: RefCell<Compressor<'static>> =
-        RefCell::new(Compressor::new(COMPRESSION_LEVEL).expect("the compression level is valid"));
-    static DECOMPRESSOR: RefCell<Decompressor<'static>> = RefCell::default();
-}
 
 pub(crate) fn report_malformed(problem: impl ToString) -> DecodeError {
     DecodeError::Malformed(problem.to_string())
@@ -43,11 +32,7 @@ pub(crate) fn append_frame(content: &[u8], output: &mut Vec<u8>) -> usize {
     output.reserve(zstd::zstd_safe::compress_bound(content.len()) + 9);
     output.push(FORMAT_VERSION);
     output.extend_from_slice(&(content.len() as u32).to_le_bytes());
-    let mut cursor = Cursor::new(&mut *output);
-    cursor.set_position(cursor.get_ref().len() as u64);
-    COMPRESSOR
-        .with_borrow_mut(|compressor| compressor.compress_to_buffer(content, &mut cursor))
-        .expect("compression into memory cannot fail");
+    compress_frame(content, output);
     output.extend_from_slice(&crc32c::crc32c(&output[start..]).to_le_bytes());
     output.len() - start
 }
@@ -70,11 +55,8 @@ pub(crate) fn decode_frame(frame: &[u8]) -> Result<Bytes, DecodeError> {
         return Err(DecodeError::UnsupportedVersion { found, supported: FORMAT_VERSION });
     }
     let content_bytes = u32::from_le_bytes(*length) as usize;
-    let content = DECOMPRESSOR
-        .with_borrow_mut(|decompressor| {
-            decompressor.decompress(compressed, content_bytes.min(MAX_CONTENT_BYTES))
-        })
-        .map_err(report_malformed)?;
+    let content =
+        decompress_frame(compressed, content_bytes.min(MAX_CONTENT_BYTES)).map_err(report_malformed)?;
     if content.len() != content_bytes {
         return Err(report_malformed(format!(
             "a frame holds {} bytes, expected {content_bytes}",

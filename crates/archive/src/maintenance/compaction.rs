@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pindb_protocol::page_delta::iterate_deltas;
+use pindb_protocol::page_delta::{PageChecksum, iterate_deltas};
 use pindb_protocol::partition_manifest::{LayerKind, PartitionChange};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PURGES_PER_RETENTION_WINDOW, Sequence};
 
@@ -141,7 +141,7 @@ struct MergedEntity {
     base_sequence: Sequence,
     metadata: EntityMetadata,
     page_count: u32,
-    checksum: u64,
+    checksum: PageChecksum,
 }
 
 struct LayerMerger {
@@ -188,7 +188,7 @@ impl PieceTransform for LayerMerger {
                     base_sequence: if self.is_full || replay.has_reset { Sequence(0) } else { base_sequence },
                     metadata,
                     page_count: 0,
-                    checksum: 0,
+                    checksum: PageChecksum::Full(0),
                 });
             }
             let entity = self.current.as_mut().filter(|entity| entity.key == *key);
@@ -197,7 +197,7 @@ impl PieceTransform for LayerMerger {
             let data = merge_chunk(key, chunk_index, &versions, entity.metadata.page_count)?;
             for delta in iterate_deltas(&data).flatten() {
                 entity.page_count += u32::from(delta.has_zero_base);
-                entity.checksum ^= delta.checksum;
+                entity.checksum = entity.checksum ^ delta.checksum;
             }
             let is_forgotten = self.is_full
                 && entity.metadata.clears_key_store(key)

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use pindb_protocol::page_delta::{
-    DeltaError, compute_page_checksum, iterate_deltas, merge_deltas_into_chunks,
-};
+use pindb_protocol::page_delta::{DeltaError, Page, PageChecksum, iterate_deltas, merge_deltas_into_chunks};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 
 use super::pieces::IntactPieces;
@@ -140,7 +138,7 @@ impl Replay {
         let pages = build_pages(&self.key, deltas, 0..self.metadata.page_count)?;
         let checksums = pages.checksums.iter().flatten();
         let (page_count, checksum) =
-            checksums.fold((0, 0), |(count, sum), checksum| (count + 1, sum ^ checksum));
+            checksums.fold((0, 0_u64), |(count, sum), checksum| (count + 1, sum ^ checksum));
         check_totals(&self.key, &self.metadata, page_count, checksum)?;
         Ok(pages.content)
     }
@@ -183,10 +181,11 @@ pub(crate) fn check_totals(
     key: &EntityKey,
     expected: &EntityMetadata,
     page_count: u32,
-    checksum: u64,
+    checksum: impl Into<PageChecksum>,
 ) -> Result<()> {
-    if (page_count, checksum) != (expected.page_count, expected.checksum) {
-        let problem = format!("found {page_count} pages with checksum {checksum}, expected {expected:?}");
+    let checksum = checksum.into();
+    if page_count != expected.page_count || !checksum.matches(expected.checksum) {
+        let problem = format!("found {page_count} pages with checksum {checksum:?}, expected {expected:?}");
         return Err(ArchiveError::from_damage(key, problem));
     }
     Ok(())
@@ -195,11 +194,12 @@ pub(crate) fn check_totals(
 /// Consecutive pages of a database.
 pub(crate) struct Pages {
     pub content: Bytes,
-    /// The verified checksum of each page, or `None` if no delta names the page.
+    /// The full checksum of each page, or `None` if no delta names the page.
     pub checksums: Vec<Option<u64>>,
 }
 
-/// Applies `deltas`, oldest first, to the pages in `range`, and verifies each page against its last delta.
+/// Applies `deltas`, oldest first, to the pages in `range`, and verifies each page against its last delta. A short checksum
+/// is too weak to show that a page is complete, so such a page must also have a delta with a zero base.
 pub(crate) fn build_pages<'a>(
     key: &EntityKey,
     deltas: impl IntoIterator<Item = &'a Bytes>,
@@ -207,21 +207,63 @@ pub(crate) fn build_pages<'a>(
 ) -> Result<Pages> {
     let report_damage = |error| ArchiveError::from_damage(key, error);
     let mut content = vec![0; range.len() * PAGE_BYTES];
-    let mut checksums = vec![None; range.len()];
+    let mut states = vec![(None, false); range.len()];
     let pages = content.as_chunks_mut::<PAGE_BYTES>().0;
     for delta in deltas.into_iter().flat_map(|encoded| iterate_deltas(encoded)) {
         let delta = delta.map_err(report_damage)?;
         if range.contains(&delta.page_index) {
             let index = (delta.page_index - range.start) as usize;
             delta.apply_unverified(&mut pages[index]).map_err(report_damage)?;
-            checksums[index] = Some(delta.checksum);
+            let (checksum, has_base) = &mut states[index];
+            (*checksum, *has_base) = (Some(delta.checksum), *has_base || delta.has_zero_base);
         }
     }
-    for ((page_index, page), checksum) in range.zip(pages).zip(&checksums) {
-        let actual = compute_page_checksum(page_index, page);
-        if let Some(expected) = checksum.filter(|&expected| expected != actual) {
-            return Err(report_damage(DeltaError::PageChecksum { page_index, expected, actual }));
-        }
-    }
+    let verify_page =
+        |((page_index, page), (checksum, has_base)): ((u32, &mut Page), (Option<PageChecksum>, bool))| {
+            match checksum {
+                Some(PageChecksum::Short(_)) if !has_base => {
+                    Err(DeltaError::Malformed("a page's deltas have no base"))
+                }
+                _ => checksum.map(|checksum| checksum.verify_page(page_index, page)).transpose(),
+            }
+        };
+    let checksums =
+        range.zip(pages).zip(states).map(verify_page).collect::<Result<_, _>>().map_err(report_damage)?;
     Ok(Pages { content: content.into(), checksums })
+}
+
+#[cfg(test)]
+mod tests {
+    use pindb_protocol::page_delta::{DeltaBuilder, ZERO_PAGE, compute_page_checksum, shorten_checksums};
+
+    use super::*;
+
+    /// A restore after a damaged block applies the later deltas to zeros.
+    #[test]
+    fn a_page_without_its_base_is_refused_even_if_its_short_checksum_matches() {
+        let create_page = |base_value: u32, new_value: u8| {
+            let mut page = ZERO_PAGE;
+            page[..4].copy_from_slice(&base_value.to_le_bytes());
+            page[100] = new_value;
+            page
+        };
+        let compute_short_checksum =
+            |base_value| compute_page_checksum(0, &create_page(base_value, 1)) as u16;
+        let base_value =
+            (1..).find(|&value| compute_short_checksum(value) == compute_short_checksum(0)).unwrap();
+        let (base, page) = (create_page(base_value, 0), create_page(base_value, 1));
+        let history = [(None, &base), (Some(&base), &page)].map(|(old_page, new_page)| {
+            let (mut builder, mut deltas) = (DeltaBuilder::default(), Vec::new());
+            builder.add_page(0, old_page, new_page);
+            shorten_checksums(&builder.finish(), &mut deltas).unwrap();
+            Bytes::from(deltas)
+        });
+        let key = EntityKey::new("Flight", "MF1").unwrap();
+        let pages = build_pages(&key, &history, 0..1).unwrap();
+        assert_eq!(
+            (&pages.content[..], pages.checksums),
+            (&page[..], vec![Some(compute_page_checksum(0, &page))])
+        );
+        assert!(build_pages(&key, &history[1..], 0..1).is_err_and(|error| error.is_damage()));
+    }
 }

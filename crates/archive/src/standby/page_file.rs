@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pindb_protocol::PAGE_BYTES;
-use pindb_protocol::page_delta::{Page, compute_page_checksum, iterate_deltas};
+use pindb_protocol::page_delta::{Page, PageChecksum, iterate_deltas};
 
 use crate::disk_cache::{CacheFile, DiskAccess, DiskCache, Reservation};
 use crate::format::block::CHUNK_PAGES;
@@ -19,7 +19,9 @@ pub(super) struct PageFile {
     file: Box<dyn CacheFile>,
     reservation: Reservation,
     /// The checksum of each page after its last delta.
-    checksums: Vec<u64>,
+    checksums: Vec<PageChecksum>,
+    /// The checksum of each page in `file`, which a short one of a later delta would verify only weakly.
+    file_checksums: Vec<u64>,
     /// For each chunk, the deltas that `file` lacks, oldest first.
     unwritten_deltas: BTreeMap<u32, Vec<Bytes>>,
 }
@@ -28,12 +30,19 @@ fn get_file_offset(page_index: u32) -> u64 {
     u64::from(page_index) * PAGE_BYTES as u64
 }
 
+fn verify_page(checksum: Option<PageChecksum>, page_index: u32, page: &Page) -> io::Result<u64> {
+    checksum
+        .and_then(|checksum| checksum.verify_page(page_index, page).ok())
+        .ok_or_else(|| io::Error::other(format!("prepared page {page_index} does not match its checksum")))
+}
+
 impl PageFile {
     pub fn create(cache: &Arc<DiskCache>) -> io::Result<Self> {
         Ok(Self {
             file: cache.create_temporary_file()?,
             reservation: Reservation::new(cache),
             checksums: Vec::new(),
+            file_checksums: Vec::new(),
             unwritten_deltas: BTreeMap::new(),
         })
     }
@@ -42,13 +51,14 @@ impl PageFile {
         self.checksums.len() as u32
     }
 
-    pub fn compute_checksum(&self) -> u64 {
-        self.checksums.iter().fold(0, |sum, checksum| sum ^ checksum)
+    pub fn compute_checksum(&self) -> PageChecksum {
+        self.checksums.iter().fold(PageChecksum::Full(0), |sum, checksum| sum ^ *checksum)
     }
 
     /// Adds `(chunk_index, deltas)`, oldest first, of commits after which the database has `page_count` pages.
     pub fn add_deltas(&mut self, chunks: Vec<(u32, Bytes)>, page_count: u32) -> io::Result<()> {
-        self.checksums.resize(page_count as usize, 0);
+        self.checksums.resize(page_count as usize, PageChecksum::Full(0));
+        self.file_checksums.resize(page_count as usize, 0);
         for (chunk_index, deltas) in chunks {
             for delta in iterate_deltas(&deltas) {
                 let delta = delta.map_err(io::Error::other)?;
@@ -66,18 +76,25 @@ impl PageFile {
         let versions = self.unwritten_deltas.get(&(page_index / CHUNK_PAGES)).into_iter().flatten();
         let deltas = versions.flat_map(|deltas| iterate_deltas(deltas)).flatten();
         let mut deltas = deltas.filter(|delta| delta.page_index == page_index).peekable();
-        if deltas.peek().is_none_or(|first| !first.has_zero_base) {
-            self.file.read_bytes(page, get_file_offset(page_index), access)?;
+        match deltas.peek() {
+            None => self.file.read_bytes(page, get_file_offset(page_index), access)?,
+            Some(first) if first.has_zero_base => {}
+            Some(_) => self.read_base(page_index, page, access)?,
         }
         deltas.try_for_each(|delta| delta.apply_unverified(page)).map_err(io::Error::other)?;
-        self.verify_page(page_index, page)
+        self.verify_page(page_index, page).map(drop)
     }
 
-    fn verify_page(&self, page_index: u32, page: &Page) -> io::Result<()> {
-        if self.checksums.get(page_index as usize) != Some(&compute_page_checksum(page_index, page)) {
-            return Err(io::Error::other(format!("prepared page {page_index} does not match its checksum")));
-        }
-        Ok(())
+    /// Reads a page as `file` has it, and verifies that.
+    fn read_base(&self, page_index: u32, page: &mut Page, access: DiskAccess) -> io::Result<()> {
+        self.file.read_bytes(page, get_file_offset(page_index), access)?;
+        let checksum = self.file_checksums.get(page_index as usize).copied().map(PageChecksum::Full);
+        verify_page(checksum, page_index, page).map(drop)
+    }
+
+    /// Returns the full checksum of `page`, if that is the page after its last delta.
+    fn verify_page(&self, page_index: u32, page: &Page) -> io::Result<u64> {
+        verify_page(self.checksums.get(page_index as usize).copied(), page_index, page)
     }
 
     /// Writes the unwritten deltas of one chunk to the file, using the `CHUNK_PAGES` of `buffer`. Returns `false` if
@@ -91,8 +108,7 @@ impl PageFile {
         for delta in deltas.filter(|delta| delta.page_index < page_count) {
             let index = (delta.page_index % CHUNK_PAGES) as usize;
             if !std::mem::replace(&mut is_changed[index], true) && !delta.has_zero_base {
-                let offset = get_file_offset(delta.page_index);
-                self.file.read_bytes(&mut buffer[index], offset, DiskAccess::Blocking)?;
+                self.read_base(delta.page_index, &mut buffer[index], DiskAccess::Blocking)?;
             }
             delta.apply_unverified(&mut buffer[index]).map_err(io::Error::other)?;
         }
@@ -100,9 +116,11 @@ impl PageFile {
         for run in changed_indexes.chunk_by(|left, right| left + 1 == *right) {
             let first_page = chunk_index * CHUNK_PAGES + run[0];
             let pages = &buffer[run[0] as usize..][..run.len()];
-            (first_page..)
-                .zip(pages)
-                .try_for_each(|(page_index, page)| self.verify_page(page_index, page))?;
+            for (page_index, page) in (first_page..).zip(pages) {
+                let checksum = self.verify_page(page_index, page)?;
+                self.checksums[page_index as usize] = PageChecksum::Full(checksum);
+                self.file_checksums[page_index as usize] = checksum;
+            }
             self.file.write_bytes(pages.as_flattened(), get_file_offset(first_page))?;
         }
         Ok(true)

@@ -27,17 +27,27 @@ fn apply_edit(image: &mut Vec<u8>, (page_count, writes): &Edit) -> Bytes {
     builder.finish()
 }
 
+fn shorten_deltas(deltas: &[u8]) -> Bytes {
+    let mut shortened = Vec::new();
+    shorten_checksums(deltas, &mut shortened).unwrap();
+    shortened.into()
+}
+
 proptest! {
     #[test]
     fn separate_and_merged_deltas_reproduce_the_image(
         first_edit in generate_edit(),
         edits in prop::collection::vec(generate_edit(), 2..8),
+        shortened_mask in prop_oneof![Just(0_u8), any::<u8>()],
     ) {
         let mut image = Vec::new();
         apply_edit(&mut image, &first_edit);
         let (base, mut replica, mut commits) = (image.clone(), image.clone(), Vec::new());
         for edit in &edits {
-            let deltas = apply_edit(&mut image, edit);
+            let mut deltas = apply_edit(&mut image, edit);
+            if shortened_mask >> commits.len() & 1 == 1 {
+                deltas = shorten_deltas(&deltas);
+            }
             apply_deltas(&mut replica, &deltas, edit.0)?;
             prop_assert!(replica == image);
             commits.push(deltas);
@@ -51,6 +61,8 @@ proptest! {
             let mut replica = base.clone();
             apply_deltas(&mut replica, &merged, page_count)?;
             prop_assert!(replica == image);
+            prop_assert!(shortened_mask != 0 || merged.first().is_none_or(|version| *version == FORMAT_VERSION));
+            prop_assert!(iterate_deltas(&merged).flatten().all(|delta| !delta.has_zero_base || delta.checksum.to_full().is_some()));
         }
     }
 
@@ -59,11 +71,15 @@ proptest! {
         edits in [generate_edit(), generate_edit()],
         position in prop_oneof![0..24_usize, any::<usize>()],
         flipped_bits: Option<u8>,
+        is_shortened: bool,
     ) {
         let mut image = Vec::new();
         apply_edit(&mut image, &edits[0]);
         let mut replica = image.clone();
         let mut deltas = apply_edit(&mut image, &edits[1]).to_vec();
+        if is_shortened {
+            deltas = shorten_deltas(&deltas).into();
+        }
         match (position.checked_rem(deltas.len()), flipped_bits) {
             (Some(position), Some(bits)) => deltas[position] ^= bits,
             (position, _) => deltas.truncate(position.unwrap_or(0)),
@@ -87,4 +103,37 @@ fn the_encoding_is_stable() {
     assert_eq!(builder.finish(), [&[1, 7, 0, 0, 0][..], &checksum.to_le_bytes(), &[9, 0], &ranges].concat());
     assert_ne!(compute_page_checksum(4, &page), checksum);
     assert_eq!(iterate_deltas(&[9]).collect::<Vec<_>>(), [Err(DeltaError::UnsupportedVersion(9))]);
+}
+
+#[test]
+fn the_compact_encoding_is_stable() {
+    let (mut old_page, mut builder) = (ZERO_PAGE, DeltaBuilder::default());
+    (old_page[1], old_page[3], old_page[4095]) = (7, 8, 9);
+    let mut new_page = old_page;
+    new_page[2] = 5;
+    builder.add_page(3, None, &old_page);
+    let [low, high, ..] = builder.add_page(40, Some(&old_page), &new_page).to_le_bytes();
+    let shortened = shorten_deltas(&builder.finish());
+    let (first_ranges, second_entry) = ([1, 3, 7, 0, 8, 0xfb, 0x1f, 1, 9], [0x92, 1, 3, 2, 1, 5]);
+    assert_eq!(shortened, [&[3, 15, 9][..], &first_ranges, &second_entry, &[low, high, 0xb6, 0xa4]].concat());
+    let full_checksum = 0x4272_8f00_8372_a4b6_u64.to_le_bytes();
+    assert_eq!(
+        merge_deltas([&shortened[..]], 41).unwrap(),
+        [&[3, 13, 9][..], &first_ranges, &second_entry, &[low, high], &full_checksum].concat()
+    );
+}
+
+#[test]
+fn a_short_checksum_detects_a_wrong_base_also_after_a_merge() {
+    let (base, mut builder) = ([1; PAGE_BYTES], DeltaBuilder::default());
+    builder.add_page(0, None, &[2; PAGE_BYTES]);
+    let (wrong_base_deltas, mut builder, mut page) = (builder.finish(), DeltaBuilder::default(), base);
+    page[9] = 0;
+    builder.add_page(0, Some(&base), &page);
+    let deltas = shorten_deltas(&builder.finish());
+    assert_eq!(apply_deltas(&mut base.into(), &deltas, 1), Ok(()));
+    for deltas in [merge_deltas([&wrong_base_deltas[..], &deltas], 1).unwrap(), deltas] {
+        let result = apply_deltas(&mut vec![2; PAGE_BYTES], &deltas, 1);
+        assert!(matches!(result, Err(DeltaError::PageChecksum { page_index: 0, .. })), "{result:?}");
+    }
 }

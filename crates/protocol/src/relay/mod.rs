@@ -263,6 +263,21 @@ impl RelayCore {
         }
     }
 
+    /// Whether the relay knows the log and has not sealed it.
+    pub fn is_log_open(&self, log_id: LogId) -> bool {
+        self.logs.contains_key(&log_id) && !self.seals.contains_key(&log_id)
+    }
+
+    /// Asks `writer` for the batches that the relay lacks, after an append with batch `index` could not be decoded.
+    pub fn report_gap(&mut self, writer: &NodeId, log_id: LogId, index: BatchIndex) {
+        let received_index = self.logs.get(&log_id).map_or(BatchIndex(0), |log| log.received_index);
+        if self.seals.contains_key(&log_id) {
+            self.reply(writer, log_id, RelayResponse::Sealed);
+        } else if index > received_index {
+            self.reply(writer, log_id, RelayResponse::Gap { received_index });
+        }
+    }
+
     /// Reports that the connection from `process` has ended, and that its port refuses new ones.
     pub fn handle_closed_port(&mut self, now: Duration, process: &NodeInstance) {
         self.logs.values_mut().for_each(|log| log.detector.handle_closed_port(process));

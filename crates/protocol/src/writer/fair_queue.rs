@@ -61,8 +61,8 @@ pub(super) struct FairQueue<T> {
     started_bulk_count: usize,
     /// The next batch, with the records that were certain to be in it when they arrived.
     builder: BatchBuilder,
-    encoded_bytes: u64,
-    /// Includes `encoded_bytes`.
+    assigned_bytes: u64,
+    /// Includes `assigned_bytes`.
     queued_bytes: u64,
     /// Set aside for records that have not been pushed yet.
     pub reserved_bytes: u64,
@@ -87,7 +87,7 @@ impl<T> FairQueue<T> {
             waiting_bulk_accounts: VecDeque::new(),
             started_bulk_count: 0,
             builder: BatchBuilder::default(),
-            encoded_bytes: 0,
+            assigned_bytes: 0,
             queued_bytes: 0,
             reserved_bytes: 0,
             unconfirmed_charges: VecDeque::new(),
@@ -161,15 +161,14 @@ impl<T> FairQueue<T> {
         }
         self.queued_bytes += bytes;
         let was_idle = account.records.is_empty();
-        // Encoding at once copies and frees the record on the core that has it cached, and keeps `fill_batch` short.
         // The rest of the budget is for round robin: a quantum of the entity that filled the batch, and then others.
         if was_idle
             && self.small_round.is_empty()
             && record.deltas.len() <= self.fragment_bytes
-            && self.encoded_bytes + bytes + 2 * self.fragment_bytes as u64 <= budget_bytes
+            && self.assigned_bytes + bytes + 2 * self.fragment_bytes as u64 <= budget_bytes
         {
             self.builder.push_record(&record);
-            self.encoded_bytes += bytes;
+            self.assigned_bytes += bytes;
             self.record_append_time(batch_index, now);
             return self
                 .unconfirmed_charges
@@ -242,7 +241,7 @@ impl<T> FairQueue<T> {
     }
 
     pub fn has_small_records(&self) -> bool {
-        self.encoded_bytes > 0 || !self.small_round.is_empty()
+        self.assigned_bytes > 0 || !self.small_round.is_empty()
     }
 
     /// Whether `fill_batch` would add an entry.
@@ -252,7 +251,7 @@ impl<T> FairQueue<T> {
 
     /// Adds entries until `budget` is reached or passed, and returns the batch and its size.
     pub fn fill_batch(&mut self, batch_index: BatchIndex, budget: ByteCounts) -> (Batch, ByteCounts) {
-        let mut added = ByteCounts { total: std::mem::take(&mut self.encoded_bytes), fragments: 0 };
+        let mut added = ByteCounts { total: std::mem::take(&mut self.assigned_bytes), fragments: 0 };
         while added.total < budget.total
             && let Some(account_index) = self.small_round.pop_front()
         {
@@ -277,6 +276,7 @@ impl<T> FairQueue<T> {
         }
         added.total += added.fragments;
         self.queued_bytes -= added.total;
+        self.builder.merge_records();
         // Fragments arrive at hundreds of megabytes a second, so compressing them would occupy the event loop.
         if added.fragments == 0 {
             return (self.builder.finish_compressed_batch(batch_index), added);

@@ -98,7 +98,7 @@ proptest! {
 proptest! {
     #[test]
     fn compressed_batches_round_trip_and_damage_cannot_enlarge_them(edits in generate_edits()) {
-        let records = [create_record("first", 1, 2000), create_record("second", 2, 0)];
+        let records = [create_record("first", 1, 2000), create_record("second", 2, 0)].map(|record| LogRecord { metadata: record.metadata.convert_to_format_1(), ..record });
         let mut builder = BatchBuilder::default();
         records.iter().for_each(|record| builder.push_record(record));
         let plain_bytes = builder.clone().finish_batch(BatchIndex(1)).payload.len();

@@ -42,7 +42,8 @@ impl PinnedTable {
                     frame.update_content(delta.page_index, |page| {
                         delta.apply_unverified(page).expect("the commit's own deltas are valid");
                     });
-                    (slot.checksum, slot.origin) = (delta.checksum, Some(Origin::Local));
+                    let checksum = delta.checksum.to_full().expect("the commit's own checksums are full");
+                    (slot.checksum, slot.origin) = (checksum, Some(Origin::Local));
                     (slot.is_dirty, slot.is_referenced, slot.is_being_spilled) = (true, true, false);
                 });
             }
