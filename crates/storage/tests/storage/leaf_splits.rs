@@ -35,3 +35,31 @@ fn an_overflowing_leaf_leaves_its_siblings_unchanged() {
         );
     }
 }
+
+#[test]
+fn deleting_the_first_rows_moves_no_other_row() {
+    const ROW_COUNT: usize = 30_000;
+    // Three levels of pages, and an overflow page for one row in a hundred.
+    let schema = format!(
+        "CREATE TABLE queue (id INTEGER PRIMARY KEY, data);
+         WITH RECURSIVE series(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM series WHERE n < {ROW_COUNT})
+         INSERT INTO queue SELECT n, randomblob(iif(n % 100, 100, 5000)) FROM series"
+    );
+    let entity = TestEntity::with_sql(&create_storage(32 << 20), &schema);
+    let mut nonzero_count = 0;
+    for (index, last_id) in (0..ROW_COUNT + 100).step_by(100).skip(1).enumerate() {
+        let session = entity.begin();
+        session.prepare("DELETE FROM queue WHERE id <= ?").unwrap().execute([last_id as i64]).unwrap();
+        let commit = session.prepare_commit().unwrap().unwrap();
+        nonzero_count += commit.deltas.iter().filter(|&&byte| byte != 0).count();
+        entity.publish(&session, &commit);
+        drop(session);
+        if index % 10 == 9 {
+            entity.assert_integrity();
+            let row_count = entity.query_integer("SELECT count(*) FROM queue WHERE id > 0");
+            assert_eq!(row_count, (ROW_COUNT - last_id) as i64);
+        }
+    }
+    let bytes_per_row = nonzero_count / ROW_COUNT;
+    assert!(bytes_per_row <= 20, "{bytes_per_row} bytes other than 0 per deleted row");
+}
