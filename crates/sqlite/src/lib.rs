@@ -51,4 +51,16 @@ unsafe extern "C" {
         bytes: *const u8,
         byte_count: u32,
     ) -> c_int;
+
+    /// Adds `record` after the last row of `table`, and sets `row_ids` to the first rowid and the new one. The table must
+    /// have `column_count` columns, the first an `INTEGER PRIMARY KEY`, and no index. A transaction must be open, and
+    /// must be rolled back after an error.
+    pub fn sqlite3_append_row(
+        connection: *mut sqlite3,
+        table: *const c_char,
+        column_count: c_int,
+        record: *const u8,
+        record_bytes: c_int,
+        row_ids: *mut [i64; 2],
+    ) -> c_int;
 }

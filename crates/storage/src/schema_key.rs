@@ -31,8 +31,12 @@ pub(crate) fn compute_schema_key(
     layout: Layout,
     hasher: &RandomState,
 ) -> Result<SchemaKey> {
-    let mut reader =
-        SchemaReader { database, layout, remaining_pages: layout.file_page_count, content: Vec::new() };
+    let mut reader = SchemaReader {
+        database,
+        layout,
+        remaining_pages: layout.file_page_count,
+        content: Vec::with_capacity(PAGE_BYTES),
+    };
     let mut page_numbers = if layout.file_page_count == 0 { Vec::new() } else { vec![1] };
     while let Some(page_number) = page_numbers.pop() {
         if reader.read_tree_page(page_number, &mut page_numbers)? == Sharing::Forbidden {

@@ -4,6 +4,8 @@
 //! from one host's own clock, which may have been behind. Rows are in commit order, so a row with an unreliable time
 //! expires together with a later row that has a reliable one.
 
+use std::ops::Range;
+
 use pindb_protocol::Sequence;
 use pindb_storage::Session;
 use rusqlite::{OptionalExtension, Result, params_from_iter};
@@ -15,8 +17,13 @@ use super::{Fingerprint, Progress, table};
 use crate::HostConfig;
 use crate::host::Host;
 
-/// The number of oldest rows that one run examines.
-const WINDOW_ROWS: i64 = 128;
+/// One insert in this many runs the expiry of a small table.
+const INSERTS_PER_RUN: i64 = 32;
+/// A run examines this many of the oldest rows for each insert, so that expiry catches up after a pause.
+const EXAMINED_ROWS_PER_INSERT: i64 = 4;
+/// A run that frees a leaf also shifts its parent's cell pointers, so a table of this size has fewer and longer runs.
+const MIN_LARGE_TABLE_ROWS: i64 = 16_384;
+const INSERTS_PER_LARGE_RUN: i64 = 256;
 /// How far the cluster time of an earlier owner may be ahead of this host's.
 pub(super) const CLOCK_MARGIN_SECONDS: i64 = 60;
 
@@ -71,10 +78,35 @@ fn find_expired_row_id(session: &Session, limits: [i64; 4], first_id: i64) -> Re
     Ok(expired_id)
 }
 
-/// Returns whether it has written the row [`Fingerprint::EXPIRY_WATERMARK`].
+/// If the insert of `fingerprint` runs the expiry, returns the ids that the run examines, and the table's last id.
+fn select_window(session: &Session, fingerprint: &Fingerprint) -> Result<Option<(Range<i64>, i64)>> {
+    let is_selected = |insert_count: i64| fingerprint.split_key_hash()[1] % insert_count == 0;
+    if !is_selected(INSERTS_PER_RUN) {
+        return Ok(None);
+    }
+    let (first_id, last_id) = read_row_id_range(session)?.into_inner();
+    let insert_count =
+        if last_id - first_id < MIN_LARGE_TABLE_ROWS { INSERTS_PER_RUN } else { INSERTS_PER_LARGE_RUN };
+    Ok(is_selected(insert_count)
+        .then_some((first_id..first_id + EXAMINED_ROWS_PER_INSERT * insert_count, last_id)))
+}
+
+/// Precedes the insert of `fingerprint`. Returns whether it has written the row [`Fingerprint::EXPIRY_WATERMARK`].
 pub(super) fn delete_expired_rows(
     session: &Session,
     config: &HostConfig,
+    fingerprint: &Fingerprint,
+    now_ms: u64,
+    sequence: i64,
+) -> Result<bool> {
+    let Some((window, _)) = select_window(session, fingerprint)? else { return Ok(false) };
+    expire_window(session, config, window, now_ms, sequence)
+}
+
+fn expire_window(
+    session: &Session,
+    config: &HostConfig,
+    window: Range<i64>,
     now_ms: u64,
     sequence: i64,
 ) -> Result<bool> {
@@ -92,14 +124,11 @@ pub(super) fn delete_expired_rows(
         ", id < ?5)"
     );
     let limits = compute_limits(config, now_ms, sequence);
-    let first_id: i64 = session
-        .prepare_internal("SELECT ifnull((SELECT min(id) FROM _pindb_results), 1)")?
-        .query_row([], |row| row.get(0))?;
-    let Some(expired_id) = find_expired_row_id(session, limits, first_id)? else { return Ok(false) };
+    let Some(expired_id) = find_expired_row_id(session, limits, window.start)? else { return Ok(false) };
     // The removal of a row at the end of its full lifetime needs no record, since the time alone implies it.
     let early_time_seconds: Option<f64> = (session.prepare_internal(FIND_LATEST_EARLY_TIME)?)
-        .query_row(params_from_iter(limits.into_iter().chain([first_id + WINDOW_ROWS])), |row| row.get(0))?;
-    let parameters = limits.into_iter().chain([expired_id, first_id + WINDOW_ROWS]);
+        .query_row(params_from_iter(limits.into_iter().chain([window.end])), |row| row.get(0))?;
+    let parameters = limits.into_iter().chain([expired_id, window.end]);
     session.prepare_internal(DELETE)?.execute(params_from_iter(parameters))?;
     let Some(time_seconds) = early_time_seconds else { return Ok(false) };
     let time_ms = (time_seconds * 1000.0) as u64;
@@ -108,9 +137,13 @@ pub(super) fn delete_expired_rows(
 }
 
 /// The sequences of a key store's rows are the entity's, which do not rise. So each later row counts as a commit.
-pub(super) fn delete_expired_key_store_rows(session: &Session, host: &Host) -> Result<()> {
-    let row_ids = read_row_id_range(session)?;
-    let later_row_count = (row_ids.end() - row_ids.start() - WINDOW_ROWS).max(0) as u64;
+pub(super) fn delete_expired_key_store_rows(
+    session: &Session,
+    host: &Host,
+    fingerprint: &Fingerprint,
+) -> Result<()> {
+    let Some((window, last_id)) = select_window(session, fingerprint)? else { return Ok(()) };
+    let later_row_count = (last_id - window.end).max(0) as u64;
     let sequence = if later_row_count > host.config.idempotency_max_commits { i64::MAX } else { 0 };
-    delete_expired_rows(session, &host.config, host.environment.get_wall_time_ms(), sequence).map(drop)
+    expire_window(session, &host.config, window, host.environment.get_wall_time_ms(), sequence).map(drop)
 }

@@ -13,9 +13,6 @@ const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
 const TIMED_KEY_PREFIX: &str = "pindb:";
 const TIME_DIGIT_COUNT: usize = 13;
 
-/// One insert in this many also examines the oldest rows for expiry.
-const INSERTS_PER_EXPIRY: i64 = 32;
-
 pub(crate) fn check_key_length(key: &str) -> Result<(), CallError> {
     if (1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) {
         return Ok(());
@@ -97,10 +94,6 @@ impl Fingerprint {
 
     pub(super) fn split_key_hash(&self) -> [i64; 2] {
         [self.key_hash as i64, (self.key_hash >> 64) as i64]
-    }
-
-    pub(super) fn triggers_expiry(&self) -> bool {
-        self.split_key_hash()[1] % INSERTS_PER_EXPIRY == 0
     }
 
     /// Fails unless `first`, which has the same key, was the same request.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pindb_protocol::{EntityKey, EntityMetadata, Mutation, Sequence};
 
+use super::key_index::BucketHints;
 use super::key_store::{KeyStore, is_key_store_needed};
 use super::restore::RestoreStep;
 use super::row::ResultRow;
@@ -26,6 +27,8 @@ pub(crate) struct IdempotencyKeys {
     pub(super) missing_keys: Option<MissingKeys>,
     /// Whether the database is known to have no row [`Fingerprint::PENDING_ERASURE`].
     pub(super) is_erasure_finished: bool,
+    /// For the index in the entity's database.
+    pub(super) bucket_hints: BucketHints,
 }
 
 impl IdempotencyKeys {
@@ -60,6 +63,7 @@ impl IdempotencyKeys {
     /// Follows the last commit of a replacement, which ends the refusal of unknown keys.
     pub fn finish_replacement(&mut self) {
         (self.unstored_loss_time_ms, self.missing_keys, self.is_erasure_finished) = (None, None, false);
+        self.bucket_hints = BucketHints::default();
     }
 
     /// Gives up all keys of a name whose database, with its latest commit at `time_ms`, or whose key store is damaged.
@@ -128,9 +132,7 @@ impl IdempotencyKeys {
         self.missing_keys = None;
         self.open_key_store(slot)?.commit(slot, |session| {
             loss_rows.iter().chain(rows).try_for_each(|row| {
-                if row.fingerprint.triggers_expiry() {
-                    expiry::delete_expired_key_store_rows(session, slot.get_host())?;
-                }
+                expiry::delete_expired_key_store_rows(session, slot.get_host(), &row.fingerprint)?;
                 table::upsert_row(session, row)
             })
         })

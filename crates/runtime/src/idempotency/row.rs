@@ -104,9 +104,10 @@ impl ResultRow {
         let ([key_hash, key_check], request_hash) =
             (self.fingerprint.split_key_hash(), self.fingerprint.request_hash);
         let values = (self.sequence, key_hash, key_check, request_hash, &self.time, self.status, &*self.body);
-        let row_id = session.prepare_internal(INSERT)?.insert(values)?;
+        session.prepare_internal(INSERT)?.execute(values)?;
+        let row_ids = super::key_index::read_row_id_range(session)?;
         let bucket = bucket.filter(|bucket| bucket.was_read_for(key_hash as u32));
-        bucket.map_or_else(|| Bucket::read(session, key_hash as u32), Ok)?.insert_row_id(session, row_id)
+        bucket.map_or_else(|| Bucket::read(session, key_hash as u32), Ok)?.insert_last_row(session, &row_ids)
     }
 
     /// Returns the answer for a retry.

@@ -48,17 +48,26 @@ pub(super) fn run_in_transaction<T>(
     Ok((session, result))
 }
 
-/// Also returns the key's bucket, which saves an insert its lookup.
-pub(super) fn find_row_id(session: &Session, fingerprint: &Fingerprint) -> Result<(Option<i64>, Bucket)> {
+/// `bucket` must have been read for the key's hash.
+pub(super) fn search_bucket(
+    session: &Session,
+    bucket: &Bucket,
+    fingerprint: &Fingerprint,
+) -> Result<Option<i64>> {
     const SELECT: &str = "SELECT 1 FROM _pindb_results WHERE id = ? AND key_hash = ? AND key_check = ?";
     let [key_hash, key_check] = fingerprint.split_key_hash();
-    let bucket = Bucket::read(session, key_hash as u32)?;
     for row_id in bucket.list_row_ids(session)? {
         if session.prepare_internal(SELECT)?.exists([row_id, key_hash, key_check])? {
-            return Ok((Some(row_id), bucket));
+            return Ok(Some(row_id));
         }
     }
-    Ok((None, bucket))
+    Ok(None)
+}
+
+/// Also returns the key's bucket, which saves an insert its lookup.
+pub(super) fn find_row_id(session: &Session, fingerprint: &Fingerprint) -> Result<(Option<i64>, Bucket)> {
+    let bucket = Bucket::read(session, fingerprint.key_hash as u32)?;
+    Ok((search_bucket(session, &bucket, fingerprint)?, bucket))
 }
 
 pub(super) fn find_row(session: &Session, fingerprint: &Fingerprint) -> Result<Option<ResultRow>> {

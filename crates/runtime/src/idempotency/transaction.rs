@@ -76,7 +76,11 @@ pub(super) fn find_row_times_ms(
 
 impl Fingerprint {
     pub(super) fn find_row_id(&self, store: &mut Store<'_>) -> Result<Option<i64>, CallError> {
-        let (row_id, bucket) = table::find_row_id(store.begin()?, self)?;
+        // The lock is not held during a page fault.
+        let mut hints = std::mem::take(&mut store.slot.keys.lock().bucket_hints);
+        let bucket = hints.read_bucket(store.begin()?, self.key_hash as u32)?;
+        store.slot.keys.lock().bucket_hints = hints;
+        let row_id = table::search_bucket(&store.session, &bucket, self)?;
         store.transaction.keys.bucket = Some(bucket);
         Ok(row_id)
     }
@@ -147,8 +151,7 @@ impl Fingerprint {
         let row = ResultRow::new(*self, progress, store.get_sequence().next(), now_ms);
         let mut bucket = store.transaction.keys.bucket.take();
         let session = store.begin()?;
-        if self.triggers_expiry() && expiry::delete_expired_rows(session, &host.config, now_ms, row.sequence)?
-        {
+        if expiry::delete_expired_rows(session, &host.config, self, now_ms, row.sequence)? {
             (bucket, store.slot.keys.lock().missing_keys) = (None, None);
         }
         Ok(row.insert_into(&store.session, bucket)?)

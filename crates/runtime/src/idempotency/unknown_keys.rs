@@ -8,7 +8,7 @@ use pindb_protocol::ProtocolVersion;
 
 use super::expiry::CLOCK_MARGIN_SECONDS;
 use super::transaction::find_row_times_ms;
-use super::{Fingerprint, IdempotencyKeys};
+use super::{Fingerprint, IdempotencyKeys, table};
 use crate::host::Host;
 use crate::slot::Slot;
 use crate::store::Store;
@@ -37,6 +37,11 @@ impl MissingKeys {
             IdempotencyKeys { missing_keys: Some(missing_keys), .. } => return Ok(*missing_keys),
             keys => keys.unstored_loss_time_ms,
         };
+        if let Some(store) = &mut store {
+            // This lookup reads the same bucket as those below, and saves the first commit a transaction of its own.
+            let (row_id, _) = table::find_row_id(store.begin()?, &Fingerprint::PENDING_ERASURE)?;
+            slot.keys.lock().is_erasure_finished |= row_id.is_none();
+        }
         // A time far ahead comes from a clock that was wrong, and would refuse all keys until then.
         let max_time_ms = slot.get_host().environment.get_wall_time_ms() + CLOCK_MARGIN_SECONDS as u64 * 1000;
         let mut read_time_ms = |fingerprint| -> Result<_, CallError> {

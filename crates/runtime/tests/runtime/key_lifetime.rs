@@ -124,3 +124,48 @@ async fn no_timed_key_runs_twice_in_a_random_history() {
     }
     assert!((0..2).all(|index| expired_counts.iter().any(|counts| counts[index] > 0)), "{expired_counts:?}");
 }
+
+/// Returns the log bytes for each of `ids`' keyed reads, as they are and compressed in groups of 50.
+async fn measure_key_bytes(host: &TestHost, ids: std::ops::Range<u64>) -> [usize; 2] {
+    let (call_count, mut total_bytes) = (ids.clone().count(), [0; 2]);
+    for id in ids {
+        host.environment.set_wall_clock_offset_ms(id as i64);
+        host.runtime.execute(with_key(create_call("get", json!([])), &id.to_string())).await.unwrap();
+        if id % 50 == 49 {
+            let records = host.log.take_confirmed_records();
+            records.iter().for_each(|record| host.source.apply_record(record));
+            let deltas = Vec::from_iter(records.into_iter().map(|record| record.deltas)).concat();
+            total_bytes[0] += deltas.len();
+            total_bytes[1] += zstd::bulk::compress(&deltas, 1).unwrap().len();
+        }
+    }
+    total_bytes.map(|byte_count| byte_count / call_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_key_logs_few_bytes_before_and_during_expiry() {
+    let config = HostConfig {
+        idempotency_min_lifetime_seconds: 1,
+        idempotency_max_commits: 20_000,
+        ..Default::default()
+    };
+    let mut host = start_simulated_host(config);
+    host.call_method("Counter", "a", "add", json!([1])).await.unwrap();
+    host.archive_log();
+    let growth_bytes = measure_key_bytes(&host, 0..20_000).await;
+    measure_key_bytes(&host, 20_000..40_000).await;
+    let expiry_bytes = measure_key_bytes(&host, 40_000..60_000).await;
+    assert!(growth_bytes[0] <= 140 && growth_bytes[1] <= 95, "{growth_bytes:?} before expiry");
+    assert!(expiry_bytes[0] <= 130 && expiry_bytes[1] <= 80, "{expiry_bytes:?} during expiry");
+
+    // The next owner has no hints, and so finds each key only if it is in the right bucket.
+    let call_with_key = async |host: &TestHost, id: u64| {
+        let request = with_key(create_call("get", json!([])), &id.to_string());
+        host.runtime.execute(request).await.unwrap().sequence.0
+    };
+    host.fail_over();
+    for id in 40_000..60_000 {
+        assert_eq!(call_with_key(&host, id).await, 2 + id);
+    }
+    assert_eq!(call_with_key(&host, 30_000).await, 2 + 60_000, "the key must have expired");
+}
