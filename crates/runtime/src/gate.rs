@@ -9,6 +9,7 @@ use parking_lot::MutexGuard;
 use pindb_protocol::{EntityMetadata, LogEnded, Mutation, Sequence};
 
 use crate::ErrorCode;
+use crate::commit_group::has_open_group;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::web_socket::OutgoingFrame;
@@ -35,7 +36,7 @@ pub(crate) enum Output {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum OwnershipProof {
-    /// The confirmation of the output's own commit.
+    /// The confirmation of the output's own commit, or of the group that was open when it was produced.
     Commit,
     Lease,
     QuorumRound(u64),
@@ -131,12 +132,13 @@ impl Slot {
             _ => ReadPolicy::default(),
         };
         let is_quorum_read = policy.is_quorum_read || self.get_host().config.quorum_reads;
-        let has_lease = !has_committed && !is_quorum_read && log.has_lease(policy.sender_time_ms);
+        let precedes_append = has_committed || has_open_group();
+        let has_lease = !precedes_append && !is_quorum_read && log.has_lease(policy.sender_time_ms);
         let mut gate = self.gate.lock();
         if gate.has_failed {
             return;
         }
-        let proof = if has_committed {
+        let proof = if precedes_append {
             OwnershipProof::Commit
         } else if has_lease || Mutation::R6AnswerWithoutLease.is_active() {
             OwnershipProof::Lease

@@ -6,10 +6,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use pindb_executor::{SliceProgress, release_processor, yield_if_long};
+use pindb_executor::{SliceProgress, release_processor};
 use pindb_storage::BlockingObserver;
 use tokio::time::Instant;
 
+use crate::commit_group::{append_open_group, yield_in_turn};
 use crate::responder::AbandonmentFlag;
 use crate::slot::Slot;
 use crate::{CallError, ErrorCode};
@@ -52,7 +53,7 @@ impl Interrupt {
     pub fn should_stop(&self) -> bool {
         if self.0.reason.get().is_none()
             && let Some(limits) = &self.0.limits
-            && let Some(SliceProgress { cpu_time, is_evicted }) = yield_if_long()
+            && let Some(SliceProgress { cpu_time, is_evicted }) = yield_in_turn()
         {
             if cpu_time > limits.cpu_time {
                 let message =
@@ -130,6 +131,10 @@ impl BlockingObserver for PageFaultObserver {
     }
 
     fn yield_during_bulk_work(&self) {
-        yield_if_long();
+        yield_in_turn();
+    }
+
+    fn begin_fetch(&self) {
+        append_open_group();
     }
 }

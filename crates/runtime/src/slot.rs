@@ -322,6 +322,7 @@ impl Task for Slot {
                 break;
             }
         }
+        state.finish_slice();
         let has_run = state.stored.is_some() || state.deferred_jobs.len() >= BUSY_JOB_COUNT;
         let has_resumable_job = state.has_resumable_job(&self);
         let deferred_request_flow =

@@ -16,6 +16,7 @@ use pindb_protocol::{CommitFlags, PageSource, RestoredEntity, RestoredPages};
 use crate::cache::{Cache, Origin, PageTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
 use crate::layout::Layout;
+use crate::page_group::PageGroup;
 use crate::purge::ChangedPages;
 use crate::schema_key::SchemaKey;
 use crate::snapshot::PreservedPages;
@@ -65,6 +66,10 @@ pub(crate) struct DatabaseState {
     pub layout: Option<Layout>,
     /// Derived from the pages on first use.
     pub schema_key: Option<SchemaKey>,
+    /// The commits that follow the published pages. `commit_count` includes them.
+    pub group: Option<Box<PageGroup>>,
+    /// See [`Self::get_content_version`].
+    pub grouped_version: Option<u64>,
     pub counters: ChangeCounters,
     pub snapshots: Vec<Weak<PreservedPages>>,
     /// The `CommitFlags::PURGE` that another database gets if this one replaces it.
@@ -313,6 +318,7 @@ impl Database {
             return Err(create_error());
         }
         let source = self.get_source().ok_or_else(create_error)?;
+        self.get_cache().begin_fetch();
         let mut read = source.read_pages(page_index);
         let pages = source.is_local().then(|| (&mut read).now_or_never()).flatten().unwrap_or_else(|| {
             self.0.fault_count.fetch_add(1, Ordering::Relaxed);
@@ -349,7 +355,7 @@ impl Database {
         if commit.changes_schema {
             state.schema_key = None;
         }
-        state.commit_count += 1;
+        (state.commit_count, state.grouped_version) = (state.commit_count + 1, None);
         DatabaseVersion { database_id: self.0.id, commit_count: state.commit_count }
     }
 }

@@ -12,6 +12,7 @@ mod error;
 mod export;
 mod import;
 mod layout;
+mod page_group;
 mod pending_pages;
 mod purge;
 mod replacement;
@@ -28,9 +29,10 @@ pub use database::Database;
 pub use error::StorageError;
 pub use export::{Export, PendingExport};
 pub use import::Import;
+pub use page_group::MAX_PAGE_DELTA_BYTES;
 pub use purge::Purge;
 pub use replacement::count_staging_commits;
-pub use session::{ConnectionState, Session};
+pub use session::{ConnectionState, GroupableCommit, Session};
 pub use snapshot::Snapshot;
 pub use sqlite::{
     BlobLocation, MAX_VALUE_BYTES, SqlPermissions, Statement, find_foreign_keys_values, get_clock_read_count,

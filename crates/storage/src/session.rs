@@ -2,6 +2,7 @@
 
 mod connection_state;
 mod foreign_keys;
+mod grouped_commit;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::ffi::CStr;
@@ -12,6 +13,7 @@ use rusqlite::ffi;
 
 pub use self::connection_state::ConnectionState;
 use self::foreign_keys::ForeignKeyScope;
+pub use self::grouped_commit::GroupableCommit;
 use crate::database::DatabaseVersion;
 use crate::error::{Result, StorageError};
 use crate::replacement::Replacement;
@@ -32,14 +34,16 @@ pub struct Session {
     database: Database,
     connection: RefCell<Option<Rc<EntityConnection>>>,
     is_in_transaction: Cell<bool>,
+    /// The pages of a transaction that `commit_for_group` has ended.
+    ended_transaction: RefCell<Option<Transaction>>,
     staged_commit: RefCell<Option<StagedCommit>>,
     replacement: RefCell<Option<Box<Replacement>>>,
     permissions: Cell<SqlPermissions>,
     has_refused_write: Cell<bool>,
     connection_state: Cell<ConnectionState>,
     foreign_key_scope: Cell<ForeignKeyScope>,
-    /// The database's checksum when the latest transaction began.
-    initial_checksum: Cell<u64>,
+    /// The database's content version when the latest transaction began.
+    initial_version: Cell<u64>,
     /// The connection holds the check during a transaction.
     interrupt_check: Cell<Option<InterruptCheck>>,
 }
@@ -58,13 +62,14 @@ impl Session {
             database,
             connection: RefCell::default(),
             is_in_transaction: Cell::new(false),
+            ended_transaction: RefCell::default(),
             staged_commit: RefCell::default(),
             replacement: RefCell::default(),
             permissions: Cell::default(),
             has_refused_write: Cell::default(),
             connection_state: Cell::default(),
             foreign_key_scope: Cell::default(),
-            initial_checksum: Cell::default(),
+            initial_version: Cell::default(),
             interrupt_check: Cell::default(),
         })
     }
@@ -93,7 +98,7 @@ impl Session {
 
     /// Starts a transaction, and abandons any unfinished replacement.
     pub fn begin(&self) -> Result<()> {
-        self.check_idle()?;
+        self.check_no_transaction()?;
         self.replacement.take();
         let (storage, database) = (&self.storage.0, &self.database);
         let layout = database.load_layout()?;
@@ -101,8 +106,11 @@ impl Session {
         let version = DatabaseVersion { database_id: database.get_id(), commit_count: state.commit_count };
         let (schema_key, counters, pool_shard_index) =
             (state.schema_key, state.counters, state.pool_shard_index);
-        let transaction = Transaction::new(database.clone(), layout, state.checksum);
-        self.initial_checksum.set(state.checksum);
+        let transaction = match &state.group {
+            Some(group) => Transaction::after_group(database.clone(), group.get_layout()),
+            None => Transaction::new(database.clone(), layout, state.checksum),
+        };
+        self.initial_version.set(state.get_content_version());
         drop(state);
         let schema_key = match schema_key {
             Some(schema_key) => schema_key,
@@ -193,9 +201,14 @@ impl Session {
         self.release_savepoint()
     }
 
-    /// Ends the transaction. `None` means that it changed nothing, and an error that it was rolled back.
+    /// Ends the transaction, unless `commit_for_group` has. `None` means that it changed nothing, and an error that it was
+    /// rolled back.
     pub fn prepare_commit(&self) -> Result<Option<PreparedCommit>> {
-        let Some(transaction) = self.end_transaction()?.commit()? else { return Ok(None) };
+        let ended = match self.ended_transaction.take() {
+            None => self.end_transaction()?.commit(false)?,
+            ended => ended,
+        };
+        let Some(transaction) = ended else { return Ok(None) };
         Ok(self.hold_commit(transaction.stage_commit()?))
     }
 
@@ -208,20 +221,27 @@ impl Session {
         if commit.changes_schema {
             self.connection.take();
         }
-        let state = self.connection_state.get().observe_checksum(self.initial_checksum.get());
-        self.connection_state.set(ConnectionState { checksum: Some(commit.checksum), ..state });
-        let version = self.database.publish(commit);
-        if let Some(connection) = &*self.connection.borrow() {
-            connection.confirm_commit(version);
-        }
+        let checksum = commit.checksum;
+        self.confirm_commit(self.database.publish(commit), checksum);
         if let Some(replacement) = &mut *self.replacement.borrow_mut() {
             replacement.advance();
         }
     }
 
+    /// Records that the session's own commit has led to `version` and `content_version`.
+    fn confirm_commit(&self, version: DatabaseVersion, content_version: u64) {
+        let state = self.connection_state.get().observe_version(self.initial_version.get());
+        self.connection_state.set(ConnectionState { content_version: Some(content_version), ..state });
+        if let Some(connection) = &*self.connection.borrow() {
+            connection.confirm_commit(version);
+        }
+    }
+
     /// Drops the prepared commit, if there is one.
     pub fn discard(&self) {
-        if self.staged_commit.take().is_some_and(|commit| !commit.changes_schema)
+        let is_groupable =
+            self.ended_transaction.take().is_some_and(|ended| ended.describe_for_group().is_some());
+        if (is_groupable || self.staged_commit.take().is_some_and(|commit| !commit.changes_schema))
             && let Some(connection) = &*self.connection.borrow()
         {
             connection.confirm_schema();
@@ -267,7 +287,7 @@ impl Session {
         } else if traits.is_pragma
             && split_first_statement(sql).is_some_and(|(first, _)| is_bare_pragma(first, "data_version"))
         {
-            self.connection_state.update(|state| state.observe_checksum(self.initial_checksum.get()));
+            self.connection_state.update(|state| state.observe_version(self.initial_version.get()));
             let query = format!("SELECT {} AS data_version", self.connection_state.get().data_version);
             return Ok(Some((self.prepare(&query)?, tail)));
         }
@@ -333,7 +353,11 @@ impl Session {
     pub fn get_size_bytes(&self) -> u64 {
         let page_count =
             self.has_writes().then(|| self.count_pages("PRAGMA page_count")).and_then(|result| result.ok());
-        page_count.map_or_else(|| self.database.get_size_bytes(), crate::cache::convert_to_bytes)
+        let get_grouped_count =
+            || Some(self.database.lock_state().group.as_ref()?.get_layout().file_page_count);
+        page_count
+            .or_else(get_grouped_count)
+            .map_or_else(|| self.database.get_size_bytes(), crate::cache::convert_to_bytes)
     }
 
     /// Fails if the file exceeds `max_database_bytes` even without its free pages.
@@ -392,7 +416,7 @@ impl Session {
             return Ok(None);
         }
         let checksum = self.database.lock_state().checksum;
-        self.initial_checksum.set(checksum);
+        self.initial_version.set(checksum);
         Ok(self.hold_commit(Some(Transaction::new(self.database.clone(), layout, checksum).stage_cleanup()?)))
     }
 
@@ -405,7 +429,7 @@ impl Session {
         if let Some(connection) = self.connection.take() {
             self.storage.0.pool.put(connection);
         }
-        self.initial_checksum.set(self.database.lock_state().checksum);
+        self.initial_version.set(self.database.lock_state().get_content_version());
         Ok(self.hold_commit(purge.stage_step(&self.database)?))
     }
 
@@ -430,8 +454,17 @@ impl Session {
         }
     }
 
+    /// Precedes work on the published pages.
     fn check_idle(&self) -> Result<()> {
-        if self.is_in_transaction() || self.staged_commit.borrow().is_some() {
+        self.check_no_transaction()?;
+        self.database.get_published_checksum().map(drop)
+    }
+
+    fn check_no_transaction(&self) -> Result<()> {
+        if self.is_in_transaction()
+            || self.staged_commit.borrow().is_some()
+            || self.ended_transaction.borrow().is_some()
+        {
             return Err(StorageError::InvalidState("a transaction or prepared commit is still open"));
         }
         Ok(())

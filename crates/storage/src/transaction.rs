@@ -2,8 +2,10 @@
 //!
 //! A small commit has no pending pages. Each page is encoded as SQLite writes it, and publishing applies the deltas to
 //! the committed pages in place. If a write does not fit that pattern, the deltas so far become pending pages.
+//! A small commit for a group only copies its pages, and falls back in the same way.
 
 mod encoder;
+mod grouped_pages;
 
 use std::sync::Arc;
 
@@ -16,6 +18,7 @@ use crate::Database;
 use crate::cache::{Cache, PinnedTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
 use crate::layout::{Layout, write_empty_head};
+use crate::page_group::WrittenPage;
 use crate::pending_pages::{MAX_SMALL_PAGES, PendingPages};
 use crate::sqlite::{VirtualFile, split_at_pages};
 
@@ -54,6 +57,11 @@ pub(crate) struct Transaction {
     pending: PendingPages,
     /// Present while SQLite writes a small commit. `pending` is then empty.
     small_commit: Option<(CommitEncoder, PinnedTable)>,
+    /// Present while SQLite writes a small commit for a group, in ascending order. `pending` is then empty.
+    groupable_pages: Option<Vec<WrittenPage>>,
+    /// Whether the transaction has begun in a group, which may have been published since. `committed_checksum` is then
+    /// unknown.
+    follows_group: bool,
     file_page_count: u32,
     size_limit_bytes: u64,
     /// Whether the commit gets `CommitFlags::NEEDS_PURGE`.
@@ -70,6 +78,8 @@ impl Transaction {
             committed_checksum,
             pending: PendingPages::default(),
             small_commit: None,
+            groupable_pages: None,
+            follows_group: false,
             file_page_count: layout.file_page_count,
         }
     }
@@ -84,13 +94,19 @@ impl Transaction {
     }
 
     /// Called before SQLite writes the commit's pages.
-    pub fn begin_commit(&mut self) {
+    pub fn begin_commit(&mut self, is_for_group: bool) -> Result<()> {
         let is_unchanged = self.pending.is_empty() && self.file_page_count == self.layout.file_page_count;
-        if is_unchanged && !self.layout.has_staged_head && !self.database.has_snapshots() {
-            let encoder =
-                CommitEncoder::new(self.layout, self.committed_checksum, INITIAL_DELTA_CAPACITY_BYTES);
-            self.small_commit = Some((encoder, PinnedTable::new(self.database.get_page_table())));
+        if !is_unchanged || self.layout.has_staged_head || self.database.has_snapshots() {
+            return Ok(());
         }
+        if is_for_group {
+            self.begin_groupable_commit();
+            return Ok(());
+        }
+        self.leave_group()?;
+        let encoder = CommitEncoder::new(self.layout, self.committed_checksum, INITIAL_DELTA_CAPACITY_BYTES);
+        self.small_commit = Some((encoder, PinnedTable::new(self.database.get_page_table())));
+        Ok(())
     }
 
     /// Returns whether the page has become part of the small commit.
@@ -117,6 +133,7 @@ impl Transaction {
     /// Converts the deltas of the small commit, if there is one, to pending pages.
     #[cold]
     fn abandon_small_commit(&mut self) -> Result<()> {
+        self.abandon_groupable_commit()?;
         let Some((encoder, _table)) = self.small_commit.take() else { return Ok(()) };
         iterate_deltas(&encoder.builder.finish()).try_for_each(|delta| {
             let (delta, mut page) = (delta.expect("the commit's own deltas are valid"), ZERO_PAGE);
@@ -131,12 +148,12 @@ impl Transaction {
     /// Whether `page_index` may have a delta in the small commit.
     fn may_be_encoded(&self, page_index: u32) -> bool {
         self.small_commit.as_ref().is_some_and(|(encoder, _)| !encoder.builder.can_add_page(page_index))
+            || self.may_be_groupable(page_index)
     }
 
     /// `file_page_index` counts from the start of the SQLite file.
     pub fn read_committed_page(&self, file_page_index: u32, output: &mut [u8]) -> Result<()> {
-        self.database
-            .read_page(self.layout.file_start + file_page_index, |page, _| output.copy_from_slice(page))
+        self.read_base_page(self.layout.file_start + file_page_index, |page| output.copy_from_slice(page))
     }
 
     /// SQLite writes the header page even if a pragma sets the value that it already has.
@@ -147,11 +164,13 @@ impl Transaction {
         {
             return Ok(false);
         }
-        self.database.read_page(self.layout.file_start, |committed, _| page == committed)
+        self.read_base_page(self.layout.file_start, |committed| page == committed)
     }
 
     /// Computes the deltas, after SQLite has committed. Returns `None` if it wrote nothing.
     pub fn stage_commit(mut self) -> Result<Option<(PreparedCommit, StagedCommit)>> {
+        self.leave_group()?;
+        self.abandon_groupable_commit()?;
         if !self.pending.is_empty() {
             self.erase_staged_head()?;
         }
@@ -197,12 +216,15 @@ impl Transaction {
             ));
         }
         let layout = Layout { file_page_count: self.file_page_count, tail_checksum: 0, ..self.layout };
-        let (deltas, page_count) = (builder.finish(), layout.get_file_end());
+        let (deltas, page_count, flags) = (builder.finish(), layout.get_file_end(), self.get_flags());
         let pages = table
             .map_or(StagedPages::Whole(self.pending), |table| StagedPages::Deltas(table, deltas.clone()));
         let staged = StagedCommit { pages, page_count, checksum, layout: Some(layout), changes_schema };
-        let flags = if self.needs_purge { CommitFlags::NEEDS_PURGE } else { CommitFlags::empty() };
         Ok((PreparedCommit { deltas, page_count, checksum, flags }, staged))
+    }
+
+    fn get_flags(&self) -> CommitFlags {
+        if self.needs_purge { CommitFlags::NEEDS_PURGE } else { CommitFlags::empty() }
     }
 
     fn is_committed_page(&self, page_index: u32) -> bool {
@@ -274,7 +296,7 @@ impl VirtualFile for Transaction {
                 continue;
             }
             if file_page_index < self.layout.file_page_count {
-                self.database.read_page(page_index, copy)?;
+                self.read_base_page(page_index, |page| copy(page, 0))?;
             } else {
                 copy(&ZERO_PAGE, 0);
             }
@@ -294,7 +316,9 @@ impl VirtualFile for Transaction {
             return Err(StorageError::DatabaseTooLarge { limit_bytes });
         }
         let file_page_index = (offset / PAGE_BYTES as u64) as u32;
-        if !self.try_encode_page(file_page_index, page) {
+        if !self.try_copy_groupable_page(file_page_index, page)?
+            && !self.try_encode_page(file_page_index, page)
+        {
             self.abandon_small_commit()?;
             self.pending.write_page(
                 self.database.get_cache(),

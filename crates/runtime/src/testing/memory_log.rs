@@ -17,7 +17,7 @@ struct LogState {
     refusal: Option<AppendRefusal>,
     throttle_delay: Duration,
     reserved_bytes: u64,
-    refuses_reservations: bool,
+    accepts_reservations: Option<bool>,
     is_paused: bool,
     is_lease_expired: bool,
     is_sealed: bool,
@@ -92,9 +92,10 @@ impl MemoryLog {
         self.state.lock().refusal = refusal;
     }
 
-    /// Without reservations, each commit gets a record of its own.
-    pub fn set_reservations_refused(&self, is_refused: bool) {
-        self.state.lock().refuses_reservations = is_refused;
+    /// Without reservations, each commit gets a record of its own. By default only a paused log refuses them, so that a
+    /// test can count and confirm single commits.
+    pub fn set_accepts_reservations(&self, accepts_reservations: bool) {
+        self.state.lock().accepts_reservations = Some(accepts_reservations);
     }
 
     pub fn get_reserved_bytes(&self) -> u64 {
@@ -140,7 +141,9 @@ impl CommitLog for MemoryLog {
 
     fn try_reserve(&self, _: &EntityKey, byte_count: u64) -> bool {
         let mut state = self.state.lock();
-        let is_admitted = !state.is_sealed && state.refusal.is_none() && !state.refuses_reservations;
+        let is_admitted = !state.is_sealed
+            && state.refusal.is_none()
+            && state.accepts_reservations.unwrap_or(!state.is_paused);
         state.reserved_bytes += if is_admitted { byte_count } else { 0 };
         is_admitted
     }

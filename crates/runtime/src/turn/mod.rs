@@ -51,13 +51,14 @@ pub(crate) struct ActiveTurn<'a> {
 
 impl<'a> ActiveTurn<'a> {
     pub fn new(
-        store: Store<'a>,
+        mut store: Store<'a>,
         activity: &'a mut Activity,
         web_sockets: &'a mut WebSockets,
         call_depth: u32,
         new_call_id: Option<CallId>,
     ) -> Self {
         store.session.set_connection_state(activity.connection_state);
+        store.can_join_group = true;
         let (effects, savepoints) = Default::default();
         Self {
             store,

@@ -6,6 +6,7 @@ mod asynchronous_calls;
 mod deleted_keys;
 mod first_format;
 mod fixtures;
+mod group_commit;
 mod handover;
 mod idempotency;
 mod idle_entities;

@@ -43,6 +43,9 @@ pub trait BlockingObserver: Send + Sync + 'static {
 
     /// Called between the pages of bulk work, with no lock held. It may block to let other threads run.
     fn yield_during_bulk_work(&self) {}
+
+    /// Called before a page is requested from the archive, with no lock held.
+    fn begin_fetch(&self) {}
 }
 
 pub(crate) struct Cache {
@@ -96,6 +99,10 @@ impl Cache {
         let result = operation();
         observer.end_blocking();
         result
+    }
+
+    pub fn begin_fetch(&self) {
+        self.observer.iter().for_each(|observer| observer.begin_fetch());
     }
 
     pub fn yield_during_bulk_work(&self) {

@@ -13,8 +13,8 @@ pub struct ConnectionState {
     pub(super) counters: Option<ChangeCounters>,
     /// The result of `PRAGMA data_version`.
     pub(super) data_version: u32,
-    /// The database's checksum when this connection last observed or changed it.
-    pub(super) checksum: Option<u64>,
+    /// The database's content version when this connection last observed or changed it.
+    pub(super) content_version: Option<u64>,
 }
 
 impl ConnectionState {
@@ -28,10 +28,11 @@ impl ConnectionState {
         Self { settings: self.settings.with(Setting::ForeignKeys, false), ..self }
     }
 
-    /// Advances `data_version` if another connection has changed the database, whose checksum is now `checksum`.
-    pub(super) fn observe_checksum(self, checksum: u64) -> Self {
-        let data_version = self.data_version.wrapping_add((self.checksum != Some(checksum)).into());
-        Self { data_version, checksum: Some(checksum), ..self }
+    /// Advances `data_version` if another connection has changed the database, which now has `content_version`.
+    pub(super) fn observe_version(self, content_version: u64) -> Self {
+        let data_version =
+            self.data_version.wrapping_add((self.content_version != Some(content_version)).into());
+        Self { data_version, content_version: Some(content_version), ..self }
     }
 }
 

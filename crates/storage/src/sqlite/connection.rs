@@ -276,7 +276,7 @@ impl EntityConnection {
 
     /// Commits in SQLite, and returns the transaction if it wrote. The connection is then reusable only after
     /// `confirm_commit` or `confirm_schema`. After an error, the transaction has been rolled back.
-    pub fn commit(self: &Rc<Self>) -> Result<Option<Transaction>> {
+    pub fn commit(self: &Rc<Self>, is_for_group: bool) -> Result<Option<Transaction>> {
         let result = match self.get_failure() {
             Some(failure) => Err(failure),
             None if self.has_open_statements() => {
@@ -284,7 +284,7 @@ impl EntityConnection {
             }
             None => self.check_orphan_count().and_then(|()| {
                 if let MainFile::Entity(transaction) = &mut *self.inner.get_files().main.borrow_mut() {
-                    transaction.begin_commit();
+                    transaction.begin_commit(is_for_group)?;
                 }
                 self.execute_internal("COMMIT")
             }),

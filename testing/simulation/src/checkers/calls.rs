@@ -122,9 +122,10 @@ impl CallChecker {
         }
     }
 
-    /// Records that the latest turn commits in a new group.
+    /// Records that a commit begins a group. The runtime also commits between turns.
     pub fn begin_group(&mut self) {
-        self.group_start_index = self.turn_start_index;
+        self.group_start_index =
+            if self.has_open_entry { self.turn_start_index } else { self.observations.len() };
     }
 
     /// Records that the group's record ends with `sequence`, or with `None` that its log has ended.

@@ -53,6 +53,7 @@ fn check_random_calls_and_faults(is_upgrading: bool) {
     let mechanisms = [
         "entity_calls",
         "alarm_runs",
+        "commit_groups",
         "dropped_databases",
         "resumed_durable_calls",
         "cancelled_calls",
