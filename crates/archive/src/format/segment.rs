@@ -50,6 +50,8 @@ pub(crate) struct EncodedSegment {
     pub object_bytes: u64,
     pub index_offset: u64,
     pub directory: Vec<Section>,
+    /// Only `from_batches` counts them.
+    pub commit_count: u64,
 }
 
 impl EncodedSegment {
@@ -98,9 +100,11 @@ impl EncodedSegment {
         mut pause: impl FnMut(),
     ) -> Result<Self, DecodeError> {
         let mut groups: BTreeMap<(PartitionId, Epoch), (SectionHeader, Vec<Piece>)> = BTreeMap::new();
+        let mut commit_count = 0;
         for batch in batches {
             for entry in batch.decode_entries() {
                 let Entry { key, partition, epoch, metadata, offset, is_last, data } = entry?;
+                commit_count += u64::from(is_last) * (u64::from(metadata.merged_count) + 1);
                 let first_header =
                     SectionHeader { partition, epoch, first_batch: batch.index, last_batch: batch.index };
                 let (header, pieces) = groups.entry((partition, epoch)).or_insert((first_header, Vec::new()));
@@ -120,7 +124,7 @@ impl EncodedSegment {
             let (blocks, index) = writer.finish();
             EncodedSection { header, blocks, index }
         });
-        Ok(Self::from_sections(sections.collect()))
+        Ok(Self { commit_count, ..Self::from_sections(sections.collect()) })
     }
 }
 

@@ -31,7 +31,7 @@ pub(crate) struct KnownLog {
     latest: Mutex<Versioned<Arc<LogManifest>>>,
     /// Whether this process writes the log, and so sees every segment that is added while the log is open.
     is_local: AtomicBool,
-    /// The end of the latest segment of `MIN_LARGE_SEGMENT_BYTES` that this process has uploaded as the log's writer.
+    /// The end of the latest large segment that this process has uploaded as the log's writer.
     pub large_segment_end: Mutex<BatchIndex>,
     /// The monotonic time at which the last read with the progress record started.
     check_time: Mutex<Option<Duration>>,

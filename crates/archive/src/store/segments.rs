@@ -14,6 +14,8 @@ use crate::format::segment::{EncodedSegment, Section, decode_entries};
 
 /// A segment of this uncompressed size waits for checkpoints that are behind, and is not merged.
 const MIN_LARGE_SEGMENT_BYTES: usize = 4 << 20;
+/// A segment with this many commits is not merged either, however little space they take.
+const MIN_LARGE_SEGMENT_COMMITS: u64 = 4096;
 
 impl Archive {
     /// Stores `batches` as one segment. The segment counts only once the log manifest records it.
@@ -24,10 +26,8 @@ impl Archive {
         assert!(batches.is_sorted_by(|left, right| left.index.next() == right.index), "batches have a gap");
         let (first_batch, last_batch) = (batches[0].index, batches[batches.len() - 1].index);
         let is_own_log = self.is_own_log(log_id);
-        if batches.iter().map(Batch::get_content_bytes).sum::<usize>() >= MIN_LARGE_SEGMENT_BYTES
-            && let Some(log) = self.get_known_log(log_id).filter(|_| is_own_log)
-        {
-            *log.large_segment_end.lock() = last_batch;
+        let is_large = batches.iter().map(Batch::get_content_bytes).sum::<usize>() >= MIN_LARGE_SEGMENT_BYTES;
+        if is_large && is_own_log {
             self.wait_for_checkpoints().await;
         }
         let (archive, batches, time_ms) = (self.clone(), batches.to_vec(), self.get_wall_time_ms());
@@ -41,6 +41,12 @@ impl Archive {
             })
         };
         let encoded = self.get_client().tasks.run_blocking(encode_batches).await?;
+        if (is_large || encoded.commit_count >= MIN_LARGE_SEGMENT_COMMITS)
+            && let Some(log) = self.get_known_log(log_id).filter(|_| is_own_log)
+        {
+            let mut end_index = log.large_segment_end.lock();
+            *end_index = last_batch.max(*end_index);
+        }
         let sections = encoded.directory.iter().map(|Section { header, blocks, .. }| PartContent {
             part: self.get_section_part(log_id, *header, time_ms, blocks.end - blocks.start),
             offset: 0,

@@ -28,6 +28,22 @@ async fn the_data_of_deleted_entities_leaves_the_object_store() {
     cluster.fail_over(host).await.assert_contents(&model).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn small_segments_are_merged_unless_they_hold_thousands_of_commits() {
+    for (commit_count, expected_segment_count) in [(4095, 1), (4096, 2)] {
+        let config = ArchiveConfig { merge_segment_count: 2, ..ArchiveConfig::default() };
+        let cluster = TestCluster::new(FaultyStore::new(1), config, 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+        for _ in 0..2 {
+            (0..commit_count).for_each(|index| host.append_commit(&mut model, &create_key(index % 8), 1));
+            host.archive_tail().await;
+        }
+        sleep_seconds(60).await;
+        let manifest = host.archive.read_log_manifest(host.log_id).await.unwrap().unwrap();
+        assert_eq!(manifest.segments.len(), expected_segment_count);
+    }
+}
+
 /// A host with 30,000 entities at 208 writes/s and default thresholds, for `PINDB_ARCHIVE_HOURS` virtual hours.
 #[tokio::test(start_paused = true)]
 async fn costs_stay_bounded_after_hours_of_segments() {
