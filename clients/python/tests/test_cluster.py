@@ -11,14 +11,15 @@ import subprocess
 import sys
 import tempfile
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
-import httpx
 import pytest
+import uvloop
 
 from pindb import AsyncClient, ChangeQuery, Client, PindbError, SqlValue
 
@@ -31,7 +32,6 @@ SEAT_COUNT = 200
 class Cluster:
     urls: list[str]
     token: str
-    fault_url: str
     pids_by_node: dict[str, int]
 
 
@@ -48,7 +48,6 @@ def cluster() -> Iterator[Cluster]:
             yield Cluster(
                 [node["url"] for node in nodes],
                 description["token"],
-                description["fault_url"],
                 {node["id"]: node["pid"] for node in nodes},
             )
         finally:
@@ -225,26 +224,29 @@ def test_a_blocking_client_works_in_both_processes_after_a_fork(cluster: Cluster
         assert entity.query_sql("SELECT value FROM items")[0].rows == [[1]]
 
 
-def test_each_increment_is_applied_once_across_the_owners_isolation(cluster: Cluster) -> None:
-    with Client(cluster.urls, cluster.token, timeout_seconds=60) as client, ThreadPoolExecutor(16) as pool:
-        counter = client.get_entity("Flight", "isolation")
-        counter.execute_sql("CREATE TABLE counter AS SELECT 0 AS value")
-        url = f"{cluster.fault_url}/nodes/{counter.get_location().owner}"
+@pytest.mark.parametrize("run_coroutine", [asyncio.run, uvloop.run])
+def test_addresses_that_refuse_or_ignore_a_connection_are_skipped(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch, run_coroutine: Callable[[Any], None]
+) -> None:
+    async def send_calls(failing_ports: list[int]) -> None:
+        async def resolve_name(_loop: object, host: str, port: int, **_options: object) -> list[Any]:
+            ports = [*failing_ports, port] if host == "localhost" else [port]
+            return [(socket.AF_INET, socket.SOCK_STREAM, 0, "", ("127.0.0.1", port)) for port in ports]
 
-        def set_isolation(*, is_isolated: bool) -> None:
-            headers = {"authorization": f"Bearer {cluster.token}"}
-            httpx.put(
-                url, headers=headers, json={"isolated": is_isolated}, trust_env=False
-            ).raise_for_status()
+        monkeypatch.setattr(type(asyncio.get_running_loop()), "getaddrinfo", resolve_name)
+        url = cluster.urls[0].replace("127.0.0.1", "localhost")
+        async with AsyncClient(url, cluster.token, use_direct_routing=False) as client:
+            flight = client.get_entity("Flight", "addresses")
+            holds = await asyncio.gather(*[flight.read("getHold", hold_id) for hold_id in "ab"])
+            assert holds == [None, None]
 
-        def increment_counter(index: int) -> SqlValue:
-            if index == 100:
-                set_isolation(is_isolated=True)
-            return counter.execute_sql("UPDATE counter SET value = value + 1 RETURNING value")[0].rows[0][0]
-
-        assert set(pool.map(increment_counter, range(400))) == set(range(1, 401))
-        set_isolation(is_isolated=False)
-        assert counter.query_sql("SELECT value FROM counter")[0].rows == [[400]]
+    with (
+        socket.socket() as refusing_socket,
+        socket.create_server(("127.0.0.1", 0), backlog=0) as full_listener,
+        socket.create_connection(full_listener.getsockname()),
+    ):
+        refusing_socket.bind(("127.0.0.1", 0))
+        run_coroutine(send_calls([refusing_socket.getsockname()[1], full_listener.getsockname()[1]]))
 
 
 def test_each_blocking_call_is_applied_once_across_the_owners_death(cluster: Cluster) -> None:
@@ -261,24 +263,3 @@ def test_each_blocking_call_is_applied_once_across_the_owners_death(cluster: Clu
         assert all(pool.map(hold_seat, range(1, SEAT_COUNT + 1)))
         assert flight.read("getAvailability")["heldCount"] == SEAT_COUNT
         assert flight.get_location().owner != owner
-
-
-def test_each_asynchronous_call_is_applied_once_across_the_owners_pause(cluster: Cluster) -> None:
-    async def run_client() -> None:
-        async with AsyncClient(cluster.urls, cluster.token, timeout_seconds=60) as client:
-            flight = client.get_entity("Flight", "asynchronous")
-            await flight.call("addSeats", SEAT_COUNT)
-            owner = (await flight.get_location()).owner
-            seats = iter(range(1, SEAT_COUNT + 1))
-
-            async def hold_seats() -> None:
-                for seat in seats:
-                    if seat == SEAT_COUNT // 2:
-                        os.kill(cluster.pids_by_node[owner], signal.SIGSTOP)
-                    assert (await flight.call("holdSeat", seat, f"hold-{seat}", "Ada"))["held"]
-
-            await asyncio.gather(*[hold_seats() for _ in range(16)])
-            assert (await flight.query_sql("SELECT count(*) FROM holds"))[0].rows == [[SEAT_COUNT]]
-            assert (await flight.get_location()).owner != owner
-
-    asyncio.run(run_client())

@@ -13,7 +13,7 @@ use tokio::time::Instant;
 use crate::request::{Reply, Request};
 use crate::{Error, ErrorKind, Outcome};
 
-/// The payload of one HTTP/2 frame. Bodies up to this size therefore arrive in the order in which they are sent.
+/// The payload of one HTTP/2 frame. While the flow control window has room, such bodies arrive in their order.
 pub(crate) const MAX_BATCH_BYTES: usize = 16 << 10;
 /// Larger bodies wait for the connection's flow control window in their order of arrival, and other entities behind them.
 const MAX_UPLOADS_PER_ENTITY: usize = 4;

@@ -74,11 +74,15 @@ export class Client {
 
   /** Returns a handle without contacting the cluster. `Class` types its methods' arguments and results. */
   getEntity<Class = Methods>(className: string, name: string): Entity<Class> {
-    return new Entity(this.#transport, {
-      path: `/v1/entities/${encodePathSegment(className)}${encodeNameSegment(name)}`,
-      routingKey: `${className}\0${name}`,
-      site: /^site:([^:]*):/.exec(name)?.[1],
-    });
+    return new Entity(
+      this.#transport,
+      {
+        path: `/v1/entities/${encodePathSegment(className)}${encodeNameSegment(name)}`,
+        routingKey: `${className}\0${name}`,
+        site: /^site:([^:]*):/.exec(name)?.[1],
+      },
+      `"class":${JSON.stringify(className)},"name":${JSON.stringify(name)}`,
+    );
   }
 
   /** Reads one page of the change feed. `Event` types the emitted values. */
@@ -96,8 +100,11 @@ export class Client {
 export class Entity<Class = Methods> {
   readonly #transport: Transport;
   readonly #target: Target;
+  /** The fields that name the entity in a batch. */
+  readonly #batchFields: string;
 
-  constructor(transport: Transport, target: Target) {
+  constructor(transport: Transport, target: Target, batchFields: string) {
+    this.#batchFields = batchFields;
     this.#transport = transport;
     this.#target = target;
   }
@@ -126,13 +133,14 @@ export class Entity<Class = Methods> {
     const values: unknown[] = [...args];
     // JSON would turn a trailing `undefined` into `null`, which does not select a parameter's default.
     while (values.length > 0 && values.at(-1) === undefined) values.pop();
-    const response = await this.#transport.send(
+    const { result, sequence } = (await this.#transport.send(
       this.#target,
       `call/${encodePathSegment(method)}`,
       values,
       options,
-    );
-    return response as CallResponse<Result<Class[Name]>>;
+      `{${this.#batchFields},"method":${JSON.stringify(method)},"arguments":`,
+    )) as CallResponse<Result<Class[Name]>>;
+    return { result, sequence };
   }
 
   /** Runs `statements` as one transaction, at most once. */

@@ -4,11 +4,14 @@ export interface ClientConfig {
   token: string;
   /** The deadline of a request over all its attempts. The default is 30,000. */
   timeoutMs?: number;
-  /** How long an attempt waits before a copy is sent. The default is 3,000, and it doubles each time. */
+  /**
+   * How long a request waits for a part of its response before a copy is sent. The default is 3,000. It doubles each
+   * time, and each MiB of the request's body adds a second.
+   */
   attemptTimeoutMs?: number;
   /**
-   * The number of attempts on one node, under a second old, at which further ones wait. The default is 256 with
-   * `fetch`, and no limit with the client's own HTTP/2 connections.
+   * The number of HTTP requests to one node, under a second old, at which further ones wait. A batch counts once.
+   * The default is 256 with `fetch`, and no limit over HTTP/2.
    */
   maxConcurrentAttempts?: number;
   /** Whether to connect to the owners that routes name. Set it to false if only `urls` are reachable. */

@@ -1,43 +1,37 @@
-// The interface between a node and its HTTP/2 or fetch connection.
+// The interface between a node and its HTTP/2 or fetch connections.
 import type { PindbError } from "./error.ts";
-import type { Request, Response } from "./request.ts";
 
 export const CONNECT_TIMEOUT_MS = 3000;
 /** A node is silent while a round trip of its handshake takes longer. */
 export const MAX_HANDSHAKE_STEP_MS = 250;
 
-export type ResultHandler = (result: Response | PindbError) => void;
+/** A POST with `body`, or a GET without one. */
+export interface HttpRequest {
+  path: string;
+  headers: Record<string, string>;
+  body?: string;
+}
+
+/** Its methods are never called synchronously. */
+export interface ResponseHandler {
+  /** The request's body no longer waits for the connection. The call may be omitted. */
+  handleUploadEnd(): void;
+  handleHead(status: number, getHeader: (name: string) => string | undefined): void;
+  /** Gets each part of the response's body. */
+  handleText(text: string): void;
+  handleEnd(error?: PindbError): void;
+}
 
 export interface Connection {
   readonly streamLimit: number;
   /** The default of `ClientConfig.maxConcurrentAttempts`. */
   readonly defaultMaxConcurrentAttempts: number;
-  /** When `sendUploadPing` was called. It is infinite if anything has arrived since. */
-  readonly uploadPingTime?: number;
-  /** Absent if responses cannot queue behind each other. */
-  readonly receivedBytes?: number;
-  /** The latest send time of an attempt whose response has ended. The attempts maintain it. */
-  answeredSendTime?: number;
-  /**
-   * Returns a function that cancels the request. It never calls `handleResult` synchronously. `recordProgress` gets
-   * the size of each part of the response's body.
-   */
-  sendRequest(
-    request: Request,
-    remainingMs: number,
-    handleResult: ResultHandler,
-    recordProgress: (byteCount: number) => void,
-  ): () => void;
-  /** Sends a ping ahead of an upload. Pings inside it stall it while the server's output is full. */
-  sendUploadPing?(): void;
-  /** Returns whether data has recently arrived after the timeout of a ping from `probeBacklog`. */
-  hasDelayedPing?(): boolean;
-  /** Returns whether the server's output may be queued, and sends a ping if no recent one has told. */
-  probeBacklog?(): boolean;
-  /** Reports that an attempt has had no response for `attemptTimeoutMs`. */
-  recordTimeout?(): void;
-  /** Lets the open requests finish, and sends further ones on a new connection. */
-  drain?(): void;
+  /** Whether requests share one socket. Otherwise there are no pings, and a further connection adds nothing. */
+  readonly isMultiplexed: boolean;
+  /** Returns a function that cancels the request. */
+  sendRequest(request: HttpRequest, handler: ResponseHandler): () => void;
+  /** Closes the socket once the open requests have ended. No further ones follow. */
+  drain(): void;
 }
 
 export interface ConnectionListener {

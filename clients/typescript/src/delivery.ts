@@ -1,8 +1,9 @@
 // Delivers one request: its first attempt, copies for when a node is silent, and retries after failures.
 // docs/clients.md specifies the algorithm.
 import { PindbError } from "./error.ts";
-import { Attempt, type Node } from "./node.ts";
-import { decodeError, type Request, type Response } from "./request.ts";
+import { Attempt } from "./exchange.ts";
+import type { Node } from "./node.ts";
+import { decodeError, type Reply, type Request } from "./request.ts";
 import { findRoute } from "./route-discovery.ts";
 import type { Route, RouteTable } from "./route-table.ts";
 import { setBackgroundTimeout, type Timer } from "./timer.ts";
@@ -18,11 +19,14 @@ const FIRST_LOOKUP_AGE_MS = 500;
 const MIN_LOOKUP_INTERVAL_MS = 250;
 /** The standby learns of a failover first. After this age it may be isolated together with the owner. */
 const MAX_STANDBY_LOOKUP_AGE_MS = 2000;
-const BACKLOG_CHECK_INTERVAL_MS = 100;
+/** Each this many bytes of a request's body add a second to its `attemptTimeoutMs`. */
+const BODY_BYTES_PER_SECOND = 2 ** 20;
+/** On a slow link a larger body delays the pings behind it, so silence does not show that its connection has failed. */
+const MAX_SMALL_BODY_BYTES = 64 * 1024;
 
-/** Whether the attempt's node is silent outside a transfer, or has been replaced as the owner. */
-function isStalled({ node, isDirect, isSilenceExpected }: Attempt, route: Route | undefined): boolean {
-  const isSilent = !node.isUsable && !isSilenceExpected;
+/** Whether the attempt's node is silent, or has been replaced as the owner. */
+function isStalled({ node, isDirect, exchange, request }: Attempt, route: Route | undefined): boolean {
+  const isSilent = !node.isUsable && !(exchange && (request.body?.length ?? 0) > MAX_SMALL_BODY_BYTES);
   return isSilent || (isDirect && route?.owner !== undefined && route.owner !== node);
 }
 
@@ -148,21 +152,23 @@ export class Delivery {
 
   #startAttempt(node: Node, route: Route | undefined): void {
     // Any other attempt may be about to finish a long call.
-    this.#cancelAttempts((attempt, index) => !attempt.isSent || (index > 0 && isStalled(attempt, route)));
+    this.#cancelAttempts((attempt, index) => !attempt.exchange || (index > 0 && isStalled(attempt, route)));
     if (this.#request.path === CHANGES_PATH) {
       // Each attempt downloads the page from the object store, so only two run.
       const copies = this.#attempts.filter((attempt) => !isStalled(attempt, route)).slice(1);
       this.#cancelAttempts((attempt) => copies.includes(attempt));
     }
-    const attempt: Attempt = new Attempt(
-      node,
-      this.#request,
-      (result) => this.#handleResult(attempt, result),
-      () => this.#cancelAttempts((other) => other.receivedBytes < attempt.receivedBytes),
+    const attempt: Attempt = new Attempt(node, this.#request, (result) =>
+      this.#handleResult(attempt, result),
     );
     attempt.isDirect = route?.owner === node;
     this.#attempts.push(attempt);
-    this.#copyTime = (attempt.sendTime ?? performance.now()) + this.#attemptTimeoutMs;
+    this.#scheduleCopy(performance.now());
+  }
+
+  #scheduleCopy(activityTime: number): void {
+    const transferMs = (1000 * (this.#request.body?.length ?? 0)) / BODY_BYTES_PER_SECOND;
+    this.#copyTime = activityTime + this.#attemptTimeoutMs + transferMs;
   }
 
   /** An attempt that was sent may still take effect. */
@@ -170,22 +176,32 @@ export class Delivery {
     for (let index = this.#attempts.length - 1; index >= 0; index--) {
       if (!isSelected(this.#attempts[index], index)) continue;
       const [attempt] = this.#attempts.splice(index, 1);
-      this.#isOutcomeUnknown ||= attempt.isSent;
+      this.#isOutcomeUnknown ||= attempt.exchange !== undefined;
       attempt.cancel();
     }
   }
 
-  #handleResult(attempt: Attempt, result: Response | PindbError): void {
+  #handleResult(attempt: Attempt, result: Reply | PindbError): void {
     this.#attempts.splice(this.#attempts.indexOf(attempt), 1);
     let bodyOrError: string | PindbError;
     if (result instanceof PindbError) bodyOrError = result;
     else {
-      if (this.#table)
-        this.#transport.discovery.checkRoute(this.#table, this.#request.target, attempt.node, result);
-      bodyOrError = result.status >= 200 && result.status < 300 ? result.body : decodeError(result);
+      const isSuccess = result.status >= 200 && result.status < 300;
       // The response may describe only one of a proxy's copies of the attempt.
       this.#isOutcomeUnknown ||=
-        !this.#request.isReadOnly && !this.#transport.urlsNeverRepeat && !attempt.node.isAdvertised;
+        !isSuccess &&
+        !this.#request.isReadOnly &&
+        !this.#transport.urlsNeverRepeat &&
+        !attempt.node.isAdvertised;
+      if (result.isBatchRefusal) return this.#startAttempt(attempt.node, this.#findRoute());
+      if (this.#table)
+        this.#transport.discovery.checkRoute(
+          this.#table,
+          this.#request.target,
+          attempt.node,
+          result.ownerUrl,
+        );
+      bodyOrError = isSuccess ? result.body : decodeError(result);
     }
     if (typeof bodyOrError !== "string" && bodyOrError.isTransient) {
       if (suggestsIsolation(bodyOrError)) attempt.node.replaceConnection(attempt);
@@ -222,14 +238,11 @@ export class Delivery {
       if (now >= this.#resumeTime) this.#resumeSending();
       if (now >= this.#lookupTime) {
         this.#lookupTime = now + Math.max(MIN_LOOKUP_INTERVAL_MS, (now - this.#request.startTime) / 4);
-        this.#cancelCopiesOfQueuedAttempt();
         const prefersStandby = now - this.#request.startTime < MAX_STANDBY_LOOKUP_AGE_MS;
         if (this.#table)
           this.#transport.discovery.lookForSuccessor(this.#table, this.#request.target, prefersStandby);
       }
       if (now >= this.#copyTime) this.#copyOverdueAttempt(now);
-      // Unlike a ping, the handshake of a new connection does not wait behind the body.
-      for (const attempt of this.#attempts) if (attempt.isSilenceExpected) attempt.node.reconnectIfDue();
       this.#bypassStalledAttempts();
     }
     this.#scheduleTimer(now);
@@ -252,36 +265,18 @@ export class Delivery {
       this.#transport.retryBudget.removeWaiter(this.#request.target.path, this.#tokenWaiter);
   }
 
-  /** A backlog can start after the copies were sent. Their responses would take a share of its link. */
-  #cancelCopiesOfQueuedAttempt(): void {
-    if (this.#attempts.length < 2 || isStalled(this.#attempts[0], this.#findRoute())) return;
-    if (this.#attempts[0].confirmBacklog())
-      this.#cancelAttempts((attempt, index) => index > 0 && attempt.receivedBytes === 0);
-  }
-
   #copyOverdueAttempt(now: number): void {
     const attempt = this.#attempts.at(-1);
-    // A copy would compete with an upload, or with a response that is arriving.
-    const receiveTimes = this.#attempts.map((other) => other.receiveTime);
-    const progressTime = Math.max(attempt?.sendTime ?? now, ...receiveTimes);
-    this.#copyTime = progressTime + this.#attemptTimeoutMs;
-    if (!attempt || now < this.#copyTime) return;
-    this.#copyTime = now + this.#attemptTimeoutMs;
-    if (attempt.probeBacklog(progressTime + this.#attemptTimeoutMs)) {
-      this.#copyTime = now + BACKLOG_CHECK_INTERVAL_MS;
-      return;
-    }
+    if (!attempt) return this.#scheduleCopy(now);
+    // An attempt that has not been sent counts as active.
+    this.#scheduleCopy(Math.max(...this.#attempts.map((other) => other.exchange?.activityTime ?? now)));
+    if (now < this.#copyTime) return;
+    this.#scheduleCopy(now);
     // The probe would hold back every call to the only usable URL, although that may be a load balancer.
     if (this.#transport.routes.findUsableNode(undefined, (node) => node === attempt.node))
-      attempt.node.recordTimeout();
-    if (now < attempt.transferDeadline) {
-      // The deadline becomes earlier when other uploads end.
-      this.#copyTime = Math.min(this.#copyTime, attempt.transferDeadline);
-      return;
-    }
+      attempt.node.probeForSilence(attempt);
     attempt.isOverdue = true;
-    // A connection that answers later requests works, and a second one would compete for the link.
-    if (!attempt.isOvertaken) attempt.node.replaceConnection(attempt);
+    attempt.node.replaceConnection(attempt);
     if (this.#state !== "sending" || !this.#transport.retryBudget.tryTakeToken()) return;
     this.#attemptTimeoutMs *= 2;
     this.#startNextAttempt();
@@ -291,7 +286,7 @@ export class Delivery {
   #stopSending(now: number): void {
     this.#state = "draining";
     this.#cancelRetry();
-    const unsentAttempt = this.#attempts.at(-1)?.isSent ? undefined : this.#attempts.pop();
+    const unsentAttempt = this.#attempts.at(-1)?.exchange ? undefined : this.#attempts.pop();
     unsentAttempt?.cancel();
     if (this.#attempts.length > 0) {
       if (now < this.#request.deadline) return;

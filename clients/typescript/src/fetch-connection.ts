@@ -1,7 +1,12 @@
 // Requests through `fetch`: in browsers, with `ClientConfig.fetch`, and for servers without HTTP/2.
-import { CONNECT_TIMEOUT_MS, type Connection, type ConnectionListener } from "./connection.ts";
+import {
+  CONNECT_TIMEOUT_MS,
+  type Connection,
+  type ConnectionListener,
+  type HttpRequest,
+  type ResponseHandler,
+} from "./connection.ts";
 import { createConnectionError } from "./error.ts";
-import { createTimeoutHeader, type Request, type Response } from "./request.ts";
 
 const MAX_PROBE_TIMEOUT_MS = 12_000;
 
@@ -25,17 +30,13 @@ function getCause(error: unknown): unknown {
   return error instanceof Error ? (error.cause ?? error) : String(error);
 }
 
-async function readText(response: globalThis.Response, recordProgress: (byteCount: number) => void): Promise<string> {
+async function readText(response: Response, handler: ResponseHandler): Promise<void> {
   // The body of another implementation of `fetch` may be no web stream.
-  if (!(response.body instanceof ReadableStream)) return response.text();
+  if (!(response.body instanceof ReadableStream)) return handler.handleText(await response.text());
   const reader = (response.body as ReadableStream<Uint8Array>).getReader();
   const decoder = new TextDecoder();
-  let text = "";
-  for (let part = await reader.read(); !part.done; part = await reader.read()) {
-    text += decoder.decode(part.value, { stream: true });
-    recordProgress(part.value.length);
-  }
-  return text + decoder.decode();
+  for (let part = await reader.read(); !part.done; part = await reader.read())
+    handler.handleText(decoder.decode(part.value, { stream: true }));
 }
 
 export function connectWithFetch(
@@ -44,21 +45,14 @@ export function connectWithFetch(
   fetchUrl: typeof fetch = fetch,
 ): void {
   async function fetchResponse(
-    request: Request,
-    remainingMs: number,
+    { path, headers, body }: HttpRequest,
+    handler: ResponseHandler,
     signal: AbortSignal,
-    recordProgress: (byteCount: number) => void,
-  ): Promise<Response> {
-    const { path, body, idempotencyKey } = request;
-    const headers = Object.fromEntries([...request.headers, createTimeoutHeader(remainingMs)]);
-    if (idempotencyKey) headers["idempotency-key"] = idempotencyKey;
+  ): Promise<void> {
     const method = body ? "POST" : "GET";
     const response = await fetchUrl(url + path, { method, headers, body, redirect: "manual", signal });
-    return {
-      status: response.status,
-      headers: response.headers,
-      body: await readText(response, recordProgress),
-    };
+    handler.handleHead(response.status, (name) => response.headers.get(name) ?? undefined);
+    await readText(response, handler);
   }
 
   /** Any status shows that the server is reachable. The path is under `/v1/`, where CORS applies. */
@@ -71,23 +65,23 @@ export function connectWithFetch(
     streamLimit: 4096,
     // Each attempt may need a socket, and thousands of new ones time out together.
     defaultMaxConcurrentAttempts: 256,
-    sendRequest(request, remainingMs, handleResult, recordProgress) {
+    isMultiplexed: false,
+    sendRequest(request, handler) {
       const controller = new AbortController();
-      fetchResponse(request, remainingMs, controller.signal, recordProgress).then(
-        handleResult,
+      fetchResponse(request, handler, controller.signal).then(
+        () => handler.handleEnd(),
         (error: unknown) => {
           if (controller.signal.aborted) return;
           const cause = getCause(error);
           listener.onClose(cause);
-          handleResult(
+          handler.handleEnd(
             createConnectionError(url, cause, isConnectFailure(cause) ? "not_applied" : "unknown"),
           );
         },
       );
       return () => controller.abort();
     },
-    // There are no pings, so only the next probe shows whether the server is silent.
-    recordTimeout: () => listener.onClose(),
+    drain() {},
   };
   probeServer().then(
     () => listener.onReady(connection),

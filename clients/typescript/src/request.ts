@@ -1,9 +1,15 @@
-// Requests and responses, independent of the HTTP version.
+// Requests, the HTTP form of their attempts, and the replies to those.
 import { v4 as generateUuid } from "uuid";
 
 import type { RequestOptions } from "./config.ts";
+import type { HttpRequest } from "./connection.ts";
 import { createInvalidRequestError, type Exception, getErrorKind, PindbError } from "./error.ts";
 import { decodeJson, encodeJson } from "./json.ts";
+
+/** The payload of one HTTP/2 frame. While the flow control window has room, such bodies arrive in their order. */
+export const MAX_BATCH_BYTES = 16 * 1024;
+/** More than the options and punctuation of a call in a batch, and its share of the enclosing object. */
+const MAX_OPTION_BYTES = 96;
 
 /** An entity, or the cluster. Requests with the same `path` share a queue. */
 export interface Target {
@@ -18,27 +24,33 @@ export interface Target {
 
 export const CLUSTER_TARGET: Target = { path: "/v1" };
 
-export type Header = [name: string, value: string];
-
 /** A POST with `body`, or a GET without one. It has a key or is read-only, so it is always repeatable. */
 export interface Request {
   target: Target;
   path: string;
-  /** The headers whose values repeat between requests. */
-  headers: Header[];
+  authorization: string;
+  /** For a call, its JSON object in a batch up to the value of `arguments`. */
+  batchPrefix?: string;
   idempotencyKey?: string;
   /** Whether the caller chose the key, so that an earlier request may have had it. */
   hasCallerKey?: boolean;
   isReadOnly?: boolean;
+  isQuorumRead?: boolean;
   body?: string;
   startTime: number;
   deadline: number;
 }
 
-export interface Response {
+/** A response, or a call's line in the response to a batch. */
+export interface Reply {
   status: number;
-  headers: { get(name: string): string | null | undefined };
   body: string;
+  /** Present if the answering node is not the entity's owner. */
+  ownerUrl?: string;
+  /** The `Retry-After` header. */
+  retryAfterMs?: number;
+  /** Whether the server takes no batches, as a node of an earlier release or a proxy with rules for paths may not. */
+  isBatchRefusal?: boolean;
 }
 
 function checkHeaderValue(name: string, value: string): string {
@@ -48,16 +60,13 @@ function checkHeaderValue(name: string, value: string): string {
 }
 
 export class RequestFactory {
-  readonly #commonHeaders: Header[];
+  readonly #authorization: string;
   readonly #defaultTimeoutMs: number;
   /** How far cluster time is ahead of this machine's clock, as of the latest refusal of a key's time. */
   clockOffsetMs = 0;
 
   constructor(token: string, defaultTimeoutMs: number) {
-    this.#commonHeaders = [
-      ["authorization", `Bearer ${checkHeaderValue("token", token.trim())}`],
-      ["content-type", "application/json"],
-    ];
+    this.#authorization = `Bearer ${checkHeaderValue("token", token.trim())}`;
     this.#defaultTimeoutMs = defaultTimeoutMs;
   }
 
@@ -66,27 +75,29 @@ export class RequestFactory {
     return `pindb:${String(Date.now() + this.clockOffsetMs).padStart(13, "0")}:${generateUuid()}`;
   }
 
-  createRequest(target: Target, suffix: string, body: object | undefined, options: RequestOptions): Request {
+  createRequest(
+    target: Target,
+    suffix: string,
+    body: object | undefined,
+    options: RequestOptions,
+    batchPrefix?: string,
+  ): Request {
     const { isReadOnly, isQuorumRead, timeoutMs = this.#defaultTimeoutMs } = options;
     if (Number.isNaN(timeoutMs)) throw createInvalidRequestError("timeoutMs must not be NaN");
     let idempotencyKey: string | undefined;
     if (options.idempotencyKey != null)
       idempotencyKey = checkHeaderValue("idempotencyKey", options.idempotencyKey);
     else if (!isReadOnly) idempotencyKey = this.generateKey();
-    let headers = this.#commonHeaders;
-    if (isReadOnly) headers = [...headers, ["pindb-read-only", "true"]];
-    else if (options.idempotencyKey == null) headers = [...headers, ["pindb-outcome", "request"]];
-    if (isQuorumRead) headers = [...headers, ["pindb-read", "quorum"]];
-    const path = `${target.path}/${suffix}`;
-    if (path.includes("%2F")) headers = [...headers, ["pindb-encoded-slash", "true"]];
     const startTime = performance.now();
     return {
       target,
-      path,
-      headers,
+      path: `${target.path}/${suffix}`,
+      authorization: this.#authorization,
+      batchPrefix,
       idempotencyKey,
       hasCallerKey: options.idempotencyKey != null && !isReadOnly,
       isReadOnly,
+      isQuorumRead,
       body: body && encodeJson(body),
       startTime,
       // A longer delay overflows in setTimeout.
@@ -97,16 +108,59 @@ export class RequestFactory {
 
 /**
  * The server's deadline is earlier than the client's, so that its error, with an exact outcome, arrives in time.
- * Only the six highest bits are kept, so that the value repeats and HPACK can index it.
+ * Only the six highest bits are kept, so that calls share a value and HPACK can index it.
  */
-export function createTimeoutHeader(remainingMs: number): Header {
+function computeTimeoutMs(remainingMs: number): number {
   const timeoutMs = Math.max(remainingMs - Math.min(remainingMs / 10, 250), 1);
   const shift = Math.max(26 - Math.clz32(timeoutMs), 0);
-  return ["pindb-timeout-ms", String((timeoutMs >> shift) << shift)];
+  return (timeoutMs >> shift) << shift;
+}
+
+function createHeaders(authorization: string, timeoutMs: number): Record<string, string> {
+  return { authorization, "content-type": "application/json", "pindb-timeout-ms": String(timeoutMs) };
+}
+
+export function buildHttpRequest(request: Request, now: number): HttpRequest {
+  const { path, body, idempotencyKey } = request;
+  const headers = createHeaders(request.authorization, computeTimeoutMs(request.deadline - now));
+  if (idempotencyKey) headers["idempotency-key"] = idempotencyKey;
+  if (request.isReadOnly) headers["pindb-read-only"] = "true";
+  else if (!request.hasCallerKey) headers["pindb-outcome"] = "request";
+  if (request.isQuorumRead) headers["pindb-read"] = "quorum";
+  if (path.includes("%2F")) headers["pindb-encoded-slash"] = "true";
+  return { path, headers, body };
+}
+
+/** Whether the body needs several frames. */
+export function isUpload({ body = "" }: Request): boolean {
+  return body.length > MAX_BATCH_BYTES;
+}
+
+/** Returns the size of a call in a batch, with a byte for each character. It is infinite for any other request. */
+export function countBatchBytes({ batchPrefix, body = "", idempotencyKey = "" }: Request): number {
+  return (batchPrefix?.length ?? Infinity) + body.length + idempotencyKey.length + MAX_OPTION_BYTES;
+}
+
+/** The outcome of a call with a caller's key is always `unknown`, so all calls can share `Pindb-Outcome: request`. */
+export function buildBatch(requests: Request[], now: number): HttpRequest {
+  const batchTimeoutMs = computeTimeoutMs(Math.max(...requests.map((request) => request.deadline)) - now);
+  const entries = requests.map(
+    ({ batchPrefix, body, idempotencyKey, deadline, isReadOnly, isQuorumRead }) => {
+      const timeoutMs = computeTimeoutMs(deadline - now);
+      let entry = `${batchPrefix}${body}`;
+      if (idempotencyKey) entry += `,"idempotency_key":${JSON.stringify(idempotencyKey)}`;
+      if (timeoutMs !== batchTimeoutMs) entry += `,"timeout_ms":${timeoutMs}`;
+      if (isReadOnly) entry += ',"read_only":true';
+      if (isQuorumRead) entry += ',"quorum_read":true';
+      return `${entry}}`;
+    },
+  );
+  const headers = { ...createHeaders(requests[0].authorization, batchTimeoutMs), "pindb-outcome": "request" };
+  return { path: "/v1/batch", headers, body: `{"calls":[${entries.join()}]}` };
 }
 
 /** Decodes an error response. A body that pindb did not write, such as a proxy's, has an unknown outcome. */
-export function decodeError({ status, headers, body }: Response): PindbError {
+export function decodeError({ status, body, retryAfterMs }: Reply): PindbError {
   const kind = getErrorKind(status);
   let error: PindbError;
   try {
@@ -120,7 +174,7 @@ export function decodeError({ status, headers, body }: Response): PindbError {
   } catch {
     error = new PindbError(kind, "invalid_response", `status ${status}: ${body.slice(0, 200)}`, "unknown");
   }
-  error.retryAfterMs ??= Number(headers.get("retry-after")) * 1000 || undefined;
+  error.retryAfterMs ??= retryAfterMs;
   return error;
 }
 

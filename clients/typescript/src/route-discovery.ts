@@ -2,8 +2,9 @@
 import { createXXHash3, type IHasher } from "hash-wasm";
 
 import { PindbError } from "./error.ts";
-import { Attempt, type Node } from "./node.ts";
-import { CLUSTER_TARGET, type Response, type Target } from "./request.ts";
+import { Attempt } from "./exchange.ts";
+import type { Node } from "./node.ts";
+import { CLUSTER_TARGET, type Target } from "./request.ts";
 import type { Route, RouteTable } from "./route-table.ts";
 import { normalizeUrl } from "./routes.ts";
 import { setBackgroundTimeout } from "./timer.ts";
@@ -50,10 +51,9 @@ export class RouteDiscovery {
     return table;
   }
 
-  /** Repairs the route of `target` if `response` from `node` contradicts it. */
-  checkRoute(table: RouteTable, target: Target, node: Node, response: Response): void {
+  /** Repairs the route of `target` if a reply from `node` contradicts it. */
+  checkRoute(table: RouteTable, target: Target, node: Node, ownerUrl: string | undefined): void {
     const owner = findRoute(table, target)?.owner;
-    const ownerUrl = response.headers.get("pindb-owner-url");
     // Behind a load balancer even the owner's responses come from another URL than the route's.
     const isBehindProxy = owner?.isConfigured === false && this.#transport.network.directAccess === "failing";
     const isConfirmed = ownerUrl

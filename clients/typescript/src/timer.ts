@@ -6,3 +6,7 @@ export function setBackgroundTimeout(callback: () => void, delayMs: number): Tim
   timer.unref?.();
   return timer;
 }
+
+/** Runs a callback after the ready I/O callbacks of Node.js, and elsewhere after the queued microtasks. */
+export const runAfterIteration: (callback: () => void) => void =
+  typeof setImmediate === "function" ? setImmediate : (callback) => queueMicrotask(callback);

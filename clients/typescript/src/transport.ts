@@ -8,7 +8,6 @@ import { decodeResult, type Request, RequestFactory, type Target } from "./reque
 import { RetryBudget } from "./retry-budget.ts";
 import { RouteDiscovery } from "./route-discovery.ts";
 import { Routes } from "./routes.ts";
-import { Uploads } from "./uploads.ts";
 
 /** Sends a client's requests, and holds the state that they share. */
 export class Transport {
@@ -37,7 +36,6 @@ export class Transport {
       notifyChange: () => this.#notifyChange(),
       directAccess: "untried",
       nextProbeTime: 0,
-      uploads: new Uploads(),
     };
     this.routes = new Routes([config.urls].flat(), this.network);
     this.requestFactory = new RequestFactory(config.token, config.timeoutMs ?? 30_000);
@@ -46,14 +44,15 @@ export class Transport {
     this.urlsNeverRepeat = config.urlsNeverRepeat ?? false;
   }
 
-  /** Sends a POST with `body`, or a GET without one, and returns the decoded response. */
+  /** Sends a POST with `body`, or a GET without one, and returns the decoded response. A call has `batchPrefix`. */
   async send(
     target: Target,
     suffix: string,
     body: object | undefined,
     options: RequestOptions,
+    batchPrefix?: string,
   ): Promise<unknown> {
-    const request = this.requestFactory.createRequest(target, suffix, body, options);
+    const request = this.requestFactory.createRequest(target, suffix, body, options, batchPrefix);
     try {
       return decodeResult(request, await this.deliverRequest(request, false));
     } catch (error) {

@@ -16,7 +16,6 @@ const { Client }: typeof clientModule = await import(process.env.PINDB_CLIENT_MO
 interface Flight {
   addSeats(seatCount: number): unknown;
   holdSeat(seat: number, holdId: string, passenger: string): { held: boolean };
-  getAvailability(): { heldCount: number };
 }
 
 const directory = mkdtempSync(join(tmpdir(), "pindb-"));
@@ -33,10 +32,9 @@ after(async () => {
 
 const clusterFilePath = join(directory, "cluster.json");
 while (!existsSync(clusterFilePath) && (child.exitCode ?? child.signalCode) === null) await sleep(50);
-const { token, nodes, fault_url } = JSON.parse(readFileSync(clusterFilePath, "utf8")) as {
+const { token, nodes } = JSON.parse(readFileSync(clusterFilePath, "utf8")) as {
   token: string;
-  fault_url: string;
-  nodes: { id: string; url: string; pid: number }[];
+  nodes: { url: string }[];
 };
 const client = new Client({ urls: nodes.map((node) => node.url), token, timeoutMs: 60_000 });
 
@@ -83,54 +81,12 @@ test("the change feed reports a flight's commits and events", { timeout: 180_000
   );
 });
 
-for (const fault of ["pause", "isolation"]) {
-  test(`each increment is applied once across the owner's ${fault}`, async (context) => {
-    const counter = client.getEntity("Flight", fault);
-    await counter.executeSql("CREATE TABLE counter AS SELECT 0 AS value");
-    const { owner } = await counter.getLocation();
-    const [{ pid }] = nodes.filter((node) => node.id === owner);
-    const setFault = async (isActive: boolean): Promise<void> => {
-      if (fault === "pause") return void process.kill(pid, isActive ? "SIGSTOP" : "SIGCONT");
-      const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
-      const body = JSON.stringify({ isolated: isActive });
-      assert.ok((await fetch(`${fault_url}/nodes/${owner}`, { method: "PUT", headers, body })).ok);
-    };
-    context.after(() => setFault(false));
-    const values = new Set<number>();
-    let callCount = 0;
-    const incrementCounter = async (): Promise<void> => {
-      while (callCount++ < 400) {
-        if (callCount === 100) await setFault(true);
-        const [{ rows }] = await counter.executeSql("UPDATE counter SET value = value + 1 RETURNING value");
-        values.add(Number(rows[0][0]));
-      }
-    };
-    await Promise.all(Array.from({ length: 16 }, incrementCounter));
-    const [{ rows }] = await counter.querySql("SELECT value FROM counter");
-    assert.deepEqual([values.size, rows], [400, [[400]]]);
-  });
-}
-
-test("each call is applied once across the owner's death", async () => {
-  const flight = client.getEntity<Flight>("Flight", "failover");
-  await flight.call("addSeats", 400);
-  const { owner } = await flight.getLocation();
-  const ownerNode = nodes.find((node) => node.id === owner);
-  assert.ok(ownerNode);
-  let nextSeat = 1;
-  const holdSeats = async (): Promise<void> => {
-    for (let seat = nextSeat++; seat <= 400; seat = nextSeat++) {
-      if (seat === 200) process.kill(ownerNode.pid, "SIGKILL");
-      assert.equal((await flight.call("holdSeat", seat, `hold-${seat}`, "Ada")).held, true);
-    }
-  };
-  await Promise.all(Array.from({ length: 16 }, holdSeats));
-  assert.equal((await flight.read("getAvailability")).heldCount, 400);
-  assert.notEqual((await flight.getLocation()).owner, owner);
-
-  const deadNodeClient = new Client({ urls: ownerNode.url, token, timeoutMs: 3_000 });
-  await assert.rejects(deadNodeClient.getEntity("Flight", "failover").call("addSeats", 401), {
-    kind: "connection",
-    outcome: "not_applied",
-  });
+test("the calls of a batch return only the documented fields", async () => {
+  const flight = client.getEntity<Flight>("Flight", "batch");
+  await flight.call("addSeats", 2);
+  const responses = await Promise.all(
+    [1, 2].map((seat) => flight.callWithOptions("holdSeat", [seat, `${seat}`, "Ada"], {})),
+  );
+  assert.deepEqual(responses.map(Object.keys), Array(2).fill(["result", "sequence"]));
+  assert.ok(responses.every(({ result }) => result.held));
 });

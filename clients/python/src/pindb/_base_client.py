@@ -37,13 +37,14 @@ class BaseClient(ABC):
             urls: The base URLs of one or more hosts, or of a load balancer.
             token: The bearer token.
             timeout_seconds: The deadline of a request over all its attempts.
-            attempt_timeout_seconds: The wait before a copy is sent. It doubles each time.
+            attempt_timeout_seconds: How long a request waits for a part of its response before a copy
+                is sent. It doubles each time, and each MiB of the request's body adds a second.
             ca_certificate_path: A PEM file with the certificates to trust instead of the system's.
             use_direct_routing: Whether to connect to the owners that routes name, or only to ``urls``.
             urls_never_repeat: Declares that no proxy behind ``urls`` repeats a request, so that an error
                 from them can be ``not_applied``.
-            max_concurrent_attempts: The number of attempts on one node, under a second old, at which
-                further ones wait. The default is 16 over HTTP/1.1, and no limit over HTTP/2.
+            max_concurrent_attempts: The number of HTTP requests to one node, under a second old, at
+                which further ones wait. The default is 16 over HTTP/1.1, and no limit over HTTP/2.
         """
         seed_urls = [_check_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
         if not seed_urls:

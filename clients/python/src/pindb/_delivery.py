@@ -11,10 +11,10 @@ from collections.abc import Iterable
 from typing import Any, Literal
 
 from ._changes import CHANGES_PATH
-from ._connection import Response
 from ._errors import PindbError
+from ._exchange import Attempt, Reply
 from ._network import Config, Network
-from ._node import Attempt, Node
+from ._node import Node
 from ._requests import CLUSTER_TARGET, Request, decode_error
 from ._retry_budget import RetryBudget
 from ._route_discovery import CompletionHandler, RouteDiscovery
@@ -30,7 +30,10 @@ _FIRST_LOOKUP_AGE_SECONDS = 0.5
 _MIN_LOOKUP_INTERVAL_SECONDS = 0.25
 # The standby learns of a failover first. After this age it may be isolated together with the owner.
 _MAX_STANDBY_LOOKUP_AGE_SECONDS = 2
-_BACKLOG_CHECK_INTERVAL_SECONDS = 0.1
+# Each this many bytes of a request's body add a second to its attempt_timeout_seconds.
+_BODY_BYTES_PER_SECOND = 2**20
+# On a slow link a larger body delays the pings behind it, so silence does not show a failed connection.
+_MAX_SMALL_BODY_BYTES = 64 * 1024
 
 
 class Transport:
@@ -75,8 +78,9 @@ class Transport:
 
 
 def _is_stalled(attempt: Attempt, route: Route) -> bool:
-    """Whether the attempt's node is silent outside a transfer, or has been replaced as the owner."""
-    is_silent = not attempt.node.is_usable and not attempt.is_silence_expected
+    """Whether the attempt's node is silent, or has been replaced as the owner."""
+    may_delay_pings = attempt.exchange and len(attempt.request.body or b"") > _MAX_SMALL_BODY_BYTES
+    is_silent = not attempt.node.is_usable and not may_delay_pings
     return is_silent or (attempt.is_direct and route.owner not in (None, attempt.node))
 
 
@@ -207,33 +211,33 @@ class _Delivery:
         self._cancel_attempts(
             attempt
             for index, attempt in enumerate(self._attempts)
-            if not attempt.is_sent or (index > 0 and _is_stalled(attempt, route))
+            if not attempt.exchange or (index > 0 and _is_stalled(attempt, route))
         )
         if self._request.path == CHANGES_PATH:
             # Each attempt downloads the page from the object store, so only two run.
             self._cancel_attempts([other for other in self._attempts if not _is_stalled(other, route)][1:])
-        attempt = Attempt(
-            node, self._request, self._start_time, self._deadline, self._handle_result, self._handle_download
-        )
+        attempt = Attempt(node, self._request, self._deadline, self._handle_result)
         attempt.is_direct = route.owner is node
         self._attempts.append(attempt)
-        self._copy_time = time.monotonic() + self._attempt_timeout_seconds
+        self._schedule_copy(time.monotonic())
+
+    def _schedule_copy(self, activity_time: float) -> None:
+        transfer_seconds = len(self._request.body or b"") / _BODY_BYTES_PER_SECOND
+        self._copy_time = activity_time + self._attempt_timeout_seconds + transfer_seconds
 
     def _cancel_attempts(self, attempts: Iterable[Attempt]) -> None:
         """An attempt that was sent may still take effect."""
         for attempt in list(attempts):
             self._attempts.remove(attempt)
-            self._is_outcome_unknown |= attempt.is_sent
+            self._is_outcome_unknown |= attempt.exchange is not None
             attempt.cancel()
 
-    def _handle_download(self, attempt: Attempt) -> None:
-        self._cancel_attempts(
-            other for other in self._attempts if other.received_bytes < attempt.received_bytes
-        )
-
-    def _handle_result(self, attempt: Attempt, response: Response | PindbError) -> None:
+    def _handle_result(self, attempt: Attempt, reply: Reply | PindbError) -> None:
         self._attempts.remove(attempt)
-        result = response if isinstance(response, PindbError) else self._read_response(attempt.node, response)
+        result = reply if isinstance(reply, PindbError) else self._read_reply(attempt.node, reply)
+        if isinstance(reply, Reply) and reply.is_batch_refusal:
+            self._start_attempt(attempt.node, self._find_route())
+            return
         if isinstance(result, PindbError) and result.is_transient:
             if result.kind in ("unavailable", "timeout"):
                 attempt.node.replace_connection(attempt)
@@ -245,15 +249,15 @@ class _Delivery:
         if self._has_taken_token:
             self._transport.retry_budget.record_successful_retry()
 
-    def _read_response(self, node: Node, response: Response) -> bytes | PindbError:
-        if self._table:
-            self._transport.discovery.check_route(self._table, self._request.target, node, response)
-        if response.status < 300:
-            return response.body
+    def _read_reply(self, node: Node, reply: Reply) -> bytes | PindbError:
+        if self._table and not reply.is_batch_refusal:
+            self._transport.discovery.check_route(self._table, self._request.target, node, reply.owner_url)
+        if reply.status < 300:
+            return reply.body
         # The response may describe only one of a proxy's copies of the attempt.
         is_single_copy = node.is_advertised or self._transport.network.config.urls_never_repeat
         self._is_outcome_unknown |= not is_single_copy and not self._request.options.is_read_only
-        return decode_error(response.status, response.headers, response.body)
+        return decode_error(reply.status, reply.retry_after, reply.body)
 
     def _handle_failure(self, node: Node, error: PindbError) -> None:
         now, route = time.monotonic(), self._find_route()
@@ -284,7 +288,6 @@ class _Delivery:
                 self._resume_sending()
             if now >= self._lookup_time:
                 self._lookup_time = now + max(_MIN_LOOKUP_INTERVAL_SECONDS, (now - self._start_time) / 4)
-                self._cancel_copies_of_queued_attempt()
                 if self._table:
                     self._transport.discovery.look_for_successor(
                         self._table,
@@ -293,10 +296,6 @@ class _Delivery:
                     )
             if now >= self._copy_time:
                 self._copy_overdue_attempt(now)
-            for attempt in self._attempts:
-                # Unlike a ping, the handshake of a new connection does not wait behind the body.
-                if attempt.is_silence_expected:
-                    attempt.node.reconnect_if_due()
             self._bypass_stalled_attempts()
         self._schedule_timer()
 
@@ -317,37 +316,19 @@ class _Delivery:
             self._transport.retry_budget.remove_waiter(self._request.target.path, self._start_retry)
         self._state = next_state
 
-    def _cancel_copies_of_queued_attempt(self) -> None:
-        """A backlog can start after the copies were sent. Their responses would take a share of its link."""
-        if len(self._attempts) < 2 or _is_stalled(self._attempts[0], self._find_route()):
-            return
-        if self._attempts[0].confirm_backlog():
-            self._cancel_attempts(copy for copy in self._attempts[1:] if not copy.received_bytes)
-
     def _copy_overdue_attempt(self, now: float) -> None:
-        self._copy_time = now + self._attempt_timeout_seconds
-        if not self._attempts or (attempt := self._attempts[-1]).send_time is None:
+        # An attempt that has not been sent counts as active.
+        times = [attempt.exchange.activity_time if attempt.exchange else now for attempt in self._attempts]
+        self._schedule_copy(max(times, default=now))
+        if now < self._copy_time:
             return
-        # A copy would compete with an upload, or with a response that is arriving.
-        progress_time = max(attempt.send_time, *(other.receive_time for other in self._attempts))
-        overdue_time = progress_time + self._attempt_timeout_seconds
-        if now < overdue_time:
-            self._copy_time = overdue_time
-            return
-        if attempt.probe_backlog(overdue_time):
-            self._copy_time = now + _BACKLOG_CHECK_INTERVAL_SECONDS
-            return
+        self._schedule_copy(now)
+        attempt = self._attempts[-1]
         # The probe would hold back every call to the only usable URL, although that may be a load balancer.
         if self._transport.routes.find_usable_node(NO_ROUTE, [attempt.node]):
-            attempt.node.probe_for_silence()
-        if now < attempt.transfer_deadline:
-            # The deadline becomes earlier when other uploads end.
-            self._copy_time = min(self._copy_time, attempt.transfer_deadline)
-            return
+            attempt.node.probe_for_silence(attempt)
         attempt.is_overdue = True
-        # A connection that answers later requests works, and a second one would compete for the link.
-        if not attempt.is_overtaken:
-            attempt.node.replace_connection(attempt)
+        attempt.node.replace_connection(attempt)
         if self._state == "sending" and self._transport.retry_budget.try_take_token():
             self._attempt_timeout_seconds *= 2
             self._start_next_attempt()
@@ -355,7 +336,7 @@ class _Delivery:
     def _stop_sending(self, now: float) -> None:
         """Cancel whatever has not been sent, and fail unless a sent attempt can still be answered in time."""
         self._cancel_retry("draining")
-        unsent_attempt = self._attempts.pop() if self._attempts and not self._attempts[-1].is_sent else None
+        unsent_attempt = self._attempts.pop() if self._attempts and not self._attempts[-1].exchange else None
         if unsent_attempt:
             unsent_attempt.cancel()
         if self._attempts:

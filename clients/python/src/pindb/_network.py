@@ -8,8 +8,6 @@ from typing import Literal
 
 import httpx
 
-from ._uploads import Uploads
-
 
 @dataclass(frozen=True, kw_only=True)
 class Config:
@@ -34,7 +32,6 @@ class Network:
         # Whether the nodes that only routes name are reachable. From behind a load balancer they are not.
         self.direct_access: Literal["untried", "available", "failing"] = "untried"
         self.next_probe_time = 0.0
-        self.uploads = Uploads()
         self._tasks: set[asyncio.Task[None]] = set()
         self._http1_pool: httpx.AsyncClient | None = None
 

@@ -1,5 +1,6 @@
 """The API's requests and responses."""
 
+import json
 import math
 import os
 import time
@@ -78,11 +79,13 @@ class Target:
     Attributes:
         hash: Selects an entity's partition.
         site: The site of an entity's placement group, or None for the default group.
+        batch_fields: The JSON fields that name an entity in a batch.
     """
 
     path: str
     hash: int = 0
     site: str | None = None
+    batch_fields: str = ""
 
 
 CLUSTER_TARGET = Target("/v1")
@@ -98,7 +101,10 @@ class Request(Generic[Result]):
         body: bytes | None,
         options: RequestOptions,
         convert_response: Callable[[Any], Result],
+        batch_prefix: str = "",
     ) -> None:
+        """For a call, ``batch_prefix`` is its JSON object in a batch up to the value of ``arguments``."""
+        self.batch_prefix = batch_prefix
         self.target = target
         self.path = f"{target.path}/{suffix}"
         self.body = body
@@ -133,7 +139,7 @@ def check_header_value(name: str, value: str) -> str:
     return value
 
 
-def decode_error(status: int, headers: Mapping[str, str], body: bytes) -> PindbError:
+def decode_error(status: int, retry_after: str, body: bytes) -> PindbError:
     """A body that pindb did not write, such as a proxy's, has an unknown outcome."""
     kind, text = get_error_kind(status), body.decode(errors="replace")
     try:
@@ -146,7 +152,7 @@ def decode_error(status: int, headers: Mapping[str, str], body: bytes) -> PindbE
             error.retry_after_seconds = retry_after_ms / 1000
     except (KeyError, RecursionError, TypeError, ValueError):
         error = PindbError(kind, "invalid_response", f"status {status}: {text[:200]}", "unknown")
-    if error.retry_after_seconds is None and (retry_after := headers.get("retry-after", "")).isdecimal():
+    if error.retry_after_seconds is None and retry_after.isdecimal():
         error.retry_after_seconds = float(retry_after)
     return error
 
@@ -185,7 +191,8 @@ def create_entity_target(class_name: str, name: str) -> Target:
     path = f"/v1/entities/{_encode_path_segment(class_name)}{_encode_name_segment(name)}"
     parts = name.split(":", 2)
     site = parts[1] if len(parts) == 3 and parts[0] == "site" else None
-    return Target(path, xxh3_64_intdigest(f"{class_name}\0{name}".encode()), site)
+    batch_fields = f'"class":{json.dumps(class_name)},"name":{json.dumps(name)}'
+    return Target(path, xxh3_64_intdigest(f"{class_name}\0{name}".encode()), site, batch_fields)
 
 
 def build_call_request(
@@ -196,7 +203,8 @@ def build_call_request(
 
     suffix = f"call/{_encode_path_segment(method)}"
     content = encode_json(_convert_to_list("arguments", arguments))
-    return Request(target, suffix, content, options, convert_response)
+    batch_prefix = f'{{{target.batch_fields},"method":{json.dumps(method)},"arguments":'
+    return Request(target, suffix, content, options, convert_response, batch_prefix)
 
 
 def build_sql_request(

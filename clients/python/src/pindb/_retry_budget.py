@@ -2,9 +2,8 @@
 
 import asyncio
 import time
+from collections import OrderedDict
 from collections.abc import Callable
-
-from ._stream_queue import FairQueue
 
 _MAX_TOKENS = 100.0
 _REFILL_INTERVAL_SECONDS = 0.1
@@ -14,7 +13,8 @@ class RetryBudget:
     """Each retry takes a token, and waits while there is none."""
 
     def __init__(self) -> None:
-        self._waiters: FairQueue[Callable[[], None]] = FairQueue()
+        # The waiting retries by entity, in round-robin order. No queue is empty.
+        self._waiters: OrderedDict[str, OrderedDict[Callable[[], None], None]] = OrderedDict()
         self._token_count = _MAX_TOKENS
         self._refill_time = time.monotonic()
         self._is_refill_scheduled = False
@@ -41,17 +41,23 @@ class RetryBudget:
 
     def add_waiter(self, key: str, start_retry: Callable[[], None]) -> None:
         """Call ``start_retry``, possibly synchronously, once a token is taken in the turn of ``key``."""
-        self._waiters.add_item(key, start_retry)
+        self._waiters.setdefault(key, OrderedDict())[start_retry] = None
         self._start_waiters()
 
     def remove_waiter(self, key: str, start_retry: Callable[[], None]) -> None:
-        self._waiters.remove_item(key, start_retry)
+        if queue := self._waiters.get(key):
+            queue.pop(start_retry, None)
+            if not queue:
+                del self._waiters[key]
 
     def _start_waiters(self) -> None:
-        queues = self._waiters.queues
-        while queues and self.try_take_token():
-            self._waiters.pop_item(next(iter(queues)))()
-        if queues and not self._is_refill_scheduled:
+        while self._waiters and self.try_take_token():
+            key, queue = self._waiters.popitem(last=False)
+            start_retry, _ = queue.popitem(last=False)
+            if queue:
+                self._waiters[key] = queue
+            start_retry()
+        if self._waiters and not self._is_refill_scheduled:
             self._is_refill_scheduled = True
             asyncio.get_running_loop().call_later(_REFILL_INTERVAL_SECONDS, self._handle_refill)
 

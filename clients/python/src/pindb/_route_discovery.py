@@ -9,10 +9,10 @@ from functools import partial
 from typing import Any
 from urllib.parse import quote
 
-from ._connection import Response
 from ._errors import PindbError
+from ._exchange import Attempt, Reply
 from ._network import Network
-from ._node import Attempt, Node
+from ._node import Node
 from ._requests import CLUSTER_TARGET, READ_ONLY, Request, RequestOptions, Target
 from ._routes import Route, Routes, RouteTable, normalize_url
 
@@ -47,12 +47,12 @@ class RouteDiscovery:
             self._start_delivery(request, partial(self._finish_load, table))
         return table
 
-    def check_route(self, table: RouteTable, target: Target, node: Node, response: Response) -> None:
-        """Repair the route of ``target`` if ``response`` from ``node`` contradicts it."""
+    def check_route(self, table: RouteTable, target: Target, node: Node, owner_url: str | None) -> None:
+        """Repair the route of ``target`` if a reply from ``node`` contradicts it."""
         route = table.get_route(target.hash)
         if route.owner is None:
             is_confirmed = False
-        elif owner_url := response.headers.get("pindb-owner-url"):
+        elif owner_url:
             is_confirmed = route.owner.url == normalize_url(owner_url)
         else:
             # Behind a load balancer even the owner's responses come from another URL than the route's.
@@ -88,9 +88,9 @@ class RouteDiscovery:
         self._network.notify_change()
 
     def _start_lookup(self, table: RouteTable, route: Route, target: Target, node: Node) -> None:
-        def handle_result(_attempt: Attempt, result: Response | PindbError) -> None:
+        def handle_result(_attempt: Attempt, result: Reply | PindbError) -> None:
             route.next_lookup_time = start_time + _MIN_LOOKUP_INTERVAL_SECONDS
-            if isinstance(result, Response) and result.status == 200:
+            if isinstance(result, Reply) and result.status == 200:
                 with suppress(*_DECODING_ERRORS):
                     self._apply_location(table, route, json.loads(result.body))
 
@@ -99,7 +99,7 @@ class RouteDiscovery:
         # With the cluster as its target, the lookup does not wait behind the entity's backlog.
         suffix = target.path.removeprefix(f"{CLUSTER_TARGET.path}/") + "/location"
         attempt = Attempt(
-            node, Request(CLUSTER_TARGET, suffix, None, READ_ONLY, dict), start_time, deadline, handle_result
+            node, Request(CLUSTER_TARGET, suffix, None, READ_ONLY, dict), deadline, handle_result
         )
         self._network.loop.call_later(_LOOKUP_TIMEOUT_SECONDS, attempt.cancel)
 

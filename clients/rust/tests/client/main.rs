@@ -1,7 +1,6 @@
-//! The client against scripted nodes.
+//! The client against scripted nodes. `clients/conformance` covers what all clients share.
 
 mod arguments;
 mod connections;
 mod retries;
-mod routing;
 mod scripted_node;

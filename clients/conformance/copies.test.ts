@@ -1,0 +1,220 @@
+// A request is copied when its connection fails, a lookup names another owner, or its timeout expires.
+import assert from "node:assert/strict";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { waitUntil } from "../../tests/applications/cluster.ts";
+import type { Driver } from "./driver.ts";
+import {
+  answerInOrder,
+  BOTH_PROTOCOLS,
+  failWith,
+  type Fixture,
+  type Handler,
+  HTTP1,
+  HTTP2,
+  ignoreCall,
+  repeatItem,
+  type ScriptedNode,
+  succeed,
+  testScenario,
+} from "./scripted-node.ts";
+
+/** Its timeout for a copy is 2 s longer than a small call's. */
+const LARGE_CALL = { arguments: ["x".repeat(2 * 2 ** 20)] };
+
+/** Returns an owner and a standby without calls, and a client that is connected to the owner. */
+async function startRoute({
+  startNode,
+  startDriver,
+}: Fixture): Promise<[ScriptedNode, ScriptedNode, Driver]> {
+  const [owner, standby] = [await startNode(succeed), await startNode(succeed)];
+  owner.setRoute(owner, standby);
+  const driver = startDriver(owner);
+  await waitUntil(
+    "the owner gets a call",
+    async () => (await driver.runOperation()) && owner.calls.length > 0,
+  );
+  owner.calls.length = standby.calls.length = 0;
+  return [owner, standby, driver];
+}
+
+testScenario(
+  "a silent owner's calls are copied to the standby, whose refusal leaves the outcome unknown",
+  HTTP2,
+  async (fixture) => {
+    const [owner, standby, driver] = await startRoute(fixture);
+    standby.handleCall = failWith(422);
+    owner.handleCall = () => owner.pause();
+    const calls = driver.startOperations([{}, {}]);
+    await Promise.all(calls.map((call) => assert.rejects(call, { kind: "application", outcome: "unknown" })));
+    const listKeys = (node: ScriptedNode): unknown[] => node.calls.map((call) => call.idempotency_key).sort();
+    assert.deepEqual(listKeys(standby), listKeys(owner));
+    await assert.rejects(driver.runOperation(), { kind: "application", outcome: "not_applied" });
+    owner.handleCall = succeed;
+    owner.resume();
+    await waitUntil("the owner gets calls again", () => driver.runOperation().catch(() => false));
+  },
+);
+
+testScenario("a paused owner still answers a call that was copied", HTTP2, async (fixture) => {
+  const [owner, standby, driver] = await startRoute(fixture);
+  standby.handleCall = () => owner.resume();
+  owner.pause();
+  assert.equal(await driver.runOperation(), 7);
+  await waitUntil("the copy is cancelled", () => standby.calls[0].isCancelled);
+});
+
+testScenario("silence causes no copy of a large body, but a lookup does", HTTP2, async (fixture) => {
+  const [owner, standby, driver] = await startRoute(fixture);
+  owner.handleCall = () => owner.pause();
+  const largeCall = driver.runOperation(LARGE_CALL);
+  await waitUntil("the body has arrived", () => owner.calls.length > 0);
+  await driver.runOperation({ name: "small" });
+  await sleep(500);
+  assert.deepEqual(
+    standby.calls.map(({ name }) => name),
+    ["small"],
+  );
+  standby.setLocation(standby);
+  assert.equal(await largeCall, 7);
+});
+
+testScenario(
+  "a call follows the successor of an owner that answers only pings",
+  BOTH_PROTOCOLS,
+  async (fixture) => {
+    const [owner, standby, driver] = await startRoute(fixture);
+    owner.handleCall = ignoreCall;
+    standby.setLocation(standby);
+    assert.deepEqual(await driver.runOperations([{}, {}]), [7, 7]);
+    assert.deepEqual([owner.calls.length, standby.calls.length], [2, 2]);
+  },
+);
+
+testScenario(
+  "behind an HTTP proxy, a large body is copied after a timeout that grows with it",
+  BOTH_PROTOCOLS,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(answerInOrder(succeed, ignoreCall, succeed));
+    const driver = startDriver(node, { attempt_timeout_ms: 1000 });
+    await driver.runOperation({ name: "connect" });
+    node.handleCall = answerInOrder(ignoreCall, succeed);
+    const startTime = performance.now();
+    assert.equal(await driver.runOperation(LARGE_CALL), 7);
+    const { arrivalTime, timeout_ms } = node.calls.at(-1) ?? assert.fail();
+    assert.ok(arrivalTime - startTime >= 3000 && Number(timeout_ms) > 3_400_000);
+  },
+);
+
+testScenario(
+  "behind an HTTP proxy, each call of a burst is copied",
+  BOTH_PROTOCOLS,
+  async ({ startNode, startDriver }) => {
+    const seenKeys = new Set<unknown>();
+    const node = await startNode((call) =>
+      seenKeys.has(call.idempotency_key) ? succeed(call) : seenKeys.add(call.idempotency_key),
+    );
+    // At 32 KiB/s, these bodies would need longer than the test's timeout.
+    const operations = repeatItem(40, (index) => ({ name: `${index}`, arguments: ["x".repeat(200_000)] }));
+    assert.deepEqual(
+      new Set(await startDriver(node, { attempt_timeout_ms: 1000 }).runOperations(operations)),
+      new Set([7]),
+    );
+  },
+);
+
+testScenario(
+  "behind a TCP load balancer, a large body is copied from a node that pauses before or after the upload",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(succeed);
+    const driver = startDriver(node, { attempt_timeout_ms: 1000 });
+    await driver.runOperation();
+    node.pauseOpenConnections();
+    assert.equal(await driver.runOperation(LARGE_CALL), 7);
+    node.handleCall = answerInOrder(() => node.pauseOpenConnections(), succeed);
+    assert.equal(await driver.runOperation(LARGE_CALL), 7);
+  },
+);
+
+testScenario("a call is copied while downloads fill its link", HTTP2, async ({ startNode, startDriver }) => {
+  const answerLostCall = answerInOrder(ignoreCall, succeed);
+  // The download would need longer than the test's timeout.
+  const sendDownload: Handler = (call) => call.answer(200, { result: "x".repeat(20_000_000), sequence: 1 });
+  const node = await startNode((call) => (call.name === "lost" ? answerLostCall(call) : sendDownload(call)));
+  node.bytesPerSecond = 100_000;
+  const driver = startDriver(node, { attempt_timeout_ms: 1000 });
+  driver.startOperations([{ name: "lost" }]);
+  await waitUntil("the call has arrived", () => node.calls.length > 0);
+  driver.startOperations([{ name: "download" }]);
+  await waitUntil("the copy has arrived", () => node.calls.filter(({ name }) => name === "lost").length > 1);
+});
+
+testScenario(
+  "calls on a slow link succeed despite their copies",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode((call) => call.answer(200, { result: "x".repeat(40_000), sequence: 1 }));
+    node.bytesPerSecond = 100_000;
+    const driver = startDriver(node, { attempt_timeout_ms: 3000 });
+    const results = await driver.runOperations([
+      { arguments: ["x".repeat(400_000)] },
+      ...repeatItem(10, () => ({ name: "b" })),
+    ]);
+    assert.deepEqual(new Set(results), new Set(["x".repeat(40_000)]));
+  },
+);
+
+testScenario(
+  "no copy is sent while a response arrives",
+  BOTH_PROTOCOLS,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(async ({ response }) => {
+      for (const byte of Buffer.from(JSON.stringify({ result: "ü".repeat(100), sequence: 1 }))) {
+        response.write(Buffer.of(byte));
+        await sleep(20);
+      }
+      response.end();
+    });
+    assert.equal(await startDriver(node, { attempt_timeout_ms: 3000 }).runOperation(), "ü".repeat(100));
+    assert.equal(node.calls.length, 1);
+  },
+);
+
+testScenario("further copies cancel no running one", BOTH_PROTOCOLS, async ({ startNode, startDriver }) => {
+  const node: ScriptedNode = await startNode(
+    answerInOrder(ignoreCall, ignoreCall, () => succeed(node.calls[1])),
+  );
+  assert.equal(await startDriver(node, { attempt_timeout_ms: 500 }).runOperation({ read_only: true }), 7);
+});
+
+testScenario("no probe precedes a copy to the only URL", HTTP1, async ({ startNode, startDriver }) => {
+  const node = await startNode(answerInOrder(ignoreCall, succeed));
+  assert.equal(await startDriver(node, { attempt_timeout_ms: 1000 }).runOperation(), 7);
+  assert.equal(node.countRequests("GET /healthz") + node.countRequests("GET /v1/"), 1);
+});
+
+testScenario(
+  "a copy of a feed request replaces the previous copy",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(ignoreCall);
+    const pages = startDriver(node, { attempt_timeout_ms: 100 }).runOperation({ page_limits: [1, 1] });
+    await waitUntil("the first copy is cancelled", () => node.calls[1]?.isCancelled);
+    node.calls[0].answer(200, { changes: [], cursor: "a", has_more: true });
+    assert.deepEqual(await pages, ["a"]);
+  },
+);
+
+testScenario(
+  "a call leaves the connection to an isolated node",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    for (const failCall of [ignoreCall, failWith(503)]) {
+      const node: ScriptedNode = await startNode((call) =>
+        (call.remotePort === node.calls[0].remotePort ? failCall : succeed)(call),
+      );
+      assert.equal(await startDriver(node, { attempt_timeout_ms: 500 }).runOperation(), 7);
+    }
+  },
+);
