@@ -117,6 +117,25 @@ impl World {
         futures::join!(send_with_retries(simulator, &request), resend_copy);
     }
 
+    /// Makes one attempt at a write that uses `cpu_time_ms` on its host.
+    pub fn send_slow_write(
+        &self,
+        random: &mut Rng,
+        key: EntityKey,
+        cpu_time_ms: u64,
+        timeout_ms: u64,
+    ) -> impl Future<Output = Result<Response, CallError>> + use<> {
+        let steps = vec![
+            ScriptStep::Compute { duration_ms: cpu_time_ms },
+            ScriptStep::Write { alarm_delay_ms: None },
+        ];
+        let arguments = Script::new(random, steps).encode_arguments();
+        let operation = Operation::Call { method: OVERLOADED_METHOD.into(), arguments };
+        let (mut request, simulator) = (Request::new(key, operation), self.simulator.clone());
+        request.timeout_ms = Some(timeout_ms);
+        async move { route_request(&simulator, &request).await }
+    }
+
     /// Sends the entities of one host about twice as much work as it has CPU time for.
     async fn overload_host(self: &Arc<Self>, random: &mut Rng, duration: Duration) {
         let find_host = |key| self.find_owner(key).map(|(node_index, ..)| node_index);
@@ -124,18 +143,11 @@ impl World {
         let keys = Vec::from_iter(self.keys.iter().filter(|key| find_host(key) == host));
         let (end_time, timeout_ms) = (self.simulator.get_time() + duration, choose(random, &[400, 3000]));
         while self.simulator.get_time() < end_time {
-            let steps =
-                vec![ScriptStep::Compute { duration_ms: 20 }, ScriptStep::Write { alarm_delay_ms: None }];
-            let arguments = Script::new(random, steps).encode_arguments();
-            let operation = Operation::Call { method: OVERLOADED_METHOD.into(), arguments };
-            let (mut request, simulator) =
-                (Request::new(choose(random, &keys).clone(), operation), self.simulator.clone());
-            request.timeout_ms = Some(timeout_ms);
+            let key = choose(random, &keys).clone();
+            let (call, simulator) =
+                (self.send_slow_write(random, key, 20, timeout_ms), self.simulator.clone());
             tokio::spawn(async move {
-                if route_request(&simulator, &request)
-                    .await
-                    .is_err_and(|error| error.message.contains("max_queue_ms"))
-                {
+                if call.await.is_err_and(|error| error.message.contains("max_queue_ms")) {
                     simulator.increment_counter("queue_time_refusals");
                 }
             });

@@ -9,6 +9,7 @@ mod failovers;
 mod known_bugs;
 #[cfg(feature = "mutations")]
 mod mutations;
+mod overload;
 mod relay_faults;
 mod runtime;
 mod seeds;
