@@ -68,7 +68,7 @@ impl FlightSession for ClientSession {
         let arguments = (request.hold.seat, &request.hold.hold_id, &request.hold.passenger, request.ttl_ms);
         let key = format!("{:032x}", request.idempotency_key);
         let reference: HoldReference = match &flight.plain_client_config {
-            Some(config) => self.get_plain_client(config)?.call(flight, "holdSeat", arguments, &key).await?,
+            Some(config) => self.get_plain_client(config).call(flight, "holdSeat", arguments, &key).await?,
             None => self.call(flight, "holdSeat", arguments, Idempotency::NewKey(key)).await?,
         };
         Ok(reference.hold_id)

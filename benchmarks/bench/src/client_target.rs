@@ -69,7 +69,7 @@ impl ClientTarget {
 pub struct ClientSession {
     client: Result<Client, Error>,
     forwarding_client: Option<Result<Client, Error>>,
-    plain_client: OnceCell<Result<PlainClient, Error>>,
+    plain_client: OnceCell<PlainClient>,
 }
 
 /// A successful response of an unexpected type is a wrong answer, and not a mere failure.
@@ -83,8 +83,8 @@ fn classify_error(entity: &EntityAddress, error: Error) -> Error {
 }
 
 impl ClientSession {
-    pub(crate) fn get_plain_client(&self, config: &PlainClientConfig) -> Result<&PlainClient, Error> {
-        self.plain_client.get_or_init(|| PlainClient::new(config.clone())).as_ref().map_err(Error::clone)
+    pub(crate) fn get_plain_client(&self, config: &PlainClientConfig) -> &PlainClient {
+        self.plain_client.get_or_init(|| PlainClient::new(config.clone()))
     }
 
     fn get_entity(&self, address: &EntityAddress) -> Result<Entity, Error> {

@@ -123,7 +123,7 @@ pub struct Report {
     pub has_owner_changed: bool,
     /// When the fault began, from the start of the measured interval.
     pub fault_offset_ms: Option<u64>,
-    /// In `overload-end`, the time until latency was normal again, if it ever was.
+    /// In `overload-end` and `retry-storm`, the time until latency was normal again, if it ever was.
     pub overload_recovery_ms: Option<u64>,
     pub verification: Verification,
     pub failover: Option<Failover>,
@@ -147,6 +147,15 @@ impl Report {
         self.object_store_puts_per_1000_writes = usage
             .and_then(|usage| usage.object_store)
             .map(|counters| counters.put_count as f64 * 1000.0 / write_count);
+    }
+
+    /// Returns the hot holds per second that were scheduled before the overload's end, and have succeeded.
+    pub(crate) fn compute_overload_goodput(&self) -> Option<f64> {
+        let interval_count = self.fault_offset_ms? / self.timeline_interval_ms;
+        let intervals = self.find_stream("hot_hold")?.timeline.get(..interval_count as usize)?;
+        let success_count = Latencies::merge_all(intervals).count_successes() as f64;
+        (interval_count > 0)
+            .then(|| success_count * 1000.0 / (interval_count * self.timeline_interval_ms) as f64)
     }
 
     /// Returns the time from the fault to the start of the first window with normal latency.

@@ -144,7 +144,10 @@ impl Report {
         } else if self.has_owner_changed {
             writeln!(output, "The owner changed during the run")?;
         }
-        if self.options["scenario"] == "overload-end" {
+        if self.options["scenario"] == "overload-end" || self.options["scenario"] == "retry-storm" {
+            if let Some(rate) = self.compute_overload_goodput() {
+                writeln!(output, "{rate:.0} hot holds per second succeeded during the overload")?;
+            }
             match self.overload_recovery_ms {
                 Some(time_ms) => {
                     writeln!(output, "Latency was normal {time_ms} ms after the overload's end")?

@@ -16,6 +16,8 @@ const CONGESTION_INTERVAL: Duration = Duration::from_secs(1);
 const TIMEOUT_DIVISOR: u32 = 4;
 /// Any host has shorter delays, so a tiny timeout must not make them look like congestion.
 const MIN_LATE_DURATION: Duration = Duration::from_millis(10);
+/// Nor does a shorter stall show congestion. A request with a shorter timeout is refused only on arrival.
+const MIN_CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
 /// Older samples of a handler's cost lose half of their weight each time that the samples add up to this.
 const COST_WINDOW: Duration = Duration::from_millis(250);
 
@@ -58,8 +60,16 @@ struct LatePeriod {
 /// A period of congestion, in which requests have been refused at least once in each `CONGESTION_INTERVAL`.
 struct RefusalPeriod {
     end_time: Instant,
-    /// The index of the first ticket of the overload, if the period has become one.
-    first_overload_index: Option<u64>,
+    is_overload: bool,
+}
+
+/// A request that waits or is in its first turn.
+struct QueueEntry {
+    request: QueuedRequest,
+    /// Its part of `AdmissionQueue::waiting_work`.
+    work: Duration,
+    /// Whether it is part of the backlog that has caused an overload.
+    is_excess: bool,
 }
 
 pub struct AdmissionQueue {
@@ -67,8 +77,7 @@ pub struct AdmissionQueue {
     max_delay: Duration,
     /// Whether a large backlog is shortened to `max_delay`, and not only to fit its requests' timeouts.
     can_overload: bool,
-    /// The requests that wait or are in their first turns, each with its part of `waiting_work`.
-    requests: BTreeMap<Ticket, (QueuedRequest, Duration)>,
+    requests: BTreeMap<Ticket, QueueEntry>,
     next_index: u64,
     /// The estimated time for the requests that have not started.
     waiting_work: Duration,
@@ -116,9 +125,9 @@ impl AdmissionQueue {
         if self.can_overload
             && self.requests.len().max(handler_request_count) > MAX_SMALL_BACKLOG_COUNT
             && self.late_period.as_ref().is_some_and(|period| self.is_congested(now, period.longest_timeout))
+            && !std::mem::replace(&mut self.extend_refusal_period(now).is_overload, true)
         {
-            let next_index = self.next_index;
-            self.extend_refusal_period(now).first_overload_index.get_or_insert(next_index);
+            self.write_off_backlog();
         }
         let is_refused = request.delay_factor.is_some()
             && (self.refusal_period.is_some() || self.is_congested(now, request.timeout))
@@ -132,14 +141,12 @@ impl AdmissionQueue {
     /// Whether a late request must be refused, if it has not started.
     pub fn should_refuse_late_request(&mut self, now: Instant, ticket: Ticket) -> bool {
         self.update_periods(now);
-        let Some(&(request @ QueuedRequest { delay_factor: Some(_), .. }, _)) = self.requests.get(&ticket)
-        else {
-            return false;
-        };
-        let precedes_overload = self.get_first_overload_index().is_some_and(|index| ticket.index < index);
-        let is_refused = precedes_overload
-            || (now >= request.arrival_time + request.timeout / 2
-                && (self.refusal_period.is_some() || self.is_congested(now, request.timeout)));
+        let Some(&QueueEntry { request, is_excess, .. }) = self.requests.get(&ticket) else { return false };
+        let is_overdue = request.timeout >= MIN_CONGESTION_INTERVAL
+            && now >= request.arrival_time + request.timeout / 2
+            && (self.refusal_period.is_some() || self.is_congested(now, request.timeout));
+        let is_refused =
+            request.delay_factor.is_some() && (is_overdue || (is_excess && self.is_overloaded(now)));
         if is_refused {
             self.extend_refusal_period(now);
         }
@@ -152,7 +159,7 @@ impl AdmissionQueue {
 
     /// The late requests that precede an overload must be examined again when it begins.
     pub fn is_overloaded(&self, now: Instant) -> bool {
-        self.is_refusing(now) && self.get_first_overload_index().is_some()
+        self.refusal_period.as_ref().is_some_and(|period| period.is_overload && now < period.end_time)
     }
 
     pub fn insert_request(&mut self, now: Instant, request: QueuedRequest) -> Ticket {
@@ -170,12 +177,12 @@ impl AdmissionQueue {
             *self.waiting_work_by_flow.entry(request.flow_id).or_default() += work;
         }
         self.sample_start_time.get_or_insert(now);
-        self.requests.insert(ticket, (request, work));
+        self.requests.insert(ticket, QueueEntry { request, work, is_excess: false });
         ticket
     }
 
     pub fn mark_started(&mut self, ticket: Ticket) {
-        let Some((request, work)) = self.requests.get_mut(&ticket) else { return };
+        let Some(QueueEntry { request, work, .. }) = self.requests.get_mut(&ticket) else { return };
         let work = std::mem::take(work);
         self.waiting_work -= work;
         if let Entry::Occupied(mut flow_work) = self.waiting_work_by_flow.entry(request.flow_id) {
@@ -189,7 +196,7 @@ impl AdmissionQueue {
     /// `is_served` means that the request's first turn has just ended.
     pub fn remove_request(&mut self, now: Instant, ticket: Ticket, is_served: bool) -> Option<QueuedRequest> {
         self.mark_started(ticket);
-        let (request, _) = self.requests.remove(&ticket)?;
+        let request = self.requests.remove(&ticket)?.request;
         let cost = self.costs.entry(request.handler_id).or_default();
         cost.request_count -= 1;
         if is_served && let Some(start_time) = self.sample_start_time.replace(now) {
@@ -214,7 +221,9 @@ impl AdmissionQueue {
         self.refusal_period.take_if(|period| now >= period.end_time);
         let request_count = self.requests.len();
         let late_request = self.requests.iter().nth(MAX_HARMLESS_COUNT);
-        let Some((_, (request, _))) = late_request.filter(|(ticket, _)| ticket.late_time <= now) else {
+        let Some((_, QueueEntry { request, .. })) =
+            late_request.filter(|(ticket, _)| ticket.late_time <= now)
+        else {
             self.late_period = None;
             return;
         };
@@ -235,7 +244,8 @@ impl AdmissionQueue {
     fn is_congested(&self, now: Instant, timeout: Duration) -> bool {
         self.late_period.as_ref().is_some_and(|period| {
             let cleared_count = period.peak_count.saturating_sub(self.requests.len());
-            now - period.start_time >= CONGESTION_INTERVAL.min(timeout / TIMEOUT_DIVISOR)
+            now - period.start_time
+                >= (timeout / TIMEOUT_DIVISOR).clamp(MIN_CONGESTION_INTERVAL, CONGESTION_INTERVAL)
                 && timeout.as_nanos() * cleared_count as u128
                     <= (now - period.peak_time).as_nanos() * period.peak_count as u128
         })
@@ -245,7 +255,7 @@ impl AdmissionQueue {
     /// third each.
     fn exceeds_share(&self, request: &QueuedRequest) -> bool {
         let mut limit = request.timeout;
-        if self.get_first_overload_index().is_some() {
+        if self.is_overloaded(request.arrival_time) {
             limit = limit.min(self.max_delay / 2);
         }
         // One long request must leave a share for the short ones.
@@ -255,14 +265,21 @@ impl AdmissionQueue {
         flow_work + self.waiting_work >= limit.max(MIN_LATE_DURATION)
     }
 
-    fn get_first_overload_index(&self) -> Option<u64> {
-        self.refusal_period.as_ref()?.first_overload_index
+    /// Frees the shares for new requests. A flow with under half of the mean backlog has not caused it, and is still served.
+    fn write_off_backlog(&mut self) {
+        let (total_work, work_by_flow) =
+            (std::mem::take(&mut self.waiting_work), std::mem::take(&mut self.waiting_work_by_flow));
+        let min_excess_work = total_work / (2 * work_by_flow.len().max(1) as u32);
+        for entry in self.requests.values_mut() {
+            entry.work = Duration::ZERO;
+            entry.is_excess =
+                work_by_flow.get(&entry.request.flow_id).is_none_or(|work| *work >= min_excess_work);
+        }
     }
 
     fn extend_refusal_period(&mut self, now: Instant) -> &mut RefusalPeriod {
         let end_time = now + CONGESTION_INTERVAL;
-        let period =
-            self.refusal_period.get_or_insert(RefusalPeriod { end_time, first_overload_index: None });
+        let period = self.refusal_period.get_or_insert(RefusalPeriod { end_time, is_overload: false });
         period.end_time = end_time;
         period
     }

@@ -166,7 +166,9 @@ fn check_fairness(random: &mut StdRng, mutation: Option<Mutation>) -> bool {
     let loads = [Load::new(flood_cost, 5.0, 0.0..6.0), Load::new(light_cost, 0.15, 0.0..6.0)];
     let outcomes = run_loads(random, &loads, mutation);
     let (timely_count, call_count) = count_timely_calls(&outcomes, 1, 2.0..6.0, MAX_DELAY);
-    timely_count >= 0.98 * call_count
+    // These wait behind the flood when its overload begins.
+    let (served_count, first_count) = count_timely_calls(&outcomes, 1, 0.0..1.0, Duration::MAX);
+    timely_count >= 0.98 * call_count && served_count == first_count
 }
 
 fn check_burst(random: &mut StdRng, mutation: Option<Mutation>) -> bool {
