@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use futures::future::join_all;
 use pindb_protocol::commit_events::{iterate_commit_events, split_events};
-use pindb_protocol::{AppendRefusal, LogRecord, ProtocolVersion, RestoreError};
+use pindb_protocol::{AppendRefusal, CommitFlags, LogRecord, ProtocolVersion, RestoreError};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -203,6 +203,22 @@ async fn start_paused_host() -> TestHost {
     host.log.set_paused(true);
     host.log.set_accepts_reservations(true);
     host
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_commits_of_calls_on_an_existing_entity_are_mergeable() {
+    let host = start_simulated_host(HostConfig::default());
+    for _ in 0..2 {
+        call_counter(&host, "add", json!([1])).await.unwrap();
+    }
+    host.run_sql("Counter", "a", "CREATE TABLE notes (body)").await.unwrap();
+    host.log.set_accepts_reservations(true);
+    join_all((0..3).map(|_| call_counter(&host, "add", json!([1])))).await;
+    let describe = |LogRecord { metadata, .. }: LogRecord| {
+        (metadata.sequence.0, metadata.flags.contains(CommitFlags::IS_MERGEABLE))
+    };
+    let records = Vec::from_iter(host.log.take_confirmed_records().into_iter().map(describe));
+    assert_eq!(records, [(1, false), (2, true), (3, false), (6, true)]);
 }
 
 #[tokio::test(start_paused = true)]
