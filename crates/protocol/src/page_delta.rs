@@ -76,7 +76,8 @@ impl PageDelta<'_> {
         self.checksum.verify_page(self.page_index, page).map(drop)
     }
 
-    fn visit_ranges(&self, mut visitor: impl FnMut(Range<usize>, &[u8])) -> Result<(), DeltaError> {
+    /// Passes each changed range and its new bytes to `visitor`, in ascending order.
+    pub fn visit_ranges(&self, mut visitor: impl FnMut(Range<usize>, &[u8])) -> Result<(), DeltaError> {
         let (mut input, mut end) = (self.ranges, 0);
         while !input.is_empty() {
             let (range, bytes) = read_range(&mut input, end)

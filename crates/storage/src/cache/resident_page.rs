@@ -6,7 +6,7 @@
 use std::ptr::{self, NonNull};
 
 use pindb_protocol::PAGE_BYTES;
-use pindb_protocol::page_delta::{Page, ZERO_PAGE};
+use pindb_protocol::page_delta::{DeltaError, Page, PageDelta, ZERO_PAGE};
 
 use super::SMALL_TABLE_PAGES;
 use super::frame::{Frame, copy_to_frame};
@@ -39,6 +39,10 @@ fn find_sparse_mask(page_index: u32, page: &Page) -> Option<u64> {
     Some(mask).filter(|mask| mask.count_ones() <= MAX_SPARSE_LINES)
 }
 
+fn get_mask_below(line_count: usize) -> u64 {
+    !u64::MAX.unbounded_shl(line_count as u32)
+}
+
 fn iterate_set_bits(mut mask: u64) -> impl Iterator<Item = usize> {
     (0..mask.count_ones()).map(move |_| {
         let index = mask.trailing_zeros() as usize;
@@ -67,7 +71,14 @@ impl ResidentPage {
     }
 
     fn copy_lines(page: &Page, line_mask: u64) -> Self {
-        let lines: Box<[Line]> = iterate_set_bits(line_mask).map(|index| page.as_chunks().0[index]).collect();
+        Self::wrap_lines(
+            iterate_set_bits(line_mask).map(|index| page.as_chunks().0[index]).collect(),
+            line_mask,
+        )
+    }
+
+    fn wrap_lines(lines: Box<[Line]>, line_mask: u64) -> Self {
+        assert!(lines.len() == line_mask.count_ones() as usize && line_mask != FRAME_MASK);
         Self { lines: NonNull::from(Box::leak(lines)).cast(), line_mask }
     }
 
@@ -79,13 +90,9 @@ impl ResidentPage {
         u64::from(self.line_mask.count_ones()) * LINE_BYTES as u64
     }
 
-    /// `page` must be all zero.
-    fn expand_into(&self, page: &mut Page) {
+    fn get_lines(&self) -> &[Line] {
         // SAFETY: Both representations own one line for each set bit.
-        let lines = unsafe { &*self.get_line_pointer() };
-        for (index, line) in iterate_set_bits(self.line_mask).zip(lines) {
-            page.as_chunks_mut().0[index] = *line;
-        }
+        unsafe { &*self.get_line_pointer() }
     }
 
     pub fn read_content<T>(&self, reader: impl FnOnce(&Page) -> T) -> T {
@@ -94,30 +101,47 @@ impl ResidentPage {
             return reader(unsafe { self.lines.cast().as_ref() });
         }
         let mut page = ZERO_PAGE;
-        self.expand_into(&mut page);
+        for (index, line) in iterate_set_bits(self.line_mask).zip(self.get_lines()) {
+            page.as_chunks_mut().0[index] = *line;
+        }
         reader(&page)
     }
 
-    /// A page that has a frame keeps it.
-    pub fn update_content(&mut self, page_index: u32, update: impl FnOnce(&mut Page)) {
+    /// Takes time in proportion to the delta, unless the page needs more lines. Lines that become zero stay.
+    pub fn apply_delta(&mut self, delta: &PageDelta<'_>) -> Result<(), DeltaError> {
         if self.line_mask == FRAME_MASK {
             // SAFETY: The pointer is that of a frame, and `self` is borrowed exclusively.
-            return update(unsafe { self.lines.cast().as_mut() });
+            return delta.apply_unverified(unsafe { self.lines.cast::<Page>().as_mut() });
         }
-        let mut page = ZERO_PAGE;
-        self.expand_into(&mut page);
-        update(&mut page);
-        match find_sparse_mask(page_index, &page) {
-            Some(line_mask) if line_mask == self.line_mask => {
-                // SAFETY: The value owns one line for each set bit, and is borrowed exclusively.
-                let lines = unsafe { &mut *self.get_line_pointer() };
-                for (index, line) in iterate_set_bits(line_mask).zip(lines) {
-                    *line = page.as_chunks().0[index];
-                }
-            }
-            Some(line_mask) => *self = Self::copy_lines(&page, line_mask),
-            None => *self = Self::wrap_frame(copy_to_frame(&page)),
+        let mut line_mask = self.line_mask;
+        delta.visit_ranges(|range, _| {
+            line_mask |=
+                get_mask_below(range.end.div_ceil(LINE_BYTES)) & !get_mask_below(range.start / LINE_BYTES)
+        })?;
+        if delta.has_zero_base || line_mask.count_ones() > MAX_SPARSE_LINES {
+            let mut page = self.read_content(|page| *page);
+            delta.apply_unverified(&mut page)?;
+            *self = Self::copy_page(delta.page_index, &page);
+            return Ok(());
         }
+        if line_mask != self.line_mask {
+            let mut old_lines = self.get_lines().iter();
+            let copy_line = |index| {
+                *(self.line_mask >> index & 1 == 1)
+                    .then(|| old_lines.next())
+                    .flatten()
+                    .unwrap_or(&[0; LINE_BYTES])
+            };
+            *self = Self::wrap_lines(iterate_set_bits(line_mask).map(copy_line).collect(), line_mask);
+        }
+        // SAFETY: The value owns one line for each set bit, and is borrowed exclusively.
+        let bytes = unsafe { &mut *self.get_line_pointer() }.as_flattened_mut();
+        delta.visit_ranges(|range, new_bytes| {
+            let preceding_count =
+                (line_mask & get_mask_below(range.start / LINE_BYTES)).count_ones() as usize;
+            let start = preceding_count * LINE_BYTES + range.start % LINE_BYTES;
+            bytes[start..start + range.len()].copy_from_slice(new_bytes);
+        })
     }
 }
 
@@ -136,6 +160,7 @@ impl Drop for ResidentPage {
 
 #[cfg(test)]
 mod tests {
+    use pindb_protocol::page_delta::{DeltaBuilder, iterate_deltas};
     use proptest::collection::vec;
     use proptest::prelude::*;
 
@@ -145,13 +170,14 @@ mod tests {
         #[test]
         fn a_page_has_its_content_after_each_write(
             page_index in 0..2 * SMALL_TABLE_PAGES,
-            writes in vec((0..PAGE_BYTES, prop_oneof![0..4_usize, 0..PAGE_BYTES], 0..3_u8), 1..40),
+            writes in vec((0..PAGE_BYTES, prop_oneof![0..4_usize, 0..PAGE_BYTES], 0..3_u8, 0..10), 1..40),
         ) {
             let (mut expected, mut resident) = (ZERO_PAGE, ResidentPage::copy_page(page_index, &ZERO_PAGE));
-            for (offset, length, value) in writes {
-                let write = |page: &mut Page| page[offset..PAGE_BYTES.min(offset + length)].fill(value);
-                write(&mut expected);
-                resident.update_content(page_index, write);
+            for (offset, length, value, base_selector) in writes {
+                let (old_page, mut builder) = (expected, DeltaBuilder::default());
+                expected[offset..PAGE_BYTES.min(offset + length)].fill(value);
+                builder.add_page(page_index, Some(&old_page).filter(|_| base_selector > 0), &expected);
+                resident.apply_delta(&iterate_deltas(&builder.finish()).next().unwrap().unwrap()).unwrap();
                 let copy = ResidentPage::from_frame(page_index, copy_to_frame(&expected));
                 prop_assert!(resident.read_content(|page| *page == expected));
                 prop_assert!(copy.read_content(|page| *page == expected));

@@ -39,9 +39,7 @@ impl PinnedTable {
                     let frame = slot
                         .frame
                         .get_or_insert_with(|| ResidentPage::copy_page(delta.page_index, &ZERO_PAGE));
-                    frame.update_content(delta.page_index, |page| {
-                        delta.apply_unverified(page).expect("the commit's own deltas are valid");
-                    });
+                    frame.apply_delta(&delta).expect("the commit's own deltas are valid");
                     let checksum = delta.checksum.to_full().expect("the commit's own checksums are full");
                     (slot.checksum, slot.origin) = (checksum, Some(Origin::Local));
                     (slot.is_dirty, slot.is_referenced, slot.is_being_spilled) = (true, true, false);
