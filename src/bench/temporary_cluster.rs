@@ -3,9 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::Context;
-use pindb_bench::{BENCHMARK_CLASSES_SOURCE, ClusterAccess, Options, Report, run_benchmark};
+use pindb_bench::{BENCHMARK_CLASSES_SOURCE, ClusterAccess, FaultEndpoint, Options, Report, run_benchmark};
 use pindb_javascript::{Bundle, BundleModule, bundle_application, bundle_example};
 use pindb_local_cluster::{LocalApplication, LocalCluster, LocalClusterOptions, Topology};
+use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
 #[derive(clap::Args)]
@@ -23,6 +24,9 @@ pub struct TemporaryClusterOptions {
     /// The round trip between any two sites
     #[arg(long, requires = "local", default_value_t = 10.0)]
     site_rtt_ms: f64,
+    /// Add this time to each of the relays' syncs, as a slower disk would
+    #[arg(long, requires = "local", value_name = "MS")]
+    sync_delay_ms: Option<f64>,
     /// Override a configuration key on every node, such as host.cache_mib=64
     #[arg(long = "set", requires = "local", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
@@ -56,6 +60,7 @@ pub async fn run_on_temporary_cluster(
         nodes,
         sites,
         site_rtt_ms,
+        sync_delay_ms,
         overrides,
         application,
         native_binary,
@@ -91,9 +96,20 @@ pub async fn run_on_temporary_cluster(
     };
     let cluster_file = cluster.get_cluster_file().clone();
     let client_config = cluster_file.create_client_config();
-    let access = ClusterAccess { client_config, cluster_file: Some(cluster_file), is_temporary: true };
+    let access =
+        ClusterAccess { client_config, cluster_file: Some(cluster_file.clone()), is_temporary: true };
+    let run = async {
+        if let Some(delay_ms) = sync_delay_ms {
+            let (endpoint, faults) =
+                (FaultEndpoint::new(&cluster_file)?, json!({"fsync_delay_ms": delay_ms}));
+            for node in &cluster_file.nodes {
+                endpoint.set_faults(&format!("/nodes/{}", node.id), &faults).await?;
+            }
+        }
+        run_benchmark(options, &access).await
+    };
     let result = tokio::select! {
-        result = run_benchmark(options, &access) => result,
+        result = run => result,
         error = wait_for_signal() => Err(error),
     };
     let logs = std::fs::read_dir(cluster.get_log_directory())?;
