@@ -13,6 +13,8 @@ use crate::{
 };
 
 const WIRE_FORMAT_VERSION: u8 = 1;
+/// The encoding of an append with a round: its number, then the other fields.
+const ROUND_APPEND_FORMAT_VERSION: u8 = 2;
 
 /// The versioned encoding of a message.
 pub trait WireMessage: Serialize + DeserializeOwned {
@@ -30,17 +32,39 @@ pub trait WireMessage: Serialize + DeserializeOwned {
     }
 }
 
+/// The fields of [`RelayMessage::Append`], without `round_number`.
+type AppendFields<'a> = (LogId, Arc<[BootId]>, BatchIndex, Vec<(BatchIndex, &'a [u8])>);
+
 impl WireMessage for RelayMessage {
+    fn encode(&self) -> Bytes {
+        match self {
+            Self::Append { log_id, boot_ids, archived_index, batches, round_number: Some(number) } => {
+                encode_versioned(
+                    ROUND_APPEND_FORMAT_VERSION,
+                    &(number, (log_id, boot_ids, archived_index, batches)),
+                )
+            }
+            _ => encode_versioned(WIRE_FORMAT_VERSION, self),
+        }
+    }
+
+    fn decode(encoded: &[u8]) -> Result<Self, DecodeError> {
+        Self::decode_shared(&Bytes::copy_from_slice(encoded))
+    }
+
     fn decode_shared(encoded: &Bytes) -> Result<Self, DecodeError> {
         const APPEND_VARIANT_INDEX: u8 = 0;
-        if encoded.get(1) != Some(&APPEND_VARIANT_INDEX) {
-            return Self::decode(encoded);
-        }
-        let (_, log_id, boot_ids, archived_index, batches): (u8, _, _, _, Vec<(_, &[u8])>) =
-            decode_versioned(WIRE_FORMAT_VERSION, encoded)?;
+        let (round_number, (log_id, boot_ids, archived_index, batches)) = match encoded[..] {
+            [WIRE_FORMAT_VERSION, APPEND_VARIANT_INDEX, ..] => {
+                (None, decode_versioned::<(u8, AppendFields<'_>)>(WIRE_FORMAT_VERSION, encoded)?.1)
+            }
+            [ROUND_APPEND_FORMAT_VERSION, ..] => decode_versioned(ROUND_APPEND_FORMAT_VERSION, encoded)
+                .map(|(number, fields)| (Some(number), fields))?,
+            _ => return decode_versioned(WIRE_FORMAT_VERSION, encoded),
+        };
         let batches =
             batches.into_iter().map(|(index, payload)| Batch { index, payload: encoded.slice_ref(payload) });
-        Ok(Self::Append { log_id, boot_ids, archived_index, batches: batches.collect() })
+        Ok(Self::Append { log_id, boot_ids, archived_index, batches: batches.collect(), round_number })
     }
 }
 
@@ -56,12 +80,12 @@ pub struct LogDescription {
     pub failure_timeout_ms: u64,
 }
 
-/// Identifies a heartbeat. Relays return it unchanged.
+/// Identifies a heartbeat, or an append that asks for a lease. Relays return it, or its number, unchanged.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct HeartbeatRound {
-    /// Counts the writer's heartbeats from 1.
+    /// Counts the writer's rounds from 1.
     pub number: u64,
-    /// The writer's monotonic time, read before the heartbeat was sent.
+    /// The writer's monotonic time, read before the message was sent.
     pub send_time: Duration,
 }
 
@@ -69,7 +93,15 @@ pub struct HeartbeatRound {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum RelayMessage {
     /// Consecutive batches.
-    Append { log_id: LogId, boot_ids: Arc<[BootId]>, archived_index: BatchIndex, batches: Vec<Batch> },
+    Append {
+        log_id: LogId,
+        boot_ids: Arc<[BootId]>,
+        archived_index: BatchIndex,
+        batches: Vec<Batch>,
+        /// Asks for a lease too. Only a relay of protocol version 4 can decode a message with it.
+        #[serde(skip)]
+        round_number: Option<u64>,
+    },
     /// Asks for a lease.
     Heartbeat {
         log_id: LogId,
@@ -139,12 +171,20 @@ pub enum RelayResponse {
     CpuLoad {
         idle_cpu_percent: u8,
     },
+    /// Like `Appended`, and grants the lease that the append with `round_number` asked for.
+    AppendedWithLease {
+        round_number: u64,
+        progress: RelayProgress,
+    },
 }
 
 impl WriterMessage {
     /// Whether the message must not queue behind appends.
     pub fn is_control(&self) -> bool {
-        !matches!(self.response, RelayResponse::Appended(_) | RelayResponse::Gap { .. })
+        !matches!(
+            self.response,
+            RelayResponse::Appended(_) | RelayResponse::AppendedWithLease { .. } | RelayResponse::Gap { .. }
+        )
     }
 }
 

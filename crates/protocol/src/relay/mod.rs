@@ -17,10 +17,10 @@ use crate::{
 
 /// An upper bound on what the disk log adds to a batch's payload.
 pub const STORED_BATCH_OVERHEAD_BYTES: u64 = 64;
-/// One in this many heartbeats is also answered with the relay's capacity.
-const CAPACITY_REPORT_ROUNDS: u64 = 20;
-/// One in this many heartbeats of a log with unarchived batches is also answered with the relay's CPU load.
-const CPU_LOAD_REPORT_ROUNDS: u64 = 5;
+/// The least time between two heartbeats that are also answered with the relay's capacity.
+const CAPACITY_REPORT_INTERVAL: Duration = Duration::from_millis(1950);
+/// The same for the relay's CPU load, which only a log with unarchived batches gets.
+const CPU_LOAD_REPORT_INTERVAL: Duration = Duration::from_millis(450);
 /// The capacity divided by this is never offered as credit. It takes the batches that writers admitted on earlier
 /// credit, and the tails of logs that this relay joins.
 const RESERVE_DIVISOR: u64 = 8;
@@ -52,6 +52,10 @@ struct RelayLog {
     lease_time: Duration,
     /// By how much the writer's leases are known to be shorter than the log's failure timeout.
     lease_reduction: Duration,
+    /// The latest round of a synced append, until it is acknowledged.
+    synced_round_number: Option<u64>,
+    next_capacity_report_time: Duration,
+    next_cpu_load_report_time: Duration,
     detector: FailureDetector,
 }
 
@@ -60,6 +64,15 @@ impl RelayLog {
         self.durable_index = self.durable_index.max(index);
         self.received_index = self.received_index.max(index);
     }
+}
+
+/// Returns whether `next_time` has come, and if so moves it to `interval` after `now`.
+fn start_due_interval(next_time: &mut Duration, now: Duration, interval: Duration) -> bool {
+    let is_due = *next_time <= now;
+    if is_due {
+        *next_time = now + interval;
+    }
+    is_due
 }
 
 /// Kept until the process ends, also when the log's data is gone (R7).
@@ -75,6 +88,7 @@ struct PendingStore {
     log_id: LogId,
     index: BatchIndex,
     bytes: u64,
+    round_number: Option<u64>,
 }
 
 /// Stores the tails of many logs, grants their leases, and detects their writers' failures.
@@ -140,6 +154,9 @@ impl RelayCore {
                 unsynced_bytes: 0,
                 lease_time: self.forgotten_lease_time,
                 lease_reduction: Duration::ZERO,
+                synced_round_number: None,
+                next_capacity_report_time: now,
+                next_cpu_load_report_time: now,
                 detector: FailureDetector::new(now),
             }
         })
@@ -195,9 +212,13 @@ impl RelayCore {
 
     pub fn handle_message(&mut self, now: Duration, sender: &NodeInstance, message: RelayMessage) {
         match message {
-            RelayMessage::Append { log_id, boot_ids, archived_index, batches } => {
+            RelayMessage::Append { log_id, boot_ids, archived_index, batches, round_number } => {
                 if self.admit_writer(now, sender, log_id, &boot_ids, archived_index) {
-                    self.append_batches(sender, log_id, batches);
+                    if round_number.is_some() && !Mutation::R9ForgetAppendLease.is_active() {
+                        let log = self.open_log(now, log_id);
+                        log.lease_time = log.lease_time.max(now);
+                    }
+                    self.append_batches(sender, log_id, batches, round_number);
                 }
             }
             RelayMessage::Heartbeat {
@@ -212,11 +233,19 @@ impl RelayCore {
                     let log = self.open_log(now, log_id);
                     log.lease_time = log.lease_time.max(now);
                     let is_cpu_load_due = log.received_index > log.archived_index
-                        && round.number.is_multiple_of(CPU_LOAD_REPORT_ROUNDS);
+                        && start_due_interval(
+                            &mut log.next_cpu_load_report_time,
+                            now,
+                            CPU_LOAD_REPORT_INTERVAL,
+                        );
                     let detector = &mut log.detector;
                     detector.handle_heartbeat(is_object_store_unreachable);
-                    let is_capacity_due =
-                        description.is_some() || round.number.is_multiple_of(CAPACITY_REPORT_ROUNDS);
+                    let is_capacity_due = description.is_some()
+                        || start_due_interval(
+                            &mut log.next_capacity_report_time,
+                            now,
+                            CAPACITY_REPORT_INTERVAL,
+                        );
                     detector.description = description.or(detector.description.take());
                     let generation = detector
                         .description
@@ -309,7 +338,13 @@ impl RelayCore {
         is_member
     }
 
-    fn append_batches(&mut self, writer: &NodeInstance, log_id: LogId, batches: Vec<Batch>) {
+    fn append_batches(
+        &mut self,
+        writer: &NodeInstance,
+        log_id: LogId,
+        batches: Vec<Batch>,
+        round_number: Option<u64>,
+    ) {
         let log = self.logs.get_mut(&log_id).expect("an admitted log is open");
         if batches.last().is_some_and(|last| last.index <= log.durable_index) {
             let progress = self.get_progress(&self.logs[&log_id]);
@@ -332,7 +367,7 @@ impl RelayCore {
             log.received_index = batch.index;
             log.unsynced_bytes += bytes;
             self.unsynced_bytes += bytes;
-            self.pending_stores.push_back(PendingStore { log_id, index: batch.index, bytes });
+            self.pending_stores.push_back(PendingStore { log_id, index: batch.index, bytes, round_number });
             self.actions.push_back(RelayAction::Store { log_id, batch });
         }
     }
@@ -345,19 +380,26 @@ impl RelayCore {
             if let Some(log) = self.logs.get_mut(&store.log_id) {
                 log.unsynced_bytes = log.unsynced_bytes.saturating_sub(store.bytes);
                 log.advance_durable_index(store.index);
+                log.synced_round_number = log.synced_round_number.max(store.round_number);
                 if !advanced_logs.contains(&store.log_id) {
                     advanced_logs.push(store.log_id);
                 }
             }
         }
         for log_id in advanced_logs {
+            let round_number = self.logs.get_mut(&log_id).and_then(|log| log.synced_round_number.take());
             let log = &self.logs[&log_id];
             // A sync that ends after the seal is not acknowledged, since the seal reply did not include it.
             if let Some(writer) = log.writer.clone()
                 && !self.seals.contains_key(&log_id)
                 && !self.has_disk_failed
             {
-                self.reply(&writer, log_id, RelayResponse::Appended(self.get_progress(log)));
+                let progress = self.get_progress(log);
+                let response = match round_number {
+                    Some(round_number) => RelayResponse::AppendedWithLease { round_number, progress },
+                    None => RelayResponse::Appended(progress),
+                };
+                self.reply(&writer, log_id, response);
             }
         }
     }

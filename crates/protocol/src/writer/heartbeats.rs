@@ -22,7 +22,7 @@ impl<T> LogWriter<T> {
         round.send_time + Duration::from_millis(self.config.get_usable_lease_ms())
     }
 
-    /// Completes `token` once a quorum has acknowledged a heartbeat that is sent after this call.
+    /// Completes `token` once a quorum has acknowledged a round that is sent after this call.
     pub fn request_quorum(&mut self, token: T) {
         if self.state >= State::Closing {
             return self.fail_tokens([token]);
@@ -48,11 +48,28 @@ impl<T> LogWriter<T> {
 
     /// When an extra heartbeat is due for waiting reads. Rounds are paced like batches.
     pub(super) fn get_quorum_round_time(&self) -> Option<Duration> {
-        self.quorum_waiters.back().filter(|(number, _)| *number > self.round.number)?;
-        let is_idle = self.get_confirmed_round() == self.round;
-        let interval =
-            self.pacer.get_interval(Duration::ZERO).max(Duration::from_micros(self.config.batch_interval_us));
-        Some(self.round.send_time + if is_idle { Duration::ZERO } else { interval })
+        let &(required_number, _) = self.quorum_waiters.back()?;
+        let relies_on_appends = self.can_reads_wait_for_appends();
+        let last_round = if relies_on_appends { self.round } else { self.heartbeat_round };
+        if required_number <= last_round.number {
+            return None;
+        }
+        let is_idle = self.get_confirmed_round() >= last_round;
+        let interval = self.get_round_interval();
+        let time = last_round.send_time + if is_idle { Duration::ZERO } else { interval };
+        let batch_time =
+            self.get_batch_time().filter(|&batch_time| relies_on_appends && batch_time <= time + interval);
+        Some(time.max(batch_time.unwrap_or_default()))
+    }
+
+    pub(super) fn get_round_interval(&self) -> Duration {
+        self.pacer.get_interval(Duration::ZERO).max(Duration::from_micros(self.config.batch_interval_us))
+    }
+
+    pub(super) fn start_round(&mut self, now: Duration) -> HeartbeatRound {
+        self.round =
+            HeartbeatRound { number: self.round.number + 1, send_time: now.max(self.round.send_time) };
+        self.round
     }
 
     pub(super) fn send_due_heartbeat(&mut self, now: Duration) {
@@ -76,16 +93,20 @@ impl<T> LogWriter<T> {
                     );
                 }
             }
-            self.send_heartbeat(now);
+            if !self.postpone_heartbeat(now) {
+                self.send_heartbeat(now);
+            }
             self.request_due_selection(now);
-        } else if self.get_quorum_round_time().is_some_and(|time| time <= now) {
+        }
+        let times = [self.get_postponed_heartbeat_time(), self.get_quorum_round_time()];
+        if times.into_iter().flatten().any(|time| time <= now) {
             self.send_heartbeat(now);
         }
     }
 
     pub(super) fn send_heartbeat(&mut self, now: Duration) {
-        self.round =
-            HeartbeatRound { number: self.round.number + 1, send_time: now.max(self.round.send_time) };
+        self.heartbeat_round = self.start_round(now);
+        self.append_rounds.count_heartbeat();
         let mut informed = Vec::with_capacity(self.membership.members.len());
         for member in &self.membership.members {
             let ensemble = self.membership.get_ensemble_of(member);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::tail::Tail;
-use crate::{BatchIndex, HeartbeatRound, NodeId};
+use crate::{BatchIndex, NodeId};
 
 /// There is one sample for each heartbeat interval, so this covers 2.4 s by default.
 const SAMPLE_COUNT: usize = 24;
@@ -68,8 +68,8 @@ pub(super) struct LatencyMeter {
 }
 
 impl LatencyMeter {
-    pub fn handle_lease(&mut self, now: Duration, round: HeartbeatRound) {
-        self.round_trip = now.saturating_sub(round.send_time);
+    pub fn set_round_trip(&mut self, round_trip: Duration) {
+        self.round_trip = round_trip;
     }
 
     pub fn handle_acknowledgement(&mut self, now: Duration, creation_time: Duration) {
@@ -78,7 +78,7 @@ impl LatencyMeter {
 
     /// `lateness` is the time since this interval's heartbeat was due.
     pub fn sample_heartbeats(&mut self, granted_round_age: Duration, lateness: Duration, interval: Duration) {
-        let latency = self.round_trip.max(granted_round_age.saturating_sub(interval));
+        let latency = self.round_trip.max(granted_round_age.saturating_sub(interval)).max(lateness);
         // Each heartbeat that a pause has suppressed counts, but one pause fills at most a third of the window.
         let missed_count = (lateness.div_duration_f64(interval) as u32).min(SAMPLE_COUNT as u32 / 3 - 1);
         for _ in 0..=missed_count {

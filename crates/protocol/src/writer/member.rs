@@ -11,6 +11,9 @@ use crate::{BatchIndex, Generation, HeartbeatRound, NodeInstance, RelayProgress}
 const MAX_LAG_FACTOR: u64 = 5;
 /// A member with less credit counts as stalled, since writes may be refused before it can fall behind.
 const MIN_CREDIT_BYTES: u64 = 16 << 10;
+/// An append is answered promptly if that takes at most the heartbeat interval divided by this longer than a heartbeat.
+/// After a slower answer, only heartbeats can tell a slow disk from a slow network or writer.
+const PROMPT_DELAY_DIVISOR: u32 = 20;
 
 /// Timeouts are counted in heartbeats and not read from the clock, so that a writer which was paused does not
 /// take its own pause for its relays' silence.
@@ -32,6 +35,13 @@ pub(super) struct Member {
     /// The idle share of the CPU that the relay last reported.
     pub idle_cpu_percent: u8,
     pub granted_round: HeartbeatRound,
+    /// The last heartbeat that the relay has answered.
+    heartbeat_number: u64,
+    heartbeat_round_trip: Duration,
+    /// By how much the last append with a lease took longer than that heartbeat.
+    pub append_delay: Duration,
+    /// The send time of the last append whose lease was granted promptly.
+    pub prompt_append_time: Option<Duration>,
     /// The generation that the relay's failure detector uses.
     pub known_generation: Generation,
     pub next_catch_up_time: Duration,
@@ -61,6 +71,10 @@ impl Member {
             capacity_bytes: u64::MAX,
             idle_cpu_percent: 100,
             granted_round: HeartbeatRound::default(),
+            heartbeat_number: 0,
+            heartbeat_round_trip: Duration::ZERO,
+            append_delay: Duration::MAX,
+            prompt_append_time: None,
             known_generation: Generation(0),
             next_catch_up_time: Duration::ZERO,
             latency: LatencyMeter::default(),
@@ -116,13 +130,43 @@ impl Member {
             tail.get_end_offsets(durable_index).total.saturating_add(progress.credit_bytes);
     }
 
-    pub fn handle_lease(
+    pub fn handle_heartbeat_lease(
         &mut self,
         now: Duration,
         round: HeartbeatRound,
         generation: Generation,
         config: &LogWriterConfig,
     ) {
+        self.record_lease(round, config);
+        // The answer to a later append can arrive first, since appends have their own connection.
+        if round.number > self.heartbeat_number {
+            self.heartbeat_number = round.number;
+            self.heartbeat_round_trip = now.saturating_sub(round.send_time);
+            self.known_generation = generation;
+            self.latency.set_round_trip(self.heartbeat_round_trip);
+        }
+    }
+
+    /// `round` is `None` if it is too old to be known.
+    pub fn handle_append_lease(
+        &mut self,
+        now: Duration,
+        round: Option<HeartbeatRound>,
+        config: &LogWriterConfig,
+    ) {
+        self.append_delay = Duration::MAX;
+        // An ensemble is recorded once its members have granted a round, and only a heartbeat describes the log to them.
+        let Some(round) = round.filter(|_| self.heartbeat_number > 0) else { return };
+        self.record_lease(round, config);
+        let round_trip = now.saturating_sub(round.send_time);
+        self.append_delay = round_trip.saturating_sub(self.heartbeat_round_trip);
+        if self.append_delay <= Duration::from_millis(config.heartbeat_interval_ms) / PROMPT_DELAY_DIVISOR {
+            self.prompt_append_time = self.prompt_append_time.max(Some(round.send_time));
+            self.latency.set_round_trip(round_trip.min(self.heartbeat_round_trip));
+        }
+    }
+
+    fn record_lease(&mut self, round: HeartbeatRound, config: &LogWriterConfig) {
         if round > self.granted_round {
             if !self.is_responsive() {
                 self.sent_index = self.durable_index;
@@ -130,9 +174,7 @@ impl Member {
                 self.lag_heartbeat_count = 0;
                 self.latency = LatencyMeter::default();
             }
-            self.latency.handle_lease(now, round);
             self.granted_round = round;
-            self.known_generation = generation;
             self.response_timeout_ms = config.relay_timeout_ms;
         }
     }

@@ -1,6 +1,7 @@
 //! The writer of one log, as a state machine without I/O.
 
 mod admission;
+mod append_rounds;
 mod archiving;
 mod config;
 mod fair_queue;
@@ -16,6 +17,7 @@ mod tail;
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use self::append_rounds::AppendRounds;
 use self::archiving::Archiver;
 pub use self::config::{InvalidLogConfig, LogWriterConfig};
 use self::fair_queue::FairQueue;
@@ -108,10 +110,14 @@ pub struct LogWriter<T> {
     completed_index: BatchIndex,
     membership: Membership,
     archiver: Archiver<T>,
-    /// The last heartbeat that was sent.
+    /// The last round that was sent, in a heartbeat or an append.
     round: HeartbeatRound,
+    /// The last round that was sent in a heartbeat.
+    heartbeat_round: HeartbeatRound,
+    append_rounds: AppendRounds,
     /// Each waiter with the number of the round that it needs.
     quorum_waiters: VecDeque<(u64, T)>,
+    /// The end of the current heartbeat interval.
     next_heartbeat_time: Duration,
     next_selection_time: Duration,
     is_object_store_unreachable: bool,
@@ -141,6 +147,8 @@ impl<T> LogWriter<T> {
             pacer: Pacer::new(&config),
             fragment_window: FragmentWindow::new(&config),
             round: HeartbeatRound::default(),
+            heartbeat_round: HeartbeatRound::default(),
+            append_rounds: AppendRounds::default(),
             quorum_waiters: VecDeque::new(),
             next_heartbeat_time: now,
             next_selection_time: now + Duration::from_millis(config.relay_selection_interval_ms),
@@ -163,7 +171,7 @@ impl<T> LogWriter<T> {
         self.queue.get_unconfirmed_bytes(key)
     }
 
-    /// Ages are as of the last heartbeat.
+    /// Ages are as of the last round.
     pub fn get_status(&self) -> WriterStatus {
         let members = self.membership.members.iter();
         WriterStatus {
@@ -200,13 +208,21 @@ impl<T> LogWriter<T> {
             (RelayResponse::Appended(progress), Some(member)) => {
                 member.handle_progress(now, progress, &self.tail)
             }
+            (RelayResponse::AppendedWithLease { round_number, progress }, Some(member)) => {
+                member.handle_progress(now, progress, &self.tail);
+                let round = match Mutation::R6IgnoreEchoedRound.is_active() {
+                    true => Some(self.round),
+                    false => self.append_rounds.find_round(round_number),
+                };
+                member.handle_append_lease(now, round, &self.config);
+            }
             (RelayResponse::Gap { received_index }, Some(member)) => member.handle_gap(received_index),
             (RelayResponse::LeaseGranted { round, generation, progress }, Some(member))
                 if round <= self.round =>
             {
                 let is_first_lease = member.granted_round.number == 0;
                 member.handle_progress(now, progress, &self.tail);
-                member.handle_lease(now, round, generation, &self.config);
+                member.handle_heartbeat_lease(now, round, generation, &self.config);
                 if is_first_lease {
                     self.announce_short_leases(sender);
                 }
@@ -281,7 +297,9 @@ impl<T> LogWriter<T> {
 
     /// While this is set, relays that can read the log's manifest for some time recover the log.
     pub fn set_object_store_unreachable(&mut self, is_unreachable: bool) {
-        self.is_object_store_unreachable = is_unreachable;
+        if std::mem::replace(&mut self.is_object_store_unreachable, is_unreachable) != is_unreachable {
+            self.append_rounds.require_heartbeat();
+        }
     }
 
     /// Refuses further appends, confirms and archives the earlier ones, and then closes the log.
@@ -337,21 +355,19 @@ impl<T> LogWriter<T> {
 
     /// When `poll_action` must next be called if no input arrives. Call this after draining the actions.
     pub fn poll_timeout(&self) -> Option<Duration> {
-        if self.state == State::Ended {
-            return None;
-        }
         let times = [
             self.get_batch_time(),
             self.get_catch_up_time(),
             self.get_quorum_round_time(),
             self.archiver.upload_time,
         ];
-        Some(times.into_iter().flatten().fold(self.next_heartbeat_time, Duration::min))
+        Some(times.into_iter().flatten().fold(self.get_heartbeat_time()?, Duration::min))
     }
 
     /// The part of `poll_timeout` that the lease depends on.
     pub fn get_heartbeat_time(&self) -> Option<Duration> {
-        (self.state != State::Ended).then_some(self.next_heartbeat_time)
+        let time = self.get_postponed_heartbeat_time().unwrap_or(Duration::MAX).min(self.next_heartbeat_time);
+        (self.state != State::Ended).then_some(time)
     }
 
     fn advance_commit_index(&mut self, now: Duration) {

@@ -75,7 +75,8 @@ impl<T> LogWriter<T> {
                 recipients.push(member.instance.node_id.clone());
             }
         }
-        self.send_batches(recipients, vec![batch]);
+        let round_number = self.start_append_round(now);
+        self.send_batches(recipients, vec![batch], round_number);
     }
 
     pub(super) fn send_missing_batches(&mut self, now: Duration) {
@@ -88,17 +89,18 @@ impl<T> LogWriter<T> {
                 member.sent_index = BatchIndex(member.sent_index.0 + batches.len() as u64);
                 member.next_catch_up_time = now + CATCH_UP_INTERVAL;
                 let recipient = member.instance.node_id.clone();
-                self.send_batches(vec![recipient], batches);
+                self.send_batches(vec![recipient], batches, None);
             }
         }
     }
 
-    fn send_batches(&mut self, recipients: Vec<NodeId>, batches: Vec<Batch>) {
+    fn send_batches(&mut self, recipients: Vec<NodeId>, batches: Vec<Batch>, round_number: Option<u64>) {
         let message = RelayMessage::Append {
             log_id: self.log_id,
             boot_ids: self.membership.boot_ids.clone(),
             archived_index: self.tail.get_archived_index(),
             batches,
+            round_number,
         };
         self.send(recipients, message);
     }

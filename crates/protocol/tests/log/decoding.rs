@@ -54,8 +54,12 @@ proptest! {
         let description = LogDescription { writer: member.clone(), ensemble, failure_timeout_ms: 750 };
         let round = HeartbeatRound { number: 9, send_time: ms(1500) };
         let boot_ids = || [member.boot_id].into();
+        let create_append = |round_number| {
+            RelayMessage::Append { log_id, boot_ids: boot_ids(), archived_index, batches: batches.clone(), round_number }
+        };
         for message in [
-            RelayMessage::Append { log_id, boot_ids: boot_ids(), archived_index, batches: batches.clone() },
+            create_append(None),
+            create_append(Some(300)),
             RelayMessage::Suspect { log_id, description: description.clone(), silence: ms(800) },
             RelayMessage::Heartbeat {
                 log_id,

@@ -75,6 +75,8 @@ pub struct Harness {
     pub appends: Vec<Append>,
     pub request_results: Vec<Result<(), LogEnded>>,
     pub sent_message_count: u64,
+    pub heartbeat_count: u64,
+    pub sync_delay: Duration,
     /// Every n-th message between the writer and a relay is lost.
     pub loss_period: u64,
 }
@@ -127,6 +129,8 @@ impl Harness {
             appends: Vec::new(),
             request_results: Vec::new(),
             sent_message_count: 0,
+            heartbeat_count: 0,
+            sync_delay: SYNC_DELAY,
             loss_period: u64::MAX,
         };
         harness.run_for(ms(1000));
@@ -328,6 +332,7 @@ impl Harness {
     fn execute_writer_action(&mut self, action: WriterAction<Token>) {
         match action {
             WriterAction::Send { recipients, message } => {
+                self.heartbeat_count += u64::from(matches!(message, RelayMessage::Heartbeat { .. }));
                 self.send_to_relays(&self.manifest.writer.clone(), &recipients, &message);
             }
             WriterAction::Complete { token: Token::Request, result } => self.request_results.push(result),
@@ -361,8 +366,9 @@ impl Harness {
         let sender = relay.instance.clone();
         match action {
             RelayAction::Store { batch, .. } => {
+                let last_index = batch.index;
                 relay.unsynced.push(batch);
-                self.schedule(SYNC_DELAY, move |harness| harness.relays[index].sync_disk());
+                self.schedule(self.sync_delay, move |harness| harness.relays[index].sync_batches(last_index));
             }
             RelayAction::Trim { archived_index, .. } => relay.trim_disk(archived_index, &self.manifest),
             RelayAction::DropLog { .. } => relay.trim_disk(BatchIndex(u64::MAX), &self.manifest),
@@ -420,12 +426,17 @@ fn get_stored_bytes(batch: &Batch) -> u64 {
 
 impl Relay {
     pub fn sync_disk(&mut self) {
+        self.sync_batches(BatchIndex(u64::MAX));
+    }
+
+    fn sync_batches(&mut self, last_index: BatchIndex) {
         if self.is_up && !self.is_disk_stalled {
-            self.used_bytes += self.unsynced.iter().map(get_stored_bytes).sum::<u64>();
+            let count = self.unsynced.partition_point(|batch| batch.index <= last_index);
+            self.used_bytes += self.unsynced[..count].iter().map(get_stored_bytes).sum::<u64>();
             assert!(self.used_bytes <= self.capacity_bytes, "the disk is overfull");
             self.core.set_free_bytes(self.capacity_bytes - self.used_bytes);
-            self.core.handle_synced(self.unsynced.len());
-            self.disk.extend(self.unsynced.drain(..).map(|batch| (batch.index, batch)));
+            self.core.handle_synced(count);
+            self.disk.extend(self.unsynced.drain(..count).map(|batch| (batch.index, batch)));
         }
     }
 

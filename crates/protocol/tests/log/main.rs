@@ -1,6 +1,7 @@
 //! Tests of the log writer, relays and recovery together, in virtual time.
 
 mod admission_checks;
+mod append_rounds;
 mod backpressure;
 mod decoding;
 mod ensemble_change;

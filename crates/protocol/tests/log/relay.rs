@@ -14,7 +14,13 @@ fn start_relay(disk: DiskContents) -> RelayCore {
 fn send_append(relay: &mut RelayCore, log_id: LogId, index: u64, archived_index: u64) {
     let batches = vec![Batch { index: BatchIndex(index), payload: Bytes::from_static(b"payload") }];
     let archived_index = BatchIndex(archived_index);
-    let message = RelayMessage::Append { log_id, boot_ids: [BootId(5)].into(), archived_index, batches };
+    let message = RelayMessage::Append {
+        log_id,
+        boot_ids: [BootId(5)].into(),
+        archived_index,
+        batches,
+        round_number: None,
+    };
     relay.handle_message(ms(0), &create_instance("writer", 1), message);
 }
 

@@ -90,8 +90,9 @@ impl ReplicationChecker {
     }
 
     pub fn record_writer_message(&mut self, relay: &NodeId, message: &WriterMessage) {
-        if let RelayResponse::Appended(progress) | RelayResponse::LeaseGranted { progress, .. } =
-            message.response
+        if let RelayResponse::Appended(progress)
+        | RelayResponse::AppendedWithLease { progress, .. }
+        | RelayResponse::LeaseGranted { progress, .. } = message.response
         {
             let index = self
                 .logs

@@ -14,8 +14,9 @@ use crate::standbys::*;
 const CASES: &[(Mutation, fn(), &str)] = &[
     (Mutation::R1ConfirmBeforeQuorum, whole_cluster_loses_power, "P1"),
     (Mutation::R2AcknowledgeBeforeSync, bug_02_duplicate_arrives_before_the_first_copy_is_synced, "R2"),
+    (Mutation::R2SkipMirror, last_frame_is_damaged_on_every_relay_that_acknowledged_it, "P1"),
     (Mutation::R3ReuseBatchIndexes, three_relays_are_unreachable, "R3"),
-    (Mutation::R4IgnoreBootIds, relays_forget_the_seal_in_a_restart_before_the_old_owner_wakes, "P1"),
+    (Mutation::R4IgnoreBootIds, relays_forget_the_seal_in_a_restart_before_the_old_owner_wakes, "P1 P2"),
     (Mutation::R5RecordBeforeCatchUp, owner_dies_while_new_members_lack_the_tail, "P1"),
     (
         Mutation::R5SkipJointQuorum,
@@ -23,6 +24,8 @@ const CASES: &[(Mutation, fn(), &str)] = &[
         "P1",
     ),
     (Mutation::R6NeverEndLease, paused_owner_wakes_with_writes_and_reads_queued, "R9"),
+    (Mutation::R6IgnoreEchoedRound, acknowledgements_reach_a_superseded_owner_during_a_read, "P2"),
+    (Mutation::R9ForgetAppendLease, log_is_sealed_while_appends_replace_its_heartbeats, "R9"),
     (Mutation::R7SealTooFewMembers, relay_returns_with_an_old_disk, "P1"),
     (Mutation::R7TrustRestartedMembers, relay_returns_with_an_old_disk, "P1"),
     (Mutation::R8TakeShortestTail, owner_and_two_most_advanced_relays_are_destroyed, "P1"),

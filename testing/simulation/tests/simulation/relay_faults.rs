@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
-use pindb_protocol::AppendRefusal;
-use pindb_simulation::{CallError, Settings, Step, World};
+use pindb_protocol::{AppendRefusal, EntityKey};
+use pindb_relay::{Disk, SECTOR_BYTES};
+use pindb_simulation::{CallError, Operation, Settings, Step, World};
 use tokio::time::timeout;
 
 use crate::support::*;
@@ -79,6 +80,27 @@ fn relay_returns_with_a_corrupt_disk() {
         let mut random = world.simulator.fork_random();
         (0..10).for_each(|_| world.corrupt_disk(relay, || random.u64(..)));
         world.start_process(relay);
+    });
+}
+
+#[test]
+pub fn last_frame_is_damaged_on_every_relay_that_acknowledged_it() {
+    check_scenario(Settings::default(), async |world, target| {
+        *world.traffic.lock() = None;
+        sleep_ms(1000).await;
+        target.write_past_two_relays().await;
+        world.list_nodes_except(&[]).into_iter().for_each(|node_index| world.cut_power(node_index));
+        for &relay in &target.relays[2..] {
+            world.damage_disk(relay, |disk| {
+                let file = disk.open_file("data-0000").unwrap();
+                let last_offset =
+                    file.read_at(0, 1 << 20).unwrap().iter().rposition(|&byte| byte != 0).unwrap();
+                file.write_at((last_offset - last_offset % SECTOR_BYTES) as u64, &[0; SECTOR_BYTES]).unwrap();
+            });
+        }
+        world.heal_and_check().await;
+        assert!(target.is_log_closed());
+        assert_eq!(world.simulator.get_count("relay_corruptions"), 0);
     });
 }
 
@@ -188,4 +210,50 @@ pub fn recovery_of_a_replaced_ensemble_resumes_after_later_writes() {
         sleep_ms(3000).await;
         assert!(target.is_log_closed());
     });
+}
+
+#[test]
+pub fn acknowledgements_reach_a_superseded_owner_during_a_read() {
+    check_scenario(
+        Settings { sync_delay_ms: 60, entity_count: 30, eviction_fraction: 0.0, ..Settings::default() },
+        async |world, target| {
+            *world.traffic.lock() = None;
+            sleep_ms(1000).await;
+            let owner = target.owner.node_index;
+            // A read of the written entity would start its round only after the acknowledgements.
+            let is_on_same_log = |key: &&EntityKey| {
+                world.find_owner(key).is_some_and(|(_, log_id, _)| log_id == target.log_id)
+            };
+            let other_key = world.keys[1..].iter().find(is_on_same_log).unwrap();
+            let read_from_superseded_owner = async {
+                // The relays have the append, and their acknowledgements take 4 s.
+                sleep_ms(30).await;
+                world.network_faults.lock().node_delays_ms.insert(owner, 4000);
+                sleep_ms(100).await;
+                world.isolate_nodes(&[owner]);
+                sleep_ms(2000).await;
+                Target::find(&target.world).call_owner(WRITE).await.unwrap();
+                assert!(target.is_log_closed());
+                target.assert_owner_answers_none(&[Operation::QuorumRead]).await;
+            };
+            let write = timeout(Duration::from_secs(8), world.call_process(&target.owner, other_key, WRITE));
+            _ = futures::join!(write, read_from_superseded_owner);
+        },
+    );
+}
+
+#[test]
+pub fn log_is_sealed_while_appends_replace_its_heartbeats() {
+    for write_count in [20, 30, 40, 50] {
+        check_scenario_once(0, Settings::default(), async |world, target| {
+            for _ in 0..write_count {
+                target.call_owner(WRITE).await.unwrap();
+            }
+            target.cut_owner_from(&target.relays);
+            world.store_faults.lock().blocked_nodes.insert(target.owner.node_index);
+            target.start_recovery(target.relays[0]);
+            sleep_ms(1000).await;
+            assert!(target.is_log_closed());
+        });
+    }
 }
