@@ -13,6 +13,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [peak-latency](peak-latency.md) | The stalls and wake-ups behind the p99 at peak |
 | | [cost-of-fixes](cost-of-fixes.md) | An earlier comparison of 0.4.0 with 0.3.0, with CPU contention |
 | | [relay-disk-log](relay-disk-log.md) | How a relay writes on one thread, and tells a torn write from corruption |
+| | [one-sync](one-sync.md) | A mirror of each frame instead of a second sync |
+| | [append-rounds](append-rounds.md) | Appends as heartbeats and quorum rounds |
 | | [backpressure-policy](backpressure-policy.md) | Which writers a full log refuses |
 | Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
 | | [restarted-relays](restarted-relays.md) | When a restarted relay's disk may be trusted |

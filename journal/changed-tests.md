@@ -293,3 +293,7 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | `idle_owner_that_loses_the_store_before_its_split_is_recorded_is_replaced` | It was an expected failure, and passes. The store now fails at the split's put, since no replica precedes that. | Not checked yet |
 | `random_faults_break_no_promise_while_one_bucket_fails` | Its 20 seeds had three splits, and none after a change of timing. It runs the same seeds, and further ones until each mechanism has occurred. | Not checked yet |
 | `a_move_saves_the_owners_copy_of_a_manifest_that_no_replica_repairs` | Renamed. It also repairs the manifest from that copy by command. | Not checked yet |
+| disk_log.rs: `real_files_survive_*`, `damage_up_to_the_last_synced_frame_*`, `damage_to_the_last_acknowledged_frame_*` | They damage fixed offsets, and now run on files of format 1, with the same assertions. In format 2 a damaged last frame is restored: `contiguous_damage_after_a_power_loss_is_restored_or_reported`. | Not checked yet |
+| disk_log.rs: `only_a_disk_that_lacks_published_frames_counts_as_a_copy` | The progress is recorded within two ticks, so the test ticks after each batch. | Not checked yet |
+| The protocol tests' harness | A sync covers only the batches that preceded its start, and its duration is a field. | Not checked yet |
+| `each_broken_rule_is_caught_by_a_scenario` | With `R4IgnoreBootIds`, the scenario's stale read (P2) now precedes its lost write (P1). Either counts as the violation. | Not checked yet |
