@@ -164,7 +164,7 @@ impl Fleet {
 
     async fn start_process(&self, index: usize) -> Process {
         let environment = ClusterClock::new(self.environment.clone());
-        let (tasks, site) = (TaskScope::new(), self.nodes[index].site.clone());
+        let (tasks, site) = (TaskScope::new_single_threaded(), self.nodes[index].site.clone());
         let instance =
             NodeInstance { node_id: format_node_id(index), boot_id: BootId(environment.generate_random()) };
         let node = &self.nodes[index];
@@ -237,7 +237,7 @@ impl Fleet {
     /// Connects to the bucket as a command does, which repairs nothing.
     pub fn open_archive(&self) -> Archive {
         let store = self.connect_store(Arc::default());
-        Archive::new(store, ArchiveConfig::default(), self.environment.clone(), TaskScope::new())
+        Archive::new(store, ArchiveConfig::default(), self.environment.clone(), TaskScope::new_single_threaded())
     }
 
     /// The node falls silent. Its peers get no connection reset.

@@ -3,6 +3,7 @@
 //! The network, the relays' disks and the object store are in memory. The entity runtime is replaced by a host
 //! that appends small records and checks, at each claim, that no acknowledged one is missing.
 
+mod entropy;
 mod fleet;
 mod host;
 mod restore_model;

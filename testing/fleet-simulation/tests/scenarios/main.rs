@@ -6,6 +6,7 @@ mod group_manifests;
 mod membership;
 mod outages;
 mod placement;
+mod replay;
 mod saturation;
 mod slow_nodes;
 mod support;
