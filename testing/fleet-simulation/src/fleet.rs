@@ -1,5 +1,6 @@
 //! Starts, stops and observes simulated nodes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -22,6 +23,7 @@ use tracing_subscriber::fmt::time::FormatTime;
 use tracing_subscriber::util::SubscriberInitExt;
 
 use crate::host::{EntityRegistry, SimulatedHost, Takeover};
+use crate::request_limits::RequestCounts;
 use crate::restore_model::Copies;
 use crate::store::{Bucket, NodeStore, connect_bucket_set, create_bucket_set};
 use crate::topology::{NodeUsage, Topology, format_node_id, format_site, parse_node_id};
@@ -237,7 +239,12 @@ impl Fleet {
     /// Connects to the bucket as a command does, which repairs nothing.
     pub fn open_archive(&self) -> Archive {
         let store = self.connect_store(Arc::default());
-        Archive::new(store, ArchiveConfig::default(), self.environment.clone(), TaskScope::new_single_threaded())
+        Archive::new(
+            store,
+            ArchiveConfig::default(),
+            self.environment.clone(),
+            TaskScope::new_single_threaded(),
+        )
     }
 
     /// The node falls silent. Its peers get no connection reset.
@@ -293,8 +300,19 @@ impl Fleet {
         self.is_writing.store(is_writing, Ordering::Relaxed);
     }
 
+    /// Limits the GETs of the whole bucket, beside those of each prefix.
     pub fn limit_store_gets(&self, gets_per_second: u32) {
-        self.bucket.limit_gets(gets_per_second);
+        self.bucket.limits.lock().bucket_gets_per_second = Some(gets_per_second);
+    }
+
+    /// Scales the limits of each prefix, so that a small fleet meets them as a large one does.
+    pub fn scale_prefix_limits(&self, factor: f64) {
+        self.bucket.limits.lock().prefix_factor = factor;
+    }
+
+    /// Returns the requests since the previous call, by the first component of their paths.
+    pub fn take_request_counts(&self) -> BTreeMap<String, RequestCounts> {
+        std::mem::take(&mut self.bucket.limits.lock().counts)
     }
 
     pub fn get_node_id(&self, index: usize) -> NodeId {

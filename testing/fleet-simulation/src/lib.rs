@@ -6,11 +6,13 @@
 mod entropy;
 mod fleet;
 mod host;
+mod request_limits;
 mod restore_model;
 mod store;
 mod topology;
 
 pub use fleet::{Fleet, FleetConfig, run_in_virtual_time};
 pub use host::Takeover;
+pub use request_limits::RequestCounts;
 pub use restore_model::{Copies, RestoreModel};
 pub use topology::NodeUsage;

@@ -1,10 +1,13 @@
 //! Takes one fleet through a cold start and a series of faults, and prints one line of JSON for each phase.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use clap::Parser;
 use pindb_cluster::Role;
-use pindb_fleet_simulation::{Copies, Fleet, FleetConfig, NodeUsage, RestoreModel, run_in_virtual_time};
+use pindb_fleet_simulation::{
+    Copies, Fleet, FleetConfig, NodeUsage, RequestCounts, RestoreModel, run_in_virtual_time,
+};
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
 
@@ -27,6 +30,12 @@ struct Arguments {
     /// Go from the cold start straight to the restart of all nodes
     #[arg(long)]
     no_faults: bool,
+    /// Limit the GETs of the whole bucket. Each prefix has Amazon S3's limits in any case
+    #[arg(long, value_parser = clap::value_parser!(u32).range(1..))]
+    bucket_gets_per_second: Option<u32>,
+    /// Scale the limits of each prefix. With 0.1, each of 240 hosts has the share of one of 2,400
+    #[arg(long, default_value_t = 1.0)]
+    prefix_limit_factor: f64,
     /// Store the archive on three buckets
     #[arg(long)]
     three_buckets: bool,
@@ -71,6 +80,8 @@ struct PhaseReport {
     messages_per_second: Distribution,
     bytes_per_second: Distribution,
     store_requests_per_second: Distribution,
+    /// Of all nodes, by the first component of the path.
+    store_requests: BTreeMap<String, RequestCounts>,
     peer_count: Distribution,
     /// The time that the simulating thread took, for each node and each second of virtual time.
     cpu_microseconds_per_node_second: f64,
@@ -86,6 +97,7 @@ impl Experiment {
         let Self { arguments, fleet } = self;
         let (previous_entities, copies) = (fleet.list_entities(), fleet.list_copies());
         let (start_time, real_start_time) = (Instant::now(), std::time::Instant::now());
+        fleet.take_request_counts();
         let convergence = run(fleet).await;
         tokio::time::sleep_until(start_time + MIN_PHASE_DURATION).await;
         let (seconds, real_seconds) =
@@ -121,6 +133,7 @@ impl Experiment {
             messages_per_second: summarize(&|usage| usage.message_count as f64 / seconds),
             bytes_per_second: summarize(&|usage| usage.message_bytes as f64 / seconds),
             store_requests_per_second: summarize(&|usage| usage.store_request_count as f64 / seconds),
+            store_requests: fleet.take_request_counts(),
             peer_count: summarize(&|usage| usage.peers.len() as f64),
             cpu_microseconds_per_node_second: 1e6 * real_seconds / seconds / arguments.hosts as f64,
         };
@@ -196,7 +209,10 @@ async fn run_experiment(arguments: Arguments) {
     if arguments.hang_bucket {
         fleet.hang_bucket();
     }
-    fleet.limit_store_gets(arguments.restore_model.store_gets_per_second);
+    if let Some(gets_per_second) = arguments.bucket_gets_per_second {
+        fleet.limit_store_gets(gets_per_second);
+    }
+    fleet.scale_prefix_limits(arguments.prefix_limit_factor);
     fleet.add_nodes(host_count, &[Role::Host, Role::Relay]).await;
     let mut experiment = Experiment { arguments, fleet };
     experiment.run_phase("cold start", wait_until_ready).await;

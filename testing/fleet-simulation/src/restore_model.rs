@@ -12,7 +12,8 @@ use pindb_protocol::PartitionId;
 use tokio::time::Instant;
 
 use crate::host::Takeover;
-use crate::store::{DEFAULT_GETS_PER_SECOND, MEDIAN_LATENCY};
+use crate::request_limits::PREFIX_GETS_PER_SECOND;
+use crate::store::MEDIAN_LATENCY;
 
 /// The size of the ranges in which a restore reads.
 const READ_MB: f64 = 2.0;
@@ -23,7 +24,7 @@ pub type Copies = BTreeSet<(PartitionId, usize)>;
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct RestoreModel {
     /// The object store's limit, in the simulation and for restore times
-    #[arg(long, default_value_t = DEFAULT_GETS_PER_SECOND, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = PREFIX_GETS_PER_SECOND, value_parser = clap::value_parser!(u32).range(1..))]
     pub store_gets_per_second: u32,
     /// For restore times: the number of entities of each host
     #[arg(long, default_value_t = 30_000)]

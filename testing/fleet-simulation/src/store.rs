@@ -18,12 +18,11 @@ use parking_lot::Mutex;
 use pindb_archive::ReplicatedStore;
 use pindb_executor::Environment;
 
+use crate::request_limits::{RequestKind, RequestLimits};
+
 pub(crate) const MEDIAN_LATENCY: Duration = Duration::from_millis(40);
 /// Of a log-normal distribution whose 99th percentile is five times its median.
 const LATENCY_SIGMA: f64 = 0.692;
-/// Amazon S3 allows this many for each prefix.
-pub const DEFAULT_GETS_PER_SECOND: u32 = 5_500;
-const MAX_PUTS_PER_SECOND: u32 = 3_500;
 const BUCKET_SET_ID: &str = "fleet";
 
 pub(crate) struct Bucket {
@@ -33,37 +32,11 @@ pub(crate) struct Bucket {
     pub is_hanging: AtomicBool,
     pub are_puts_failing: AtomicBool,
     pub are_epoch_puts_failing: AtomicBool,
-    gets: RateLimit,
-    puts: RateLimit,
-}
-
-/// Refuses requests beyond the rate, after a burst of one second's worth.
-struct RateLimit {
-    interval: Mutex<Duration>,
-    next_time: Mutex<Duration>,
-}
-
-impl RateLimit {
-    fn new(requests_per_second: u32) -> Self {
-        Self {
-            interval: Mutex::new(Duration::from_secs(1) / requests_per_second),
-            next_time: Mutex::default(),
-        }
-    }
-
-    fn try_admit(&self, now: Duration) -> bool {
-        let mut next_time = self.next_time.lock();
-        let is_admitted = *next_time < now + Duration::from_secs(1);
-        if is_admitted {
-            *next_time = now.max(*next_time) + *self.interval.lock();
-        }
-        is_admitted
-    }
+    pub limits: Mutex<RequestLimits>,
 }
 
 impl Bucket {
     pub fn new(environment: Arc<dyn Environment>) -> Self {
-        let (gets, puts) = (RateLimit::new(DEFAULT_GETS_PER_SECOND), RateLimit::new(MAX_PUTS_PER_SECOND));
         Self {
             objects: Arc::default(),
             environment,
@@ -71,13 +44,8 @@ impl Bucket {
             is_hanging: false.into(),
             are_puts_failing: false.into(),
             are_epoch_puts_failing: false.into(),
-            gets,
-            puts,
+            limits: Mutex::default(),
         }
-    }
-
-    pub fn limit_gets(&self, gets_per_second: u32) {
-        *self.gets.interval.lock() = Duration::from_secs(1) / gets_per_second;
     }
 
     fn sample_latency(&self) -> Duration {
@@ -117,16 +85,22 @@ pub(crate) struct NodeStore {
 
 impl NodeStore {
     /// The request takes effect halfway through its latency.
-    async fn run_request<T>(&self, limit: &RateLimit, request: impl Future<Output = Result<T>>) -> Result<T> {
+    async fn run_request<T>(
+        &self,
+        kind: RequestKind,
+        path: &str,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
         self.request_count.fetch_add(1, Ordering::Relaxed);
         if self.bucket.is_hanging.load(Ordering::Relaxed) {
             return std::future::pending().await;
         }
         let half_latency = self.bucket.sample_latency() / 2;
         tokio::time::sleep(half_latency).await;
-        let is_failing =
-            std::ptr::eq(limit, &self.bucket.puts) && self.bucket.are_puts_failing.load(Ordering::Relaxed);
-        if is_failing || !limit.try_admit(self.bucket.environment.get_monotonic_time()) {
+        let is_failing = kind == RequestKind::Put && self.bucket.are_puts_failing.load(Ordering::Relaxed);
+        if is_failing
+            || !self.bucket.limits.lock().try_admit(kind, path, self.bucket.environment.get_monotonic_time())
+        {
             return Err(object_store::Error::Generic { store: "simulated", source: "503 SlowDown".into() });
         }
         let response = request.await;
@@ -136,12 +110,17 @@ impl NodeStore {
 
     fn delay_listing(
         &self,
+        prefix: Option<&Path>,
         listing: BoxStream<'static, Result<ObjectMeta>>,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        let store = self.clone();
-        let request = async move { store.run_request(&store.bucket.gets, async { Ok(listing) }).await };
+        let (store, path) = (self.clone(), format_listing_path(prefix));
+        let request = async move { store.run_request(RequestKind::Get, &path, async { Ok(listing) }).await };
         futures::stream::once(request).try_flatten().boxed()
     }
+}
+
+fn format_listing_path(prefix: Option<&Path>) -> String {
+    format!("{}/", prefix.map_or("", Path::as_ref))
 }
 
 impl fmt::Debug for NodeStore {
@@ -167,7 +146,12 @@ impl ObjectStore for NodeStore {
                 source: "500 InternalError".into(),
             });
         }
-        self.run_request(&self.bucket.puts, self.bucket.objects.put_opts(path, payload, options)).await
+        self.run_request(
+            RequestKind::Put,
+            path.as_ref(),
+            self.bucket.objects.put_opts(path, payload, options),
+        )
+        .await
     }
 
     async fn put_multipart_opts(
@@ -175,12 +159,17 @@ impl ObjectStore for NodeStore {
         path: &Path,
         options: PutMultipartOptions,
     ) -> Result<Box<dyn MultipartUpload>> {
-        self.run_request(&self.bucket.puts, self.bucket.objects.put_multipart_opts(path, options)).await
+        self.run_request(
+            RequestKind::Put,
+            path.as_ref(),
+            self.bucket.objects.put_multipart_opts(path, options),
+        )
+        .await
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         tracing::trace!(%path, "get");
-        self.run_request(&self.bucket.gets, self.bucket.objects.get_opts(path, options)).await
+        self.run_request(RequestKind::Get, path.as_ref(), self.bucket.objects.get_opts(path, options)).await
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
@@ -190,14 +179,24 @@ impl ObjectStore for NodeStore {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         tracing::trace!(path = prefix.map(Path::as_ref), "list");
-        self.delay_listing(self.bucket.objects.list(prefix))
+        self.delay_listing(prefix, self.bucket.objects.list(prefix))
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
-        self.run_request(&self.bucket.gets, self.bucket.objects.list_with_delimiter(prefix)).await
+        self.run_request(
+            RequestKind::Get,
+            &format_listing_path(prefix),
+            self.bucket.objects.list_with_delimiter(prefix),
+        )
+        .await
     }
 
     async fn copy_opts(&self, source: &Path, destination: &Path, options: CopyOptions) -> Result<()> {
-        self.run_request(&self.bucket.puts, self.bucket.objects.copy_opts(source, destination, options)).await
+        self.run_request(
+            RequestKind::Put,
+            destination.as_ref(),
+            self.bucket.objects.copy_opts(source, destination, options),
+        )
+        .await
     }
 }

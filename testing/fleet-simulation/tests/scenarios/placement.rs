@@ -248,20 +248,30 @@ fn cold_start_and_failover_finish_with_less_than_one_get_per_host_and_second() {
     });
 }
 
-/// The limit per host and the deadline are those of `cold_start_finishes_on_a_heavily_throttled_object_store`.
+/// Each host has the share of the request limits that it would have among 2,400.
+#[test]
+fn cold_start_and_site_loss_finish_within_the_limits_of_each_prefix() {
+    check_prefix_limits(24, 8);
+}
+
 #[test]
 #[ignore = "needs a release build, about 26 GB of memory and up to an hour"]
-#[should_panic(expected = "the cold start took over 60 s")]
 fn cold_start_of_2400_hosts_finishes_on_a_throttled_object_store() {
+    check_prefix_limits(2_400, 40);
+}
+
+fn check_prefix_limits(host_count: usize, site_count: usize) {
     pindb_fleet_simulation::run_in_virtual_time(async {
         let mut fleet = Fleet::new(pindb_fleet_simulation::FleetConfig {
             entities_per_host: 64,
             writes_per_host_per_second: 2,
-            ..crate::support::build_config(2_400, 40, 1)
+            ..crate::support::build_config(host_count, site_count, 1)
         });
-        fleet.limit_store_gets(5_500);
-        fleet.add_nodes(2_400, &[Role::Host, Role::Relay]).await;
+        fleet.scale_prefix_limits(host_count as f64 / 2_400.0);
+        fleet.add_nodes(host_count, &[Role::Host, Role::Relay]).await;
         assert_within(&fleet, 60, "the cold start", is_converged).await;
+        (0..host_count).step_by(site_count).for_each(|index| fleet.crash_node(index));
+        assert_within(&fleet, 10, "the site's failover", is_converged).await;
     });
 }
 
