@@ -6,10 +6,12 @@ mod grouped_commit;
 
 use std::cell::{Cell, Ref, RefCell};
 use std::ffi::CStr;
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use pindb_protocol::MetadataFormat;
 use rusqlite::ffi;
+use rusqlite::types::ValueRef;
 
 pub use self::connection_state::ConnectionState;
 use self::foreign_keys::ForeignKeyScope;
@@ -325,6 +327,16 @@ impl Session {
     /// Overwrites a part of a blob in such a table, which costs less than an UPDATE.
     pub fn write_internal_blob(&self, location: BlobLocation<'_>, bytes: &[u8]) -> rusqlite::Result<()> {
         self.get_usable_connection().map_err(convert_to_sql_error)?.write_blob(location, bytes)
+    }
+
+    /// Adds a row to a `_pindb_*` table without indexes, which costs less than an INSERT. `values` follow the table's
+    /// `INTEGER PRIMARY KEY`, and are stored without conversion. Returns the table's rowids, of which the last is new.
+    pub fn append_internal_row(
+        &self,
+        table: &CStr,
+        values: &[ValueRef<'_>],
+    ) -> rusqlite::Result<RangeInclusive<i64>> {
+        self.get_usable_connection().map_err(convert_to_sql_error)?.append_row(table, values)
     }
 
     pub fn get_last_insert_rowid(&self) -> i64 {

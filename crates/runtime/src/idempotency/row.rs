@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use pindb_protocol::Sequence;
 use pindb_storage::Session;
-use rusqlite::types::Value;
+use rusqlite::types::{Value, ValueRef};
 
 use super::key_index::Bucket;
 use super::{Fingerprint, expiry};
@@ -100,12 +100,17 @@ impl ResultRow {
 
     /// `bucket` is that of an earlier lookup in the same transaction.
     pub fn insert_into(&self, session: &Session, bucket: Option<Bucket>) -> rusqlite::Result<()> {
-        const INSERT: &str = "INSERT INTO _pindb_results VALUES (NULL, ?, ?, ?, ?, ?, ?, ?)";
-        let ([key_hash, key_check], request_hash) =
-            (self.fingerprint.split_key_hash(), self.fingerprint.request_hash);
-        let values = (self.sequence, key_hash, key_check, request_hash, &self.time, self.status, &*self.body);
-        session.prepare_internal(INSERT)?.execute(values)?;
-        let row_ids = super::key_index::read_row_id_range(session)?;
+        let [key_hash, key_check] = self.fingerprint.split_key_hash();
+        let values = [
+            ValueRef::Integer(self.sequence),
+            ValueRef::Integer(key_hash),
+            ValueRef::Integer(key_check),
+            ValueRef::Integer(self.fingerprint.request_hash),
+            ValueRef::from(&self.time),
+            ValueRef::Integer(self.status.into()),
+            ValueRef::Blob(&self.body),
+        ];
+        let row_ids = session.append_internal_row(c"_pindb_results", &values)?;
         let bucket = bucket.filter(|bucket| bucket.was_read_for(key_hash as u32));
         bucket.map_or_else(|| Bucket::read(session, key_hash as u32), Ok)?.insert_last_row(session, &row_ids)
     }

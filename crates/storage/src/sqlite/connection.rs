@@ -12,6 +12,7 @@ mod settings;
 
 use std::cell::Cell;
 use std::ffi::CStr;
+use std::ops::RangeInclusive;
 use std::ptr;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -22,8 +23,10 @@ use pindb_protocol::PAGE_BYTES;
 use pindb_sqlite::{FULL_TEXT_DELETED_ROW, sqlite3_begin_deferred, sqlite3_has_schema_change};
 use rusqlite::config::DbConfig;
 use rusqlite::hooks::AuthContext;
+use rusqlite::types::ValueRef;
 use rusqlite::{PrepFlags, ffi};
 
+use super::append::append_row;
 use super::blob::{read_blob, write_blob};
 use super::catalog::list_filtered_forms;
 use super::counters::{get_counters, set_counters};
@@ -364,6 +367,15 @@ impl EntityConnection {
     pub fn write_blob(&self, location: BlobLocation<'_>, bytes: &[u8]) -> rusqlite::Result<()> {
         self.has_run_uncounted_write.set(true);
         write_blob(&self.inner.sqlite, location, bytes)
+    }
+
+    /// Without a statement's journal, an error can leave the table half changed, so it fails the transaction.
+    pub fn append_row(&self, table: &CStr, values: &[ValueRef<'_>]) -> rusqlite::Result<RangeInclusive<i64>> {
+        self.has_run_uncounted_write.set(true);
+        append_row(&self.inner.sqlite, table, values).inspect_err(|error| {
+            self.record_memory_shortage();
+            self.inner.get_files().failure.get_or_init(|| StorageError::Sql(error.to_string()));
+        })
     }
 
     pub fn erase_free_pages(&self) -> Result<()> {

@@ -1,5 +1,6 @@
 //! Everything that talks to SQLite: the VFS, connections, statements and the SQL guard.
 
+mod append;
 mod blob;
 mod catalog;
 mod connection;

@@ -2,6 +2,9 @@
 
 use pindb_storage::{Session, Storage, StorageConfig, StorageError};
 
+use proptest::prelude::*;
+use rusqlite::types::{Value, ValueRef};
+
 use crate::support::*;
 
 fn get_column_count(session: &Session) -> usize {
@@ -279,4 +282,50 @@ fn the_compiler_and_full_text_queries_can_be_interrupted() {
         let error_code = session.execute_batch(&sql).err().and_then(|error| error.sqlite_error_code());
         assert_eq!(error_code, Some(rusqlite::ErrorCode::OperationInterrupted), "{sql:.60}");
     }
+}
+
+fn generate_value() -> impl Strategy<Value = Value> {
+    prop_oneof![
+        Just(Value::Null),
+        (any::<i64>(), 0..64).prop_map(|(value, shift)| Value::Integer(value >> shift)),
+        (-1e12..1e12).prop_map(Value::Real),
+        ".{0,80}".prop_map(Value::Text),
+        (0..20_000_usize, 0..12).prop_map(|(length, shift)| Value::Blob(vec![7; length >> shift])),
+    ]
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 32, rng_seed: proptest::test_runner::RngSeed::Fixed(1), ..Default::default() })]
+
+    #[test]
+    fn an_appended_row_has_the_bytes_of_an_inserted_one(
+        steps in prop::collection::vec(([generate_value(), generate_value()], 0..20), 1..200),
+    ) {
+        let storage = create_storage(8 << 20);
+        let sessions = [(); 2].map(|()| TestEntity::new(&storage).begin());
+        let execute_in_both = |sql| sessions.iter().for_each(|session| _ = session.prepare_internal(sql).unwrap().execute([]).unwrap());
+        execute_in_both("CREATE TABLE _pindb_rows (id INTEGER PRIMARY KEY, first, second)");
+        for (values, selector) in &steps {
+            if *selector == 0 {
+                execute_in_both("DELETE FROM _pindb_rows WHERE id < (SELECT min(id) + 15 FROM _pindb_rows)");
+            }
+            let row_ids = sessions[0].append_internal_row(c"_pindb_rows", &values.each_ref().map(ValueRef::from)).unwrap();
+            sessions[1].prepare_internal("INSERT INTO _pindb_rows VALUES (NULL, ?, ?)").unwrap().execute((&values[0], &values[1])).unwrap();
+            let mut select_ids = sessions[1].prepare_internal("SELECT min(id), max(id) FROM _pindb_rows").unwrap();
+            prop_assert_eq!(row_ids.into_inner(), select_ids.query_row([], |row| row.try_into()).unwrap());
+        }
+        prop_assert!(sessions[0].prepare_commit().unwrap() == sessions[1].prepare_commit().unwrap());
+    }
+}
+
+#[test]
+fn a_failed_append_fails_its_transaction() {
+    let session = TestEntity::with_items(&create_storage(8 << 20), 1).begin();
+    session
+        .prepare_internal("CREATE TABLE _pindb_rows (id INTEGER PRIMARY KEY, value)")
+        .unwrap()
+        .execute([])
+        .unwrap();
+    session.append_internal_row(c"_pindb_rows", &[ValueRef::Null; 2]).unwrap_err();
+    session.prepare_commit().unwrap_err();
 }
