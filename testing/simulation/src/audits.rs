@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_archive::{Archive, RestoreTarget};
+use pindb_archive::{Archive, ArchiveError, RestoreTarget};
 use pindb_executor::{SeededEnvironment, TaskScope};
 use pindb_protocol::{BootId, EntityKey, Sequence};
 use pindb_relay::{DiskLimits, DiskLog};
@@ -11,7 +11,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::World;
 use crate::checkers::{Version, Violation};
-use crate::database::Database;
+use crate::database::{Database, is_mergeable};
 use crate::process::format_node_id;
 use crate::run::MAX_VIRTUAL_TIME;
 use crate::world::{AVAILABILITY_TIMEOUT, DISK_CAPACITY_BYTES, POLL_INTERVAL};
@@ -114,6 +114,13 @@ impl World {
             let restored = archive
                 .restore_entity_at(partition, &key, RestoreTarget::Sequence(Sequence(version.sequence)))
                 .await;
+            if let Err(ArchiveError::Invalid(message)) = &restored
+                && message.contains("the nearest sequences are")
+            {
+                assert!(is_mergeable(version.sequence) && is_mergeable(version.sequence + 1), "{message}");
+                self.simulator.increment_counter("restores_inside_ranges");
+                continue;
+            }
             let database = Database::load(restored.expect("a retained version can be restored")).await;
             assert_eq!(
                 database.map(|database| database.version),

@@ -10,6 +10,11 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::checkers::Version;
 
+/// Whether the commit with `sequence` may share a record.
+pub(crate) fn is_mergeable(sequence: u64) -> bool {
+    !sequence.is_multiple_of(7)
+}
+
 #[derive(Default)]
 pub(crate) struct Database {
     pub metadata: EntityMetadata,
@@ -88,6 +93,7 @@ impl Database {
             ..EntityMetadata::default()
         };
         metadata.flags.set(CommitFlags::HAS_DURABLE_CALLS, metadata.checksum.is_multiple_of(3));
+        metadata.flags.set(CommitFlags::IS_MERGEABLE, is_mergeable(metadata.sequence.0));
         if format == MetadataFormat::V1 {
             metadata = metadata.convert_to_format_1();
         }

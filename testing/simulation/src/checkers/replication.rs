@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use pindb_protocol::partition_manifest::LogRange;
 use pindb_protocol::{
-    Batch, BatchIndex, EntityKey, Epoch, LogId, LogManifest, MetadataFormat, NodeId, PartitionId,
-    RelayMessage, RelayResponse, WRITE_QUORUM, WriterMessage,
+    Batch, BatchIndex, CommitFlags, EntityKey, Entry, Epoch, LogId, LogManifest, MetadataFormat, NodeId,
+    PartitionId, RelayMessage, RelayResponse, WRITE_QUORUM, WriterMessage,
 };
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -185,8 +185,13 @@ impl ObservedLog {
             let entry = entry.map_err(|error| error.to_string())?;
             self.has_format_2 |= entry.metadata.format == MetadataFormat::V2;
             self.epoch_end_indexes.insert((entry.partition, entry.epoch), batch.index);
-            self.record_indexes
-                .extend(entry.is_last.then_some(((entry.key, entry.metadata.sequence.0), batch.index)));
+            let Entry { key, metadata, is_last, .. } = entry;
+            let is_mergeable = metadata.flags.contains(CommitFlags::IS_MERGEABLE) && metadata.exists();
+            ensure(metadata.merged_count == 0 || is_mergeable, || {
+                format!("merge: {key} has a range with {metadata:?}")
+            })?;
+            let sequences = (metadata.get_first_sequence().0..=metadata.sequence.0).filter(|_| is_last);
+            self.record_indexes.extend(sequences.map(|sequence| ((key.clone(), sequence), batch.index)));
         }
         Ok(())
     }

@@ -32,6 +32,7 @@ fn check_random_faults(is_upgrading: bool) {
     for name in ["upgrades", "rollbacks", "format_2_commits"].into_iter().filter(|_| is_upgrading) {
         assert!(counter_names.contains(name), "no seed has {name}");
     }
+    assert!(is_upgrading || counter_names.contains("restores_inside_ranges"), "no seed has merged records");
     let mechanisms =
         ["ensemble_changes", "closed_logs", "releases", "splits", "compactions", "deleted_objects"];
     let standby_paths = ["prepared_restores", "standby_failures", "disk_cache_failures"];
