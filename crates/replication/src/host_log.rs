@@ -345,7 +345,12 @@ impl CommitLog for HostLog {
     }
 
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {
-        self.defer_update(|writer| writer.request_quorum(on_confirmed));
+        let mut writer = self.writer.lock();
+        writer.request_quorum(on_confirmed);
+        // Without a round, the log has ended and the request fails at once.
+        let round_time = writer.get_quorum_round_time().unwrap_or_default();
+        drop(writer);
+        self.wakeup.schedule_at(Some(round_time));
     }
 }
 

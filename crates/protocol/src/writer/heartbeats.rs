@@ -47,7 +47,7 @@ impl<T> LogWriter<T> {
     }
 
     /// When an extra heartbeat is due for waiting reads. Rounds are paced like batches.
-    pub(super) fn get_quorum_round_time(&self) -> Option<Duration> {
+    pub fn get_quorum_round_time(&self) -> Option<Duration> {
         let &(required_number, _) = self.quorum_waiters.back()?;
         let relies_on_appends = self.can_reads_wait_for_appends();
         let last_round = if relies_on_appends { self.round } else { self.heartbeat_round };
