@@ -28,6 +28,8 @@ pub(crate) const PLAIN_RECORDS_FORMAT_VERSION: u8 = 3;
 const COMPRESSED_RECORDS_FORMAT_VERSION: u8 = 4;
 /// A larger payload is compressed by itself. It would gain little from earlier ones, and relays then need not decompress it.
 pub(crate) const MAX_PLAIN_RECORDS_BYTES: usize = 16 << 10;
+/// The same holds for larger commits. This bounds the relays' work for each commit.
+const MAX_PLAIN_BYTES_PER_COMMIT: usize = 2 << 10;
 /// Bounds the allocation for a damaged frame. The writer's settings keep a batch below this size.
 const MAX_CONTENT_BYTES: usize = 1 << 20;
 
@@ -207,11 +209,15 @@ impl BatchBuilder {
 
     /// Like `finish_batch`, but the batch is compressed if that makes it smaller, either here or on its way to the relays.
     pub fn finish_compressed_batch(&mut self, index: BatchIndex) -> Batch {
+        let commit_count: usize =
+            self.entries.iter().map(|entry| entry.metadata.merged_count as usize + 1).sum();
         let (plain_version, compressed_version, max_plain_bytes) =
             match self.entries.iter().all(Entry::permits_compact_encoding) {
-                true => {
-                    (PLAIN_RECORDS_FORMAT_VERSION, COMPRESSED_RECORDS_FORMAT_VERSION, MAX_PLAIN_RECORDS_BYTES)
-                }
+                true => (
+                    PLAIN_RECORDS_FORMAT_VERSION,
+                    COMPRESSED_RECORDS_FORMAT_VERSION,
+                    MAX_PLAIN_RECORDS_BYTES.min(commit_count * MAX_PLAIN_BYTES_PER_COMMIT),
+                ),
                 false => (PLAIN_FORMAT_VERSION, COMPRESSED_FORMAT_VERSION, 0),
             };
         self.encode_payload(plain_version);

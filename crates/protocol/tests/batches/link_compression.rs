@@ -39,7 +39,7 @@ proptest! {
     #[test]
     fn each_relay_gets_every_batch_through_losses_and_duplicates(
         steps in vec(
-            (select(vec![10, 200, 3000, 20_000]), vec(select([&[Delivery::Normal; 9][..], &[Delivery::NotSent, Delivery::Lost, Delivery::AfterDuplicate]].concat()), 3), any::<Index>()),
+            (select(vec![10, 200, 1500, 20_000]), vec(select([&[Delivery::Normal; 9][..], &[Delivery::NotSent, Delivery::Lost, Delivery::AfterDuplicate]].concat()), 3), any::<Index>()),
             1..40,
         ),
     ) {

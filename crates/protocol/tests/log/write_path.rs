@@ -222,7 +222,7 @@ fn clean_close_confirms_everything_and_needs_no_recovery() {
 #[test]
 fn batches_without_fragments_are_compressed_and_a_mixed_tail_is_recovered() {
     let mut harness = Harness::start(5);
-    for (byte_count, expected_format) in [(100_000, 1), (900, 3), (20_000, 4), (100_000, 1)] {
+    for (byte_count, expected_format) in [(100_000, 1), (900, 3), (3000, 4), (100_000, 1)] {
         harness.try_append("flight", byte_count).unwrap();
         harness.run_for(ms(50));
         assert_eq!(harness.relays[0].disk.values().last().unwrap().payload[0], expected_format);
