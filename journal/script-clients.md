@@ -1,5 +1,7 @@
 # HTTP/2 in the TypeScript and Python clients
 
+[Batches](batches.md) later made the libraries affordable, and the clients' own framing was deleted.
+
 **The problem.** Both clients used one HTTP/1.1 connection per attempt. 1,500 concurrent TypeScript calls over TLS timed out, an asyncio
 call cost milliseconds of CPU time, and a stopped owner cost 3 s. The aim was the [algorithm of the Rust client](client-routing.md) at
 50 µs of CPU time per call in TypeScript and 200 µs in Python. [Performance](../docs/performance.md#the-typescript-and-python-clients) has

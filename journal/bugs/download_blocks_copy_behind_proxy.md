@@ -8,6 +8,5 @@
   connection. A response that was merely queued would have started before that. All three clients have the rule.
 - **Rejected:** Accepting a late answer to a ping. h2 writes it before the responses that it has queued, so it says nothing about those.
 - **Cost:** The copy waits for a later request's round trip on the saturated link.
-- **Still open:** If earlier downloads alone fill the link and no later request ends, the copy waits until they end.
-- **Test:** `a_call_that_later_ones_overtake_is_copied_despite_a_backlog`, in all three clients. The Rust client's
-  `a_call_is_copied_beside_a_backlog_without_later_calls` is an expected failure.
+- **Replaced:** That rule still waited if no later request ended. [One rule for copies](../client-copies.md) now ignores the backlog.
+- **Test:** `a call is copied while downloads fill its link`, in clients/conformance.

@@ -10,9 +10,5 @@
 - **Cost:** At most 17 bytes each way per body. The copy starts after 3 to 4 s, as a small call's does. A link that stalls
   for that long causes a needless copy.
 - **Rejected:** [A ping after every 32 KiB](progress_pings_stall_upload.md). Writing pings into h2's output. It logs a warning for each answer that it does not expect.
-- **Still open:** An HTTP proxy answers pings itself, and HTTP/1.1 has none. All clients also wait if the node pauses during the upload,
-  and TypeScript and Python if it pauses later.
-  Treating the answer to a body's last ping as the end of its upload would cover HTTP/2 proxies, unless the slow link is behind the proxy. It was not tried.
-- **Test:** `a_large_body_is_copied_from_a_paused_node_behind_a_load_balancer` and `a_slow_upload_without_window_updates_is_not_copied`, in
-  all three clients. The Rust client's `a_large_body_is_copied_from_a_paused_node_behind_an_http_proxy` is an expected failure,
-  as is the Python client's `a_large_body_is_copied_from_a_node_that_pauses_after_the_upload`.
+- **Replaced:** Pings could not cover an HTTP proxy, HTTP/1.1 or a pause during the upload. [One rule for copies](../client-copies.md) uses only a timeout there.
+- **Test:** The three tests that start with `behind`, in clients/conformance/copies.test.ts.
