@@ -44,6 +44,9 @@ pub enum Mutation {
     ForgetDeletedKeys,
     KeepKeyStoreResults,
     LeakBacklogEntries,
+    R1ReleaseGroupEarly,
+    R12OverfillGroup,
+    ReadPastGroup,
     RaiseVersionBeforeLastUpgrade,
 }
 

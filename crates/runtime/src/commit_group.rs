@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pindb_protocol::commit_events::{EventListBuilder, prepend_events};
-use pindb_protocol::{EntityMetadata, ProtocolVersion};
+use pindb_protocol::{EntityMetadata, Mutation, ProtocolVersion};
 use pindb_storage::{Database, GroupableCommit, MAX_PAGE_DELTA_BYTES, Session};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -89,9 +89,11 @@ impl CommitGroup {
     }
 }
 
-/// Whether the running slice has commits that are not in the log yet.
-pub(crate) fn has_open_group() -> bool {
-    OPEN_GROUP.with_borrow(Option::is_some)
+impl Slot {
+    /// Whether the calling thread has commits of the entity that are not in the log yet.
+    pub fn has_open_group(&self) -> bool {
+        OPEN_GROUP.with_borrow(|group| group.as_ref().is_some_and(|group| std::ptr::eq(&*group.slot, self)))
+    }
 }
 
 /// Appends the running slice's group to the log, if it has one. The caller must hold no lock of the page cache.
@@ -122,7 +124,7 @@ pub(crate) struct EndedCommit<'a> {
 impl StoredEntity {
     /// Whether the next commit of application code should try to join a group: one is open, or another job is queued.
     pub fn should_group_commit(&self, slot: &Slot) -> bool {
-        has_open_group()
+        slot.has_open_group()
             || ((self.has_deferred_jobs || slot.has_queued_job(|_| true))
                 && !IS_SLICE_PREEMPTIBLE.get()
                 && (slot.get_host().get_cluster_version)() >= ProtocolVersion::V4)
@@ -137,10 +139,12 @@ impl StoredEntity {
             return false;
         }
         let is_full = |group: &CommitGroup| group.compute_max_bytes() + max_bytes > MAX_GROUP_BYTES;
-        if OPEN_GROUP.with_borrow(|group| group.as_ref().is_some_and(is_full)) {
+        if OPEN_GROUP.with_borrow(|group| group.as_ref().is_some_and(is_full))
+            && !Mutation::R12OverfillGroup.is_active()
+        {
             append_open_group();
         }
-        if !has_open_group() {
+        if !slot.has_open_group() {
             // The eviction clock skips an entity that is always running.
             self.start_page_release(slot);
         }

@@ -9,7 +9,6 @@ use parking_lot::MutexGuard;
 use pindb_protocol::{EntityMetadata, LogEnded, Mutation, Sequence};
 
 use crate::ErrorCode;
-use crate::commit_group::has_open_group;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::web_socket::OutgoingFrame;
@@ -132,7 +131,9 @@ impl Slot {
             _ => ReadPolicy::default(),
         };
         let is_quorum_read = policy.is_quorum_read || self.get_host().config.quorum_reads;
-        let precedes_append = has_committed || has_open_group();
+        let precedes_append = has_committed || self.has_open_group();
+        let is_early = Mutation::R1ReleaseGroupEarly.is_active() && self.has_open_group();
+        let sequence = if is_early { Sequence(0) } else { sequence };
         let has_lease = !precedes_append && !is_quorum_read && log.has_lease(policy.sender_time_ms);
         let mut gate = self.gate.lock();
         if gate.has_failed {

@@ -71,12 +71,13 @@ impl Database {
 
     /// Sets `base_checksum` of the `pages` that are new to the group. Returns false if a base is not in memory.
     pub(crate) fn read_base_checksums(&self, pages: &mut [WrittenPage]) -> bool {
-        let (table, state) = (PinnedTable::new(self.get_page_table()), self.lock_state());
+        let state = self.lock_state();
         let is_new =
             |page_index| state.group.as_ref().is_none_or(|group| group.get_page(page_index).is_none());
-        (pages.iter_mut().filter(|page| page.page_index < state.page_count && is_new(page.page_index))).all(
+        pages.iter_mut().filter(|page| page.page_index < state.page_count && is_new(page.page_index)).all(
             |page| {
-                table.read_resident_page(page.page_index, |_, checksum| page.base_checksum = Some(checksum))
+                page.base_checksum = self.get_page_table().get_resident_checksum(page.page_index);
+                page.base_checksum.is_some()
             },
         )
     }

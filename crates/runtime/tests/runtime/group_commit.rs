@@ -196,6 +196,17 @@ fn random_calls_have_the_same_results_with_and_without_groups() {
     assert!(u64::from(merged_count) > 20 * seed_count, "only {merged_count} commits have shared a record");
 }
 
+#[cfg(feature = "mutations")]
+#[test]
+fn random_calls_catch_each_mutation_of_groups() {
+    use pindb_protocol::Mutation;
+    for mutation in [Mutation::ReadPastGroup, Mutation::R12OverfillGroup] {
+        Mutation::set_active(Some(mutation));
+        let is_caught = |seed| std::panic::catch_unwind(|| compare_executions(seed)).is_err();
+        assert!((0..20).any(is_caught), "no seed catches {mutation:?}");
+    }
+}
+
 async fn start_paused_host() -> TestHost {
     let host = start_simulated_host(HostConfig::default());
     host.execute_json(create_script(json!([["add", 1]]))).await.unwrap();

@@ -92,6 +92,16 @@ impl PageTable {
         self.state.lock().slots.get_mut(page_index).is_some_and(|slot| slot.has_content())
     }
 
+    /// Returns `None` unless the page is in memory.
+    pub fn get_resident_checksum(&self, page_index: u32) -> Option<u64> {
+        self.state
+            .lock()
+            .slots
+            .get_mut(page_index)
+            .filter(|slot| slot.frame.is_some())
+            .map(|slot| slot.checksum)
+    }
+
     /// The index and checksum of each page, in ascending order.
     pub fn list_pages(&self) -> Vec<(u32, u64)> {
         self.state

@@ -1,5 +1,6 @@
 //! A transaction's part in a [`PageGroup`](crate::page_group::PageGroup): it reads the group's pages, and can join it.
 
+use pindb_protocol::Mutation;
 use pindb_protocol::page_delta::Page;
 
 use super::Transaction;
@@ -30,6 +31,7 @@ impl Transaction {
     /// Passes a page as it was before the transaction to `reader`, which must not use the database.
     pub(super) fn read_base_page<T>(&self, page_index: u32, mut reader: impl FnMut(&Page) -> T) -> Result<T> {
         if self.follows_group
+            && !Mutation::ReadPastGroup.is_active()
             && let Some(page) =
                 self.database.lock_state().group.as_ref().and_then(|group| group.get_page(page_index))
         {
