@@ -82,6 +82,13 @@ fn install_allocator() -> Option<()> {
     // It accepts an allocator only before its initialization, so it has allocated nothing with the default one.
     unsafe {
         check(ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int))?;
+        // Otherwise each ephemeral table, such as that of a `RETURNING` clause, begins by allocating 20 pages.
+        check(ffi::sqlite3_config(
+            ffi::SQLITE_CONFIG_PAGECACHE,
+            std::ptr::null_mut::<c_void>(),
+            0 as c_int,
+            0 as c_int,
+        ))?;
         let mut methods: ffi::sqlite3_mem_methods = std::mem::zeroed();
         check(ffi::sqlite3_config(ffi::SQLITE_CONFIG_GETMALLOC, &raw mut methods))?;
         methods.xMalloc = Some(allocate);
