@@ -37,6 +37,29 @@ function formatFields(exception: object): string {
   });
 }
 
+/** What `formatFields` returns for a clone of `exception`, if that is an ordinary error without an object in a field. */
+function formatFlatFields(exception: object): string | undefined {
+  if (!(exception instanceof Error) || exception instanceof DOMException) return undefined;
+  const name = `${exception.name}`;
+  // A clone with this name has the field `errors`.
+  if (name === "AggregateError") return undefined;
+  const entries = [["name", name], ["message", `${exception.message}`], ...listErrorFields(exception)] as [
+    string,
+    unknown,
+  ][];
+  for (const entry of entries) {
+    const [key, value] = entry;
+    if (typeof value === "object" && value !== null) return undefined;
+    entry[1] = typeof value === "string" ? value.toWellFormed() : replaceValue(key, value);
+  }
+  return JSON.stringify(Object.fromEntries(entries));
+}
+
+function formatClonedFields(clone: string): string {
+  const copy = deserializeValue(clone) as object;
+  return formatFields(copy instanceof Error ? copy : { ...copy });
+}
+
 /** Returns a copy of `exception` without the fields that cannot be cloned or do not fit into `budget`. */
 function selectFields(exception: object, budget: { length: number }, ancestors: object[] = []): object {
   const isError = exception instanceof Error;
@@ -70,11 +93,11 @@ function trySerialize(value: unknown): string | undefined {
 export function formatException(thrown: unknown): string {
   try {
     const exception = typeof thrown === "object" && thrown !== null ? thrown : new Error(String(thrown));
-    const clone =
-      trySerialize(exception) ?? serializeValue(selectFields(exception, { length: MAX_FIELDS_LENGTH }));
+    const wholeClone = trySerialize(exception);
+    const clone = wholeClone ?? serializeValue(selectFields(exception, { length: MAX_FIELDS_LENGTH }));
     if (clone.length > 2 * MAX_FIELDS_LENGTH) return "{}";
-    const copy = deserializeValue(clone) as object;
-    return `{"fields":${formatFields(copy instanceof Error ? copy : { ...copy })},"clone":${JSON.stringify(clone)}}`;
+    const fields = (wholeClone && formatFlatFields(exception)) ?? formatClonedFields(clone);
+    return `{"fields":${fields},"clone":${JSON.stringify(clone)}}`;
   } catch {
     // The caller still receives the description.
     return "{}";

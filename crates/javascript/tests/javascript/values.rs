@@ -225,3 +225,31 @@ async fn argument_with_clone_key_is_unchanged() {
     let (host, argument) = (start_class("echo(value) { return value; }"), json!({"$clone": true, "id": 1}));
     assert_eq!(host.call_method("Test", "a", "echo", json!([argument])).await.unwrap(), argument);
 }
+
+/// An object in a field makes the exception take the general path, through its clone.
+#[tokio::test]
+async fn an_exception_has_the_same_fields_with_and_without_an_object_among_them() {
+    let host = start_class(
+        r#"fail(index, extra) {
+          const errors = [
+            new Error("plain"),
+            new RangeError("lone \ud800", { cause: "text" }),
+            new (class Declined extends Error { name = "Declined"; code = "SOLD_OUT"; })(),
+            new DOMException("aborted", "AbortError"),
+            Object.assign(new Error("renamed"), { name: "AggregateError" }),
+            Object.assign(new TypeError(), { 7: -0, big: 1n << 70n, nan: NaN, large: 1e30, none: undefined, no: null, yes: true }),
+            Object.defineProperty(new Error("a"), "__proto__", { value: 1, enumerable: true }),
+            Object.assign(new Error(), { message: 5, name: 6, uncloneable: Symbol() }),
+          ];
+          throw Object.assign(errors[index], extra);
+        }"#,
+    );
+    for index in 0..8 {
+        let read_fields = async |extra: serde_json::Value| {
+            let error = host.call_method("Test", "a", "fail", json!([index, extra])).await.unwrap_err();
+            error.get_exception_json().unwrap().split_once(r#"},"clone":"#).unwrap().0.to_owned()
+        };
+        let (flat, general) = (read_fields(json!({})).await, read_fields(json!({ "extra": [] })).await);
+        assert_eq!(flat, general.replace(r#","extra":[]"#, ""), "error {index}");
+    }
+}
