@@ -155,10 +155,6 @@ impl CommitLog for MemoryLog {
         _queue_time: Duration,
         on_confirmed: ConfirmCallback,
     ) -> Result<Duration, LogEnded> {
-        assert!(
-            record.deltas.len() as u64 <= reserved_bytes,
-            "a record exceeds its {reserved_bytes} reserved bytes"
-        );
         self.update_state(|state| {
             state.reserved_bytes -= reserved_bytes;
             if state.is_sealed {

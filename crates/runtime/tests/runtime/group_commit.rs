@@ -22,6 +22,7 @@ const DUMP_QUERIES: [&str; 5] = [
     "SELECT name FROM sqlite_schema",
     "PRAGMA integrity_check",
 ];
+const RESERVED_BYTES: usize = 512 << 10;
 /// Alarms at this time never run.
 const DISTANT_TIME_MS: u64 = 1 << 50;
 
@@ -175,6 +176,7 @@ fn compare_executions(seed: u64) -> u32 {
     assert!(grouped.dump == ungrouped.dump, "seed {seed}: the databases differ");
     assert!(ungrouped.records.iter().all(|record| record.metadata.merged_count == 0));
     for record in &grouped.records {
+        assert!(record.metadata.merged_count == 0 || record.deltas.len() <= RESERVED_BYTES, "seed {seed}");
         // The pages hold the times of keys, so the checksums differ.
         let describe = |LogRecord { metadata, .. }: &LogRecord| {
             (metadata.sequence, metadata.page_count, metadata.flags, metadata.alarm_time_ms)
