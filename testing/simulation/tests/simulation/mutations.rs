@@ -76,7 +76,8 @@ fn each_broken_rule_is_caught_by_a_scenario() {
 }
 
 /// Mutations of the entity runtime, each with the rule that a violation must name.
-const RUNTIME_CASES: [(Mutation, &str); 4] = [
+const RUNTIME_CASES: [(Mutation, &str); 5] = [
+    (Mutation::R1ReleaseGroupEarly, "R1"),
     (Mutation::R1ReleaseUnconfirmedOutputs, "R1"),
     (Mutation::X4ReportClaimedAsNotApplied, "X4"),
     (Mutation::ForgetStartedKeys, "idempotency"),
