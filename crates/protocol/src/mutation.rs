@@ -36,6 +36,8 @@ pub enum Mutation {
     Q4TrustOneNotFound,
     Q5TrustEmptiedBucket,
     IgnorePeerLatency,
+    MergeEveryCommit,
+    TrustLinkBlocks,
     /// This one and the following are in the entity runtime.
     R1ReleaseUnconfirmedOutputs,
     R6AnswerWithoutLease,
