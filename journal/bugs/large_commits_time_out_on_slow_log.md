@@ -7,11 +7,11 @@
   they would queue. Those whose timeout was shorter got 504 with the outcome `unknown`. Which of the two the fleet met was not recorded.
 - **Fix:** The log measures the rate at which queued fragments are confirmed, and refuses a commit above `log.fragment_kib` if the bytes ahead of
   it would take over 10 s. A commit's own size does not count, so none is refused for ever. A client with a longer timeout now has to retry too.
-  A burst that arrives before four samples exist is still admitted: until then a slow log looks like a stalled one, which must refuse nothing,
-  and an admitted commit cannot be rolled back. The log does not know a commit's deadline either.
+  Until four samples exist, a slow log looks like a stalled one, and an admitted commit cannot be rolled back. Refusing then would fail a burst that a fast log clears at once.
+  So such a commit waits in its turn, for at most 2 s, while a full window is queued ahead of it. The runs below precede that wait. The log does not know a commit's deadline.
 - **Test:** `a_slow_log_refuses_large_commits_that_it_cannot_confirm_in_time`, `a_stall_of_the_relays_refuses_no_large_commit` and
-  `a_slow_log_admits_commits_that_pass_its_backlog_and_all_commits_once_it_is_fast`. The remainder is
-  `a_slow_log_refuses_a_burst_that_precedes_its_first_confirmation`, which is expected to fail.
+  `a_slow_log_admits_commits_that_pass_its_backlog_and_all_commits_once_it_is_fast`. The wait has
+  `a_slow_log_refuses_a_burst_that_precedes_its_first_confirmation` and `a_fast_log_admits_a_whole_burst_that_waits_for_its_throughput`.
 
 Four nodes of a debug build, with each relay behind a proxy of 1.5 MB/s. For 30 s, 60 clients each commit 1.9 MB with a timeout of 30 s and
 pause for a second. Another entity's small writes all got 200 within 0.51 s. One run each:

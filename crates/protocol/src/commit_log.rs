@@ -47,6 +47,12 @@ pub trait CommitLog: Send + Sync + 'static {
         on_confirmed: ConfirmCallback,
     ) -> Result<Duration, AppendRefusal>;
 
+    /// Whether `record` would join a long queue of large records before the relays' throughput is known. An appended
+    /// record cannot be refused any more, so the caller should wait until this is false.
+    fn must_wait_for_throughput(&self, _record: &LogRecord) -> bool {
+        false
+    }
+
     /// Sets `byte_count` bytes aside for a record of `key` (R12), or returns false if such a commit would be refused.
     /// After a success the caller must call `append_reserved` without waiting for anything.
     fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool;

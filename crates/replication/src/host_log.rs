@@ -50,6 +50,8 @@ pub struct HostLog {
     pub(crate) archive: Archive,
     selector: Arc<dyn RelaySelector>,
     pub(crate) writer: Mutex<Writer>,
+    /// `log.fragment_kib`, so that a small record needs no lock of `writer` to learn that it is small.
+    fragment_bytes: usize,
     /// Apart from `other_actions`, so that a callback never waits for a system call on another thread.
     completions: ActionQueue<Action>,
     other_actions: ActionQueue<Action>,
@@ -90,6 +92,7 @@ impl HostLog {
             log_id,
             archive,
             selector,
+            fragment_bytes: (config.fragment_kib << 10) as usize,
             writer: Mutex::new(Writer::new(config, &manifest, context.environment.get_monotonic_time())),
             completions: ActionQueue::new(),
             other_actions: ActionQueue::new(),
@@ -307,6 +310,14 @@ impl CommitLog for HostLog {
     ) -> Result<Duration, AppendRefusal> {
         self.run_append(|writer, now| writer.try_append(now, record, queue_time, on_confirmed))
             .inspect_err(count_refusal)
+    }
+
+    fn must_wait_for_throughput(&self, record: &LogRecord) -> bool {
+        record.deltas.len() > self.fragment_bytes
+            && self
+                .writer
+                .lock()
+                .must_wait_for_throughput(self.context.environment.get_monotonic_time(), record)
     }
 
     fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool {

@@ -65,6 +65,15 @@ impl<T> LogWriter<T> {
         Ok(self.queue_record(now, record, queue_time, token, share_bytes))
     }
 
+    /// See [`crate::CommitLog::must_wait_for_throughput`]. A queue of `max_in_flight_kib` fills any window, so the wait
+    /// does not slow the relays or their measurement.
+    pub fn must_wait_for_throughput(&self, now: Duration, record: &LogRecord) -> bool {
+        self.state == State::Open
+            && !self.fits_one_entry(record)
+            && self.fragment_window.throughput.get_bytes_per_second(now).is_none()
+            && self.queue.estimate_preceding_bytes(record) > self.config.max_in_flight_kib << 10
+    }
+
     /// See [`crate::CommitLog::try_reserve`].
     pub fn try_reserve(&mut self, now: Duration, key: &EntityKey, byte_count: u64) -> bool {
         let commit_bytes = self.queue.add_header_bytes(key, byte_count);

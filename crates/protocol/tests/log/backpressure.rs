@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use pindb_protocol::*;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -234,14 +236,37 @@ fn a_stall_of_the_relays_refuses_no_large_commit() {
     }
 }
 
+/// Appends `count` commits of 1 MiB as soon as the log has judged each, and returns how long that took.
+fn append_burst(harness: &mut Harness, count: usize, waits_for_throughput: bool) -> Duration {
+    let (start_time, record) = (harness.now, create_record("new", 1, 1 << 20));
+    for index in 0..count {
+        while waits_for_throughput && harness.writer.must_wait_for_throughput(harness.now, &record) {
+            harness.run_for(ms(5));
+        }
+        _ = harness.try_append(&index.to_string(), 1 << 20);
+    }
+    harness.now - start_time
+}
+
 #[test]
-#[should_panic(expected = "admitted commits are unconfirmed after 120 s")]
 fn a_slow_log_refuses_a_burst_that_precedes_its_first_confirmation() {
-    let mut harness = start_slow_log();
-    (0..40).for_each(|index| _ = harness.try_append(&index.to_string(), 1 << 20));
-    harness.run_for(ms(120_000));
-    let is_confirmed = harness.appends.iter().all(|append| append.outcome.is_some());
-    assert!(is_confirmed, "admitted commits are unconfirmed after 120 s");
+    for waits_for_throughput in [true, false] {
+        let mut harness = start_slow_log();
+        assert!(append_burst(&mut harness, 40, waits_for_throughput) < ms(2000));
+        harness.run_for(ms(120_000));
+        let is_confirmed = harness.appends.iter().all(|append| append.outcome.is_some());
+        assert_eq!(
+            is_confirmed, waits_for_throughput,
+            "whether the admitted commits are confirmed after 120 s"
+        );
+    }
+}
+
+#[test]
+fn a_fast_log_admits_a_whole_burst_that_waits_for_its_throughput() {
+    let mut harness = Harness::start(5);
+    assert!(append_burst(&mut harness, 64, true) < ms(2000));
+    assert_eq!(harness.appends.len(), 64);
 }
 
 #[test]

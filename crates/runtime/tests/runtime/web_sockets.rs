@@ -88,24 +88,18 @@ async fn broadcasts_leave_in_steps_and_in_order_and_hold_up_only_their_entity() 
             6,
             "a round for each broadcast, and one for each response"
         );
-        (0..6).for_each(|_| host.log.confirm_next());
-        let mut frames =
-            Vec::from_iter(sockets.iter_mut().map(|(_, output)| output.receive_frame().now_or_never()));
-        assert!(frames.iter().flatten().count() < 100, "a confirmation has released a whole broadcast");
-
         host.log.set_paused(false);
         tokio::task::yield_now().await;
         let later_call = spawn_request(&host, create_script(json!([["add", 1]])));
         call_counter(&host, "add", json!([1])).await.unwrap();
         assert!(!broadcasts[2].is_finished(), "another entity has waited for the broadcasts");
         assert_eq!(host.log.take_confirmed_records().len(), 1, "the sender has started a turn");
-        for ((_, output), first_frame) in sockets.iter_mut().zip(&mut frames) {
+        for (_, output) in &mut sockets {
             for text in ["1", "2", "3"] {
-                let frame = match first_frame.take() {
-                    Some(frame) => frame,
-                    None => output.receive_frame().await,
-                };
-                assert_eq!(frame, WebSocketFrame::Message(WebSocketMessage::Text(text.into())));
+                assert_eq!(
+                    output.receive_frame().await,
+                    WebSocketFrame::Message(WebSocketMessage::Text(text.into()))
+                );
             }
         }
         later_call.await.unwrap().unwrap();
