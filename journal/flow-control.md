@@ -1,5 +1,7 @@
 # One flow control and one memory budget
 
+[An admission queue](admission-queue.md) has replaced this entry's overload detector, refusal pacing and grants of credits.
+
 ## Problem
 
 The [earlier mechanisms](admission.md) had eight files and 46 constants, tuned against short calls from one generator. They had no goodput for

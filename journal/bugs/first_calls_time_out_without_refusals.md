@@ -8,8 +8,8 @@
   calls got 429, but 12,985 and 11,237 still got 504. A second detector then counted the backlog's growth. So that ordinary failovers refuse
   nothing, it applies only to calls that have waited half of their timeout. The cost: such a call might still have succeeded.
 - **Test:** `first_calls_to_archived_entities_are_refused_once_others_have_expired`,
-  `a_growing_backlog_of_first_calls_is_refused_before_any_expires` and `a_growing_backlog_of_first_calls_with_time_left_is_served`. The remainder is
-  `first_calls_are_refused_by_an_event_loop_that_only_admits_requests`, which is expected to fail.
+  `a_growing_backlog_of_first_calls_is_refused_before_any_expires` and `a_growing_backlog_of_first_calls_with_time_left_is_served`. The remainder,
+  `first_calls_are_refused_by_an_event_loop_that_only_admits_requests`, passes since the [admission queue](../admission-queue.md) replaced both detectors.
 
 In each run, some thousands of calls were still queued in the generator or on the host 15 s after the load had ended, and are not counted.
 
@@ -23,7 +23,7 @@ The second detector, in debug builds on a busy machine, with 20 s of first calls
 | The same, in four runs | With | 19,727 to 41,703 | 29,854 to 33,568 | 8,176 to 12,380 |
 
 The runs with busy loops left up to 21,909 calls unanswered. In a further one with tracing, most calls that got 504 were first examined after their
-deadlines, because the event loop was seconds behind. No rule for late requests can help there. It needs a refusal at admission, which was not built.
+deadlines, because the event loop was seconds behind. No rule for late requests can help there. It needs a refusal at admission, which came later. These runs were not repeated.
 
 The original size ran twice on ff88c36, before this fix: `pindb bench host-death --local --nodes 6 --entities 600000` with the density run's rates.
 Nodes and generator shared ten cores of a busy machine, of which the nodes got under three. All 600,000 flights were written, in 135 and 117 s, and every
