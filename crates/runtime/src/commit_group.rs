@@ -23,6 +23,9 @@ use crate::store::StoredEntity;
 /// The log bytes that a group reserves, and so the bound on its pages and events. It is half of the lowest
 /// `log.max_commit_mib`.
 const MAX_GROUP_BYTES: usize = 512 << 10;
+/// A group ends before its record is expected to pass this size. The log sends a record above `log.fragment_kib`, by
+/// default 32 KiB, as bulk data, which is slower than sending its commits apart.
+const TARGET_GROUP_BYTES: usize = 28 << 10;
 /// The headers of a record's events and of its page deltas.
 const RECORD_HEADER_BYTES: usize = 8;
 
@@ -60,10 +63,12 @@ impl CommitGroup {
         })
     }
 
-    /// An upper bound on the size of the record's deltas.
-    fn compute_max_bytes(&self) -> usize {
+    fn has_space_for(&self, commit: &EndedCommit<'_>) -> bool {
         let event_bytes = self.events.as_bytes().len() + self.commit_count as usize;
-        self.database.count_grouped_pages() * MAX_PAGE_DELTA_BYTES + event_bytes
+        let max_bytes = self.database.count_grouped_pages() * MAX_PAGE_DELTA_BYTES + event_bytes;
+        let page_bytes = self.database.estimate_group_bytes();
+        max_bytes + commit.compute_max_bytes() <= MAX_GROUP_BYTES
+            && page_bytes + event_bytes + commit.events.len() <= TARGET_GROUP_BYTES
     }
 
     fn append(self) {
@@ -121,6 +126,13 @@ pub(crate) struct EndedCommit<'a> {
     pub queue_time: Duration,
 }
 
+impl EndedCommit<'_> {
+    /// An upper bound on the size of its deltas.
+    fn compute_max_bytes(&self) -> usize {
+        RECORD_HEADER_BYTES + self.pages.written_page_count * MAX_PAGE_DELTA_BYTES + self.events.len()
+    }
+}
+
 impl StoredEntity {
     /// Whether the next commit of application code should try to join a group: one is open, or another job is queued.
     pub fn should_group_commit(&self, slot: &Slot) -> bool {
@@ -132,13 +144,13 @@ impl StoredEntity {
 
     /// Adds `commit` to the open group or to a new one. If this returns false, the commit needs a record of its own.
     pub fn try_add_to_group(&mut self, slot: &Arc<Slot>, commit: &EndedCommit<'_>) -> bool {
-        let max_bytes = RECORD_HEADER_BYTES
-            + commit.pages.written_page_count * MAX_PAGE_DELTA_BYTES
-            + commit.events.len();
-        if max_bytes > MAX_GROUP_BYTES || slot.partition.is_closed() || self.database.is_damaged() {
+        if commit.compute_max_bytes() > MAX_GROUP_BYTES
+            || slot.partition.is_closed()
+            || self.database.is_damaged()
+        {
             return false;
         }
-        let is_full = |group: &CommitGroup| group.compute_max_bytes() + max_bytes > MAX_GROUP_BYTES;
+        let is_full = |group: &CommitGroup| !group.has_space_for(commit);
         if OPEN_GROUP.with_borrow(|group| group.as_ref().is_some_and(is_full))
             && !Mutation::R12OverfillGroup.is_active()
         {

@@ -70,6 +70,8 @@ pub(crate) struct DatabaseState {
     pub group: Option<Box<PageGroup>>,
     /// See [`Self::get_content_version`].
     pub grouped_version: Option<u64>,
+    /// The size of the latest group's deltas, divided by its number of commits.
+    pub delta_bytes_per_commit: u32,
     pub counters: ChangeCounters,
     pub snapshots: Vec<Weak<PreservedPages>>,
     /// The `CommitFlags::PURGE` that another database gets if this one replaces it.

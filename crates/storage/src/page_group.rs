@@ -30,6 +30,7 @@ pub(crate) struct PageGroup {
     /// The layout after the group's last commit.
     layout: Layout,
     flags: CommitFlags,
+    commit_count: usize,
 }
 
 impl PageGroup {
@@ -57,6 +58,13 @@ impl Database {
     /// The number of pages in the open group.
     pub fn count_grouped_pages(&self) -> usize {
         self.lock_state().group.as_ref().map_or(0, |group| group.pages.len())
+    }
+
+    /// The size of the open group's deltas after one more commit, if its commits are as large as the previous group's.
+    pub fn estimate_group_bytes(&self) -> usize {
+        let state = self.lock_state();
+        (state.group.as_ref().map_or(0, |group| group.commit_count) + 1)
+            * state.delta_bytes_per_commit as usize
     }
 
     /// The rolling checksum after the latest commit. It fails while a group is open.
@@ -92,9 +100,10 @@ impl Database {
     ) -> (DatabaseVersion, u64) {
         let mut state = self.lock_state();
         match &mut state.group {
-            None => state.group = Some(Box::new(PageGroup { pages, layout, flags })),
+            None => state.group = Some(Box::new(PageGroup { pages, layout, flags, commit_count: 1 })),
             Some(group) => {
                 (group.layout, group.flags) = (layout, group.flags | flags);
+                group.commit_count += 1;
                 for page in pages {
                     match group.find_position(page.page_index) {
                         Ok(position) => group.pages[position].frame = page.frame,
@@ -115,7 +124,7 @@ impl Database {
             PreparedCommit { page_count: state.page_count, checksum: state.checksum, ..Default::default() };
         let Some(group) = state.group.take() else { return commit };
         drop(state);
-        let PageGroup { pages, layout, flags } = *group;
+        let PageGroup { pages, layout, flags, commit_count } = *group;
         let table = PinnedTable::new(self.get_page_table());
         let mut builder = DeltaBuilder::with_capacity(pages.len() * INITIAL_DELTA_BYTES_PER_PAGE);
         let encode_page = |WrittenPage { page_index, frame, base_checksum }| {
@@ -135,6 +144,7 @@ impl Database {
         (commit.deltas, commit.page_count, commit.flags) = (builder.finish(), layout.get_file_end(), flags);
         let mut state = self.lock_state();
         (state.page_count, state.checksum, state.layout) = (commit.page_count, commit.checksum, Some(layout));
+        state.delta_bytes_per_commit = (commit.deltas.len() / commit_count) as u32;
         drop(state);
         self.record_prepared_commit(&commit);
         commit

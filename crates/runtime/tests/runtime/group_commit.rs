@@ -268,6 +268,19 @@ async fn the_end_of_the_log_leaves_the_outcome_of_each_write_in_a_group_unknown(
 }
 
 #[tokio::test(start_paused = true)]
+async fn groups_of_large_rows_fit_one_entry_of_the_log() {
+    let host = start_simulated_host(HostConfig::default());
+    host.run_sql("Counter", "a", "CREATE TABLE documents (body)").await.unwrap();
+    let insert = json!(["INSERT INTO documents VALUES (printf('%.*c', 5000, 'a'))"]);
+    for _ in 0..2 {
+        host.archive_log();
+        join_all((0..60).map(|_| call_counter(&host, "ignoreError", insert.clone()))).await;
+    }
+    let records = host.log.take_confirmed_records();
+    assert!(records.len() <= 20 && records.iter().all(|record| record.deltas.len() <= 32 << 10));
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_group_forms_until_every_node_speaks_protocol_4() {
     let host = start_simulated_host(HostConfig::default());
     for (version, expected_record_count) in [(ProtocolVersion::V3, 4), (ProtocolVersion::V4, 1)] {
