@@ -21,7 +21,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [short-leases](short-leases.md) | A lease that is shorter than the failure timeout, and closed ports |
 | | [recovered-tail](recovered-tail.md) | Uploading a dead host's tail, or serving it from the relays |
 | | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |
-| | [slow-store-failover](slow-store-failover.md) | An unfinished attempt at fewer round trips to the object store |
+| | [slow-store-failover](slow-store-failover.md) | A failover in three round trips, and manifests without replicas |
+| | [move-deadline](move-deadline.md) | One deadline for a move, and no reads from a former owner |
 | | [site-loss](site-loss.md) | Successors by spare capacity, and the loss of a site |
 | | [standbys](standbys.md) | Copies on the likely successors: failover and move times, and their cost |
 | | [takeover](takeover.md) | The CPU time and the waits between a fault and normal latency |

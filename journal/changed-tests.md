@@ -241,7 +241,7 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | `run_mixed_load` in the log's backpressure tests | They ran without compression. The heavy records are now incompressible, so they fill a relay as before. Sizes and limits are unchanged. | As strict |
 | The stored alarm of durable calls in decoding.rs, and `may_have_staged_pages` in the storage tests | `format_1_implies_its_flags` has the same value. Each commit of a replacement must now have its exact flags, in both formats. | As strict |
 | The simulation's operator | It confirms such a recovery once the faults have ended, and no other. The checkers expect no loss after it. | As strict for the data. It does not bound how often a recovery waits; `a_copied_disk_counts_as_lost` does. |
-| `archive_commands`: four tests with crashed or paused nodes | They expected a warning, or the search for running nodes. They expect a failure, and success with `--archived-only`. | Stricter. No test had a shutdown, after which [a backup can fail](../testing/cases/archive/backup_fails_after_sequential_shutdown.py). |
+| `archive_commands`: four tests with crashed or paused nodes | They expected a warning, or the search for running nodes. They expect a failure, and success with `--archived-only`. | Stricter. No test had a shutdown, after which a backup could fail. |
 | The tests of sampled lags in archive_wait.rs and archive_lag.rs | Deleted with that code, which served mixed clusters with 0.3.0. | Rightly deleted |
 | `a_database_without_hashes_needs_the_schema_of_an_unconfirmed_edit` | A repaired schema no longer admits the entity; only the confirmation does. It also covers an edit of rows. | Stricter. No test had an acceptance in a mixed cluster, which 0.4.0 dropped; one was added with the fix. |
 | crates/javascript: stale_fields.rs, background_fields.rs, stale_callbacks.rs, and the object graphs of random_fields.rs | Old: a rollback restores fields, or keeps a stale instance for its calls. New: it ends the instance. instance_lifetime.rs asserts, for each kind of instance, which waiting calls end, and that no later call, timer or callback reads a changed field. | As strict. The replacements cover each kind of failure, wait and background work; the deleted tests of restoration have no counterpart in the new rule. |
@@ -297,3 +297,9 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | disk_log.rs: `only_a_disk_that_lacks_published_frames_counts_as_a_copy` | The progress is recorded within two ticks, so the test ticks after each batch. | Not checked yet |
 | The protocol tests' harness | A sync covers only the batches that preceded its start, and its duration is a field. | Not checked yet |
 | `each_broken_rule_is_caught_by_a_scenario` | With `R4IgnoreBootIds`, the scenario's stale read (P2) now precedes its lost write (P1). Either counts as the violation. | Not checked yet |
+| `a_drain_that_ends_its_calls_takes_one_drain_timeout` and `a_call_whose_client_has_disconnected_does_not_postpone_a_move` | Expected failures. `a_required_move_has_one_deadline_*` asserts 5 s for both. | Not checked yet |
+| `overlapping_calls_postpone_a_move_for_a_limited_time`, `a_drain_waits_for_a_call_that_outlasts_the_drain_timeout` and `the_command_waits_for_a_move_that_a_call_postpones_*` | They asserted the postponement of every move, which [one deadline](move-deadline.md) replaces. `an_optional_move_ends_none_of_the_overlapping_calls` and `a_drain_a_pin_and_a_shutdown_end_a_call_at_the_deadline` assert the new rule. | Not checked yet |
+| `a_transfer_postpones_a_move_while_it_makes_progress` | Renamed. An attempt now takes 1 s instead of 5 s, so the test sleeps 4 s longer to pass the same idle timeout. | Not checked yet |
+| The five tests of reads from a former owner in stalled_moves.rs, and the four in tests/end_to_end/handover.rs | A former owner answers nothing. `former_owner_answers_nothing_*`, `children_of_a_recorded_split_*` and `reads_wait_and_writes_keep_their_order_*` assert that, with the same faults. | Not checked yet |
+| The cases `slow_store_drain_stops_writes` and `backup_fails_after_sequential_shutdown` | Fixed, and replaced by `drain_stops_writes_for_four_round_trips_of_a_slow_store` and `last_node_closes_its_log_at_its_shutdown`. | Not checked yet |
+| The cases `failover_waits_for_object_store`, `archive_lag_exceeds_age_limit`, `revoked_key_blocks_restarted_node`, `store_outage_during_move_stops_writes`, `shutdown_ends_long_call`, `planned_move_fails_large_transfer` and `first_attempt_is_overtaken_in_failover` | Expected failures, deleted. Each is now a [limit by design](../docs/limits.md#by-design). | Not checked yet |

@@ -1,12 +1,17 @@
 //! The process's log on standard error.
 
+mod rate_limit;
+
 use std::io::{self, IsTerminal, Write};
 use std::sync::{Arc, OnceLock};
 
 use tracing_appender::non_blocking::{ErrorCounter, NonBlocking, NonBlockingBuilder, WorkerGuard};
 use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::FilterExt;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
+
+use self::rate_limit::RateLimit;
 
 const MAX_QUEUED_LINES: usize = 16_384;
 
@@ -16,7 +21,8 @@ pub enum LogFormat {
     Json,
 }
 
-/// With `is_queued`, no thread waits for standard error. Dropping the guard waits about a second for queued lines.
+/// With `is_queued`, no thread waits for standard error, and repeated warnings and errors are limited.
+/// Dropping the guard waits about a second for queued lines.
 pub fn initialize_logging(format: LogFormat, is_queued: bool) -> Option<WorkerGuard> {
     let filter = EnvFilter::try_from_env("PINDB_LOG").unwrap_or_else(|_| EnvFilter::new("warn,pindb=info"));
     let (queue, guard) = is_queued.then(|| start_queue(io::stderr())).unzip();
@@ -27,7 +33,7 @@ pub fn initialize_logging(format: LogFormat, is_queued: bool) -> Option<WorkerGu
         LogFormat::Json => layer.json().boxed(),
     };
     tracing_subscriber::registry()
-        .with(layer.with_filter(filter))
+        .with(layer.with_filter(filter.and(is_queued.then(RateLimit::start))))
         .with(pindb_node::create_application_log_layer())
         .init();
     guard

@@ -15,7 +15,7 @@ use crate::output::format_value;
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 /// The interval after a request that reads every host's log manifests.
 const BUCKET_POLL_INTERVAL: Duration = Duration::from_secs(1);
-/// Running calls can postpone a move for longer than the timeout of one request.
+/// A slow object store can delay a move for longer than the timeout of one request.
 const MOVE_TIMEOUT_SECONDS: u64 = 300;
 
 #[derive(clap::Subcommand)]

@@ -6,7 +6,7 @@
 - **Cause:** Between the close and the next owner's first answer are the last segment's upload, the claim's put and the epoch record's put.
 - **Tried:** After 5 s without the epoch record, the successor served the partition and refused its commits.
   That [failed writes which would have succeeded](pending_record_fails_writes_of_drain.md), and was reverted.
-- **Fix:** The former owner keeps its databases, and [answers read-only requests](../../docs/protocol.md#reads-during-a-stalled-move) from 1 s after the close.
+- **Fix:** The former owner keeps its databases, and answers read-only requests from 1 s after the close.
   Other requests wait as before. A first draft had the successor confirm that it held the release, which a late duplicate of the `Claim` would have made true again.
 - **Cost:** A claim of another host's new child reads that host's log manifest, and needs its reply or its closed log.
 - **Still open:** [Writes, and calls that are not read-only](store_outage_during_move_stops_writes.md).

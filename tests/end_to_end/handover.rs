@@ -61,7 +61,7 @@ async fn a_drain_waits_for_a_call_within_its_partition_and_repeats_the_requests_
     let cluster = start_cluster().await;
     let export = build_entity_request(&cluster, Method::GET, "/database");
     let call = start_transfer(&cluster, 3000).await;
-    // The call postpones the drain, which then waits for this work.
+    // The drain waits for this work too.
     let background_call = build_entity_request(&cluster, Method::POST, "/call/transferInBackground");
     let background_end_time = Instant::now() + Duration::from_secs(6);
     assert_eq!(send_request(background_call.json(&json!([NAME, 6000]))).await.0, 200);
@@ -133,13 +133,11 @@ async fn a_shutdown_answers_the_first_request_of_a_new_connection() {
 
 /// Returns once the partition of `NAME` has closed, and its move waits for the failing object store.
 async fn stall_move(cluster: &TestCluster) {
-    // The drain waits for this work. An unanswered call would postpone the drain instead.
+    // The drain waits for this work.
     let call = build_entity_request(cluster, Method::POST, "/call/transferInBackground");
     assert_eq!(send_request(call.json(&json!([NAME, 8000]))).await.0, 200);
     let entity = cluster.get_entity("Ledger", NAME);
-    let count_entries =
-        async || Some(entity.query_sql(&[Statement::new("SELECT * FROM entries")]).await.ok()?[0].rows.len());
-    assert_eq!(count_entries().await, Some(1));
+    assert_eq!(entity.query_sql(&[Statement::new("SELECT * FROM entries")]).await.unwrap()[0].rows.len(), 1);
     send_request(cluster.build_request("node-1", Method::PUT, "/v1/nodes/node-2/drain")).await;
     // A draining partition starts no export, and has passed the check of the object store.
     wait_until("the drain has started", async || {
@@ -149,7 +147,6 @@ async fn stall_move(cluster: &TestCluster) {
     })
     .await;
     cluster.set_object_store_faults(json!({ "error_fraction": 1 })).await;
-    wait_until("the transfer has ended", async || (count_entries().await? == 2).then_some(())).await;
     wait_until("the partition has closed", async || {
         let path = format!("/v1/entities/Ledger/{NAME}/sql");
         let write = cluster.build_request("node-2", Method::POST, &path).header("pindb-timeout-ms", "500");
@@ -157,25 +154,6 @@ async fn stall_move(cluster: &TestCluster) {
         (send_request(write.json(&body)).await.0 == 503).then_some(())
     })
     .await;
-}
-
-#[tokio::test]
-async fn a_closed_partition_answers_reads_until_the_object_store_lets_its_move_finish() {
-    let cluster = start_cluster().await;
-    let send_sql = |sql: &str| {
-        send_request(
-            build_entity_request(&cluster, Method::POST, "/sql")
-                .json(&json!({ "statements": [{ "sql": sql }] })),
-        )
-    };
-    stall_move(&cluster).await;
-    let write = tokio::spawn(send_sql("INSERT INTO entries VALUES ('later')"));
-    let (status, body) = send_sql("SELECT value FROM entries").await;
-    assert_eq!((status, &body["results"][0]["rows"]), (200, &json!([["debit"], ["credit"]])), "{body}");
-    assert!(!write.is_finished());
-    cluster.set_object_store_faults(json!({})).await;
-    assert_eq!(write.await.unwrap().0, 200);
-    assert_eq!(send_sql("SELECT count(*) FROM entries").await.1["results"][0]["rows"], json!([[3]]));
 }
 
 #[tokio::test]
@@ -219,64 +197,7 @@ async fn calls_without_a_key_keep_their_order_while_a_failover_waits_for_the_obj
 }
 
 #[tokio::test]
-async fn a_constructor_has_no_effect_on_a_former_owner() {
-    let constructor = r#"constructor(ctx, env) {
-      super(ctx, env);
-      if (ctx.storage.sql.exec("SELECT * FROM entries").toArray().at(-1)?.value !== "credit") return;
-      ctx.blockConcurrencyWhile(async () => {
-        await env.Ledger.getByName("site:site-1:bonuses").appendValue("bonus");
-        this.appendValue("granted");
-      });
-    }
-    static migrations"#;
-    let cluster = start_cluster_with_source(&APPLICATION.replace("static migrations", constructor)).await;
-    let (bonuses, query) =
-        (cluster.get_entity("Ledger", "site:site-1:bonuses"), [Statement::new("SELECT * FROM entries")]);
-    assert_eq!(bonuses.query_sql(&query).await.unwrap()[0].rows.len(), 0);
-    stall_move(&cluster).await;
-    let path = format!("/v1/entities/Ledger/{NAME}/call/appendValue");
-    let read = cluster.build_request("node-2", Method::POST, &path).header("pindb-read-only", "true");
-    assert_ne!(send_request(read.header("pindb-timeout-ms", "3000")).await.0, 200);
-    cluster.set_object_store_faults(json!({})).await;
-    let write = build_entity_request(&cluster, Method::POST, "/call/appendValue").json(&[1]);
-    assert_eq!(send_request(write).await.0, 200);
-    assert_eq!(bonuses.query_sql(&query).await.unwrap()[0].rows.len(), 1);
-}
-
-#[tokio::test]
-async fn a_former_owner_leaves_no_rejected_promise_in_a_module_variable() {
-    let classes = r#"
-      let price;
-      export class Config extends Entity { getPrice() { return 5; } }
-      export class Account extends Entity {
-        constructor(ctx, env) {
-          super(ctx, env);
-          price ??= env.Config.getByName("site:site-1:config").getPrice();
-        }
-        getPrice() { return price; }
-      }"#;
-    // All entities of node-2's site must be in the stalled partition.
-    let arguments = [&CLUSTER_ARGUMENTS[..], &["--set", "cluster.group_partitions_per_host=1"]].concat();
-    let cluster = TestCluster::start_with_source(&format!("{APPLICATION}{classes}"), &arguments).await;
-    let read_price = |class: &str, timeout_ms: u64| {
-        let path = format!("/v1/entities/{class}/{NAME}/call/getPrice");
-        let read = cluster.build_request("node-2", Method::POST, &path).header("pindb-read-only", "true");
-        send_request(read.header("pindb-timeout-ms", timeout_ms))
-    };
-    stall_move(&cluster).await;
-    let query = json!({ "statements": [{ "sql": "SELECT 1" }] });
-    assert_eq!(send_request(build_entity_request(&cluster, Method::POST, "/sql").json(&query)).await.0, 200);
-    let waiting_read = tokio::spawn(read_price("Account", 60_000));
-    // The choice of an isolate is not deterministic, so this asserts that the former owner runs no JavaScript at all.
-    let (status, body) = read_price("Config", 3000).await;
-    assert_eq!(status, 503, "{body}");
-    cluster.set_object_store_faults(json!({})).await;
-    let (status, body) = waiting_read.await.unwrap();
-    assert_eq!((status, &body["result"]), (200, &json!(5)), "{body}");
-}
-
-#[tokio::test]
-async fn sql_writes_without_a_key_keep_their_order_on_a_former_owner() {
+async fn reads_wait_and_writes_keep_their_order_while_a_move_waits_for_the_object_store() {
     const WRITE_COUNT: u64 = 30;
     let cluster = start_cluster().await;
     let client = reqwest::Client::builder().no_proxy().http2_prior_knowledge().build().unwrap();
@@ -289,15 +210,16 @@ async fn sql_writes_without_a_key_keep_their_order_on_a_former_owner() {
         tokio::spawn(client.execute(request.build().unwrap()))
     };
     stall_move(&cluster).await;
-    assert_eq!(start_sql("SELECT 1").await.unwrap().unwrap().status(), 200);
-    // Each attempt waits for a quorum round, so some are in flight when the route changes.
-    cluster.set_node_faults("node-2", json!({ "delay_ms": 50 })).await;
+    let read = start_sql("SELECT value FROM entries ORDER BY rowid LIMIT 2");
     let mut writes = Vec::new();
     for index in 0..WRITE_COUNT {
         writes.push(start_sql(&format!("INSERT INTO entries VALUES ({index})")));
         tokio::time::sleep(Duration::from_millis(30)).await;
     }
+    assert!(!read.is_finished());
     cluster.set_object_store_faults(json!({})).await;
+    let body: serde_json::Value = read.await.unwrap().unwrap().json().await.unwrap();
+    assert_eq!(body["results"][0]["rows"], json!([["debit"], ["credit"]]), "{body}");
     for write in writes {
         assert_eq!(write.await.unwrap().unwrap().status(), 200);
     }
@@ -308,21 +230,18 @@ async fn sql_writes_without_a_key_keep_their_order_on_a_former_owner() {
 }
 
 #[tokio::test]
-async fn a_drain_waits_for_a_call_that_outlasts_the_drain_timeout() {
+async fn a_drain_a_pin_and_a_shutdown_end_a_call_at_the_deadline() {
     let arguments = ["--nodes", "5", "--sites", "5", "--set", "host.partition_drain_timeout_ms=100"];
-    let cluster = TestCluster::start_with_source(APPLICATION, &arguments).await;
-    let call = start_transfer(&cluster, 8000).await;
-    cluster.run_command(&["node", "drain", "node-2"]).await.expect_success();
-    let (status, body) = call.await.unwrap();
-    assert_eq!(status, 200, "{body}");
-}
-
-#[tokio::test]
-async fn the_command_waits_for_a_move_that_a_call_postpones_past_the_request_timeout() {
-    let cluster = start_cluster().await;
-    let call = start_transfer(&cluster, 35_000).await;
-    let output = cluster.run_command(&["entity", "move", "Ledger", NAME, "--node", "node-3"]).await;
-    assert!(output.expect_success().contains("is on node-3"));
-    let (status, body) = call.await.unwrap();
-    assert_eq!(status, 200, "{body}");
+    for command in
+        [&["node", "drain", "node-2"][..], &["entity", "move", "Ledger", NAME, "--node", "node-3"], &[]]
+    {
+        let cluster = TestCluster::start_with_source(APPLICATION, &arguments).await;
+        let call = start_transfer(&cluster, 55_000).await;
+        match command {
+            [] => cluster.send_signal("node-2", Signal::TERM),
+            _ => drop(cluster.run_command(command).await.expect_success()),
+        }
+        let (status, body) = call.await.unwrap();
+        assert_eq!((status, &body["error"]["outcome"]), (503, &json!("unknown")), "{command:?}: {body}");
+    }
 }

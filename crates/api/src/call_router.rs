@@ -28,7 +28,6 @@ use self::reply_window::ReplyWindows;
 use crate::deployments::Deployments;
 
 mod cancellation;
-mod former_owner;
 mod forwarding_credits;
 mod owner_change;
 mod path_monitor;
@@ -194,10 +193,7 @@ impl CallRouter {
                     Box::pin(self.forward_request(node_id, &route, &mut request, arrival_time..deadline))
                         .await
                 }
-                Route::Unknown => Box::pin(self.read_from_former_owner(&request, arrival_time..deadline))
-                    .await
-                    .unwrap_or_else(|| Err(create_not_owner_error(&request.key))),
-                Route::Remote { .. } => Err(create_not_owner_error(&request.key)),
+                Route::Unknown | Route::Remote { .. } => Err(create_not_owner_error(&request.key)),
             };
             let mut error = match result {
                 Ok(response) => return Ok(response),

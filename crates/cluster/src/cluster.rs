@@ -24,7 +24,6 @@ use crate::membership::{Membership, run_membership};
 use crate::node_record::{NodeDescription, NodeRecord, Role};
 use crate::ownership::log_lifecycle::{recover_own_log, run_host};
 use crate::ownership::owned_log::OwnedLog;
-use crate::ownership::read_fallback::SplitFallbacks;
 use crate::ownership::reclaim::{PreviousOwnership, follow_previous_partitions};
 use crate::ownership::warm_up::WarmManifests;
 use crate::placement::capacity::Reservations;
@@ -62,11 +61,12 @@ pub struct Cluster {
     pub(crate) archive: Archive,
     pub(crate) log_config: LogConfig,
     pub(crate) owned_log: RwLock<Option<Arc<OwnedLog>>>,
+    /// The logs of this process that are not known to be closed.
+    pub(crate) unclosed_logs: Mutex<Vec<Arc<pindb_replication::HostLog>>>,
     pub(crate) isolation_detected: tokio::sync::Notify,
     pub(crate) absent_nodes: AbsentNodes,
     pub(crate) failover: FailoverState,
     pub(crate) warm_manifests: Mutex<WarmManifests>,
-    pub(crate) split_fallbacks: SplitFallbacks,
     pub(crate) followers: Followers,
     pub(crate) reported_sizes: ReportedSizes,
     pub(crate) reservations: Mutex<Reservations>,
@@ -92,11 +92,11 @@ impl Cluster {
             archive,
             log_config,
             owned_log: RwLock::default(),
+            unclosed_logs: Mutex::default(),
             isolation_detected: tokio::sync::Notify::new(),
             absent_nodes: AbsentNodes::default(),
             failover: FailoverState::default(),
             warm_manifests: Mutex::default(),
-            split_fallbacks: SplitFallbacks::default(),
             followers: Followers::default(),
             reported_sizes: ReportedSizes::default(),
             reservations: Mutex::default(),

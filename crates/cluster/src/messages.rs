@@ -216,8 +216,7 @@ pub(crate) struct Release {
     pub last_batch: BatchIndex,
 }
 
-/// Asks whether the recipient's log is `log_id`, has a quorum, and has neither served nor handed over an epoch of
-/// `partition` after `released_epoch`.
+/// From a former owner of protocol version 3, which answers no read of `partition` after a reply of `false`.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmUnserved {
     pub log_id: LogId,
@@ -225,8 +224,8 @@ pub(crate) struct ConfirmUnserved {
     pub released_epoch: Epoch,
 }
 
-/// Makes the host that split the parent of `child` stop answering its reads. The reply identifies the recipient's
-/// process.
+/// Makes a host of protocol version 3 that split the parent of `child` stop answering its reads. The reply identifies
+/// the recipient's process.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct EndSplitReads {
     pub child: PartitionId,

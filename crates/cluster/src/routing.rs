@@ -91,22 +91,7 @@ impl Cluster {
     }
 
     pub(crate) fn find_route(&self, directory: &Directory, key: &EntityKey) -> Route {
-        self.build_route(
-            directory,
-            directory.routes().find_entry(key.placement_group(), key.partition_hash()),
-        )
-    }
-
-    /// The route to the host that has closed the partition of `key` for a move, and may answer read-only requests.
-    pub fn get_former_route(&self, key: &EntityKey) -> Route {
-        let directory = self.membership.read_directory();
-        self.build_route(
-            &directory,
-            directory.routes().find_former_entry(key.placement_group(), key.partition_hash()),
-        )
-    }
-
-    fn build_route(&self, directory: &Directory, entry: Option<RouteEntry>) -> Route {
+        let entry = directory.routes().find_entry(key.placement_group(), key.partition_hash());
         match entry.and_then(|entry| Some((directory.get_owner(&entry)?, entry.epoch))) {
             Some((owner, epoch)) if owner.instance == self.membership.context.instance => {
                 Route::Local { epoch }

@@ -153,8 +153,6 @@ pub(crate) fn compute_share(partition: &PartitionId) -> f64 {
 #[derive(Default)]
 pub(crate) struct RoutingTable {
     groups: BTreeMap<PlacementGroup, GroupTable>,
-    /// The last known log of each released or split partition, until any part of it has an owner.
-    former_log_ids: BTreeMap<PartitionId, LogId>,
 }
 
 impl RoutingTable {
@@ -170,26 +168,7 @@ impl RoutingTable {
     /// Returns the entry that `route` replaced, or `None` if `route` is stale.
     pub fn insert_route(&mut self, route: &RouteFact) -> Option<RouteEntry> {
         self.insert_group(route.partition.group, route.root_count);
-        let previous = self.groups.get_mut(&route.partition.group)?.insert_route(route)?;
-        let PartitionId { group, first_hash, .. } = route.partition;
-        if route.log_id.is_none() {
-            self.former_log_ids.extend(previous.log_id().map(|log_id| (previous.partition, log_id)));
-        } else if let Some((partition, _)) = self.find_former_log(group, first_hash) {
-            self.former_log_ids.remove(&partition);
-        }
-        Some(previous)
-    }
-
-    fn find_former_log(&self, group: PlacementGroup, hash: u64) -> Option<(PartitionId, LogId)> {
-        let bound = PartitionId { group, first_hash: hash, last_hash: u64::MAX };
-        let (&partition, &log_id) = self.former_log_ids.range(..=bound).next_back()?;
-        (partition.group == group && hash <= partition.last_hash).then_some((partition, log_id))
-    }
-
-    /// If the range of `hash` is released, returns its entry with the log that it was on.
-    pub fn find_former_entry(&self, group: PlacementGroup, hash: u64) -> Option<RouteEntry> {
-        let ownership = Ownership::Owned(self.find_former_log(group, hash)?.1);
-        Some(RouteEntry { ownership, ..self.find_entry(group, hash)? })
+        self.groups.get_mut(&route.partition.group)?.insert_route(route)
     }
 
     pub fn get_group(&self, group: PlacementGroup) -> Option<&GroupTable> {

@@ -14,7 +14,6 @@ use crate::membership::Membership;
 use crate::membership::acceptance::{vouch_for_directory, vouch_for_facts};
 use crate::messages::{self, MESSAGE_VERSION, NotAccepting, NotCoordinator, Request, RequestBody};
 use crate::ownership::claim::start_claims;
-use crate::ownership::read_fallback::confirm_unserved;
 use crate::ownership::warm_up::{prepare_move, prepare_standby, start_tail_warm_up, start_warm_up};
 use crate::placement::capacity::{get_spare_cores, handle_reservation};
 use crate::placement::rebalance::donate_partitions;
@@ -154,11 +153,8 @@ fn handle_request(
             });
             send_reply::<messages::Claim>(responder, reply.ok_or(NotAccepting));
         }
-        Request::ConfirmUnserved(request) => drop(tasks.spawn(async move {
-            send_reply::<messages::ConfirmUnserved>(responder, confirm_unserved(&cluster, request).await);
-        })),
-        Request::EndSplitReads(request) => {
-            cluster.split_fallbacks.end_reads(request.child);
+        Request::ConfirmUnserved(_) => send_reply::<messages::ConfirmUnserved>(responder, false),
+        Request::EndSplitReads(_) => {
             send_reply::<messages::EndSplitReads>(responder, membership.context.instance.boot_id);
         }
         Request::PrepareMove(request) => drop(tasks.spawn(async move {

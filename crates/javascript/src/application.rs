@@ -36,11 +36,6 @@ impl Application for JavaScriptApplication {
         &self.classes
     }
 
-    /// The instances of an isolate share its module-level variables.
-    fn has_shared_state(&self) -> bool {
-        true
-    }
-
     fn find_new_feature(&self, version: ProtocolVersion) -> Option<String> {
         match &self.stateful_per_call_class {
             Some(class) if version < ProtocolVersion::V4 => {

@@ -130,26 +130,14 @@ pub struct CpuUsage {
     pub idle_cores: f64,
 }
 
-/// The cached databases of a partition that closes for a planned move. Dropping it frees them and ends their reads.
-pub trait RetainedPartition: Send {
-    /// Follows [`PartitionHost::close_partition`], and starts to answer read-only requests from the final state. `log`
-    /// must refuse every record, and confirm a quorum only while no later epoch has been served.
-    fn serve_reads(&mut self, log: Arc<dyn CommitLog>) -> BoxFuture<'_, ()>;
-}
-
 /// Serves the entities of the partitions that a node owns.
 pub trait PartitionHost: Send + Sync + 'static {
     fn open_partition(&self, partition: OwnedPartition);
 
-    /// Precedes a move that nothing forces. It waits for a few seconds at most, while the partition is served as usual.
-    /// Returns `false` if work is still running that the move would fail, so that the caller must try again later.
+    /// Precedes an optional move. It waits for a second at most, while the partition is served as usual. Returns `false`
+    /// if work is still running that the move could fail.
     fn wait_before_move(&self, _partition: PartitionId) -> BoxFuture<'static, bool> {
         Box::pin(async { true })
-    }
-
-    /// Precedes [`Self::close_partition`].
-    fn retain_databases(&self, _partition: PartitionId) -> Option<Box<dyn RetainedPartition>> {
-        None
     }
 
     /// Gives up a partition for a planned move (R1). Once the future is ready, every record of the partition

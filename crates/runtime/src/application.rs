@@ -31,9 +31,6 @@ pub trait Application: Send + Sync + 'static {
     /// access to its database before its first event.
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError>;
 
-    /// Whether instances share memory that an aborted turn can leave inconsistent. If so, a former owner runs no call.
-    fn has_shared_state(&self) -> bool;
-
     /// Describes something that the application uses and that nodes of the given version lack. It may block.
     fn find_new_feature(&self, _version: ProtocolVersion) -> Option<String> {
         None

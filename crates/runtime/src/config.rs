@@ -57,7 +57,7 @@ pub struct HostConfig {
     pub transaction_idle_timeout_ms: u64,
     /// How long an interactive SQL transaction may stay open.
     pub transaction_timeout_ms: u64,
-    /// How long a planned move waits for each running call or handler, once it is no longer postponed.
+    /// How long a planned move waits for running calls and handlers, before it ends them.
     pub partition_drain_timeout_ms: u64,
     /// How long, after a deploy, an entity's new calls wait for the old code's unanswered calls.
     pub deploy_drain_timeout_ms: u64,

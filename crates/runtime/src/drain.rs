@@ -1,49 +1,49 @@
 //! What a partition still starts, and what it waits for, before a planned move closes it.
 //!
 //! While work from before the drain is unfinished, short requests are served, so that one long call does not stop the
-//! other entities. After that, the partition starts only the entity calls that its own calls may be waiting for.
+//! other entities. After that, the partition starts only the entity calls that its own calls may be waiting for. All work
+//! has one deadline.
 
 use std::collections::BTreeMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use futures::future::join;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::handlers::Handler;
 use crate::running_work::RunningWork;
 
-/// A move that nothing forces waits this many drain timeouts for a call that it would fail.
-const EXTENDED_TIMEOUT_FACTOR: u32 = 3;
+/// An optional move skips a partition whose running work takes longer.
+const LONG_WORK_DURATION: Duration = Duration::from_secs(1);
+/// No short request starts within this time of the deadline, or in the second half of a shorter drain.
+const SHORT_REQUEST_MARGIN: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(crate) struct Drain {
     is_started: AtomicBool,
-    /// Whether nothing forces the move.
-    is_extended: AtomicBool,
+    /// Whether the drain admits no more short requests.
+    is_ending: AtomicBool,
     pub running_work: Arc<RunningWork>,
     /// The work that arrived before the drain, and the work that arrived during it.
     earlier_work: TaskTracker,
     later_work: TaskTracker,
-    /// The drain's start, or its latest admission of a short request. `None` once it admits no more of them.
-    admission_time: Mutex<Option<Instant>>,
     /// The number of the partition's unfinished calls to entities, by call depth.
     outgoing_call_counts: Mutex<BTreeMap<u32, usize>>,
 }
 
 impl Drain {
-    /// Precedes the start of a move that nothing forces. Returns `false` if that move must be postponed.
-    pub async fn wait_before_move(&self, drain_timeout: Duration) -> bool {
-        let can_start = self.running_work.wait_before_move(drain_timeout).await;
-        self.is_extended.fetch_or(can_start && !self.is_started(), Ordering::SeqCst);
-        can_start
+    /// Returns `false` if an optional move must skip the partition.
+    pub async fn wait_before_move(&self) -> bool {
+        timeout(LONG_WORK_DURATION, self.running_work.wait_for_current_work()).await.is_ok()
     }
 
     pub fn start(&self) {
-        *self.admission_time.lock() = Some(Instant::now());
         self.is_started.store(true, Ordering::SeqCst);
         self.earlier_work.close();
         self.later_work.close();
@@ -64,15 +64,10 @@ impl Drain {
 
     /// Whether a call or an SQL batch of `handler` may start.
     pub fn admit_request(&self, handler: &Handler) -> bool {
-        if !self.is_started() {
-            return true;
-        }
-        let mut admission_time = self.admission_time.lock();
-        let is_admitted = admission_time.is_some() && !self.earlier_work.is_empty() && handler.is_short();
-        if is_admitted {
-            *admission_time = Some(Instant::now());
-        }
-        is_admitted
+        !self.is_started()
+            || !self.is_ending.load(Ordering::SeqCst)
+                && (!self.earlier_work.is_empty() || self.running_work.has_work())
+                && handler.is_short()
     }
 
     /// Whether one of the partition's outgoing calls may be, or may have caused, a call at `call_depth`.
@@ -96,20 +91,17 @@ impl Drain {
         }
     }
 
-    /// Waits for up to `drain_timeout` from the drain's start, or from the admission of a short request. An extended
-    /// drain waits longer for the work that its close would fail.
     pub async fn wait_for_work(&self, drain_timeout: Duration) {
-        _ = timeout(drain_timeout, self.earlier_work.wait()).await;
-        if self.is_extended.load(Ordering::SeqCst) {
-            // Short requests are admitted only while there is earlier work.
-            tokio::select! {
-                biased;
-                () = self.earlier_work.wait() => {}
-                () = self.running_work.wait_for_current_work() => {}
-                () = sleep(drain_timeout * (EXTENDED_TIMEOUT_FACTOR - 1)) => {}
-            }
+        let deadline = Instant::now() + drain_timeout;
+        // `running_work` also has the calls whose clients have disconnected.
+        let earlier_work = join(self.earlier_work.wait(), self.running_work.wait_for_current_work());
+        let mut earlier_work = pin!(earlier_work);
+        let margin = SHORT_REQUEST_MARGIN.min(drain_timeout / 2);
+        let has_ended = timeout_at(deadline - margin, &mut earlier_work).await.is_ok();
+        self.is_ending.store(true, Ordering::SeqCst);
+        if !has_ended {
+            _ = timeout_at(deadline, earlier_work).await;
         }
-        let admission_time = self.admission_time.lock().take().unwrap_or_else(Instant::now);
-        _ = timeout_at(admission_time + drain_timeout, self.later_work.wait()).await;
+        _ = timeout_at(deadline, self.later_work.wait()).await;
     }
 }

@@ -44,7 +44,6 @@ pub(crate) struct Host {
     /// A moving average.
     pub cpu_usage: Mutex<CpuUsage>,
     pub instances: InstanceCache,
-    pub read_only_partitions: Mutex<Vec<Arc<crate::partition::Partition>>>,
     /// The targets of the imports, restores and forks that have selected their class. Each may create its entity.
     pub pending_replacements: Mutex<Vec<Weak<EntityKey>>>,
     pub sql_streams: crate::sql::StreamRegistry,

@@ -82,7 +82,7 @@ impl EvictionClock {
     fn run_pass(&mut self, runtime: &Runtime) -> usize {
         let (host, max_visit_count) = (&runtime.host, self.entries.len().min(MAX_VISITS_PER_PASS));
         let mut min_visit_count = MIN_VISITS_PER_PASS;
-        for partition in runtime.list_cached_partitions() {
+        for partition in runtime.list_open_partitions() {
             let new_slots = std::mem::take(&mut partition.table.lock().new_slots);
             for slot in new_slots {
                 // Two visits for each such slot keep them below half of the entries.

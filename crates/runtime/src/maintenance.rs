@@ -48,7 +48,7 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
     host.instances.evict_excess(host.config.max_cached_instances);
     host.instances.check_timeouts();
     host.instances.measure_turnover(host.config.max_cached_instances);
-    runtime.list_cached_partitions().iter().for_each(|partition| measure_load(partition, elapsed));
+    runtime.list_open_partitions().iter().for_each(|partition| measure_load(partition, elapsed));
     let partitions = runtime.list_open_partitions();
     let mut entity_count = 0;
     for (index, partition) in partitions.iter().enumerate() {

@@ -141,10 +141,6 @@ impl Application for NativeApplication {
         &self.definitions
     }
 
-    fn has_shared_state(&self) -> bool {
-        false
-    }
-
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError> {
         let factory = self.factories.get(key.class());
         Ok(factory

@@ -20,7 +20,6 @@ use crate::drain::Drain;
 use crate::host::Host;
 use crate::idempotency::compute_key_store_base_sequence;
 use crate::purge::PurgeQueue;
-use crate::retained_databases::RetainedSlots;
 use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
 
@@ -56,10 +55,6 @@ pub(crate) struct Partition {
     /// Cancelled when the partition closes.
     pub tasks: TaskScope,
     pub drain: Arc<Drain>,
-    /// While it has an owner, the slots keep their databases after the close.
-    pub retained_slots: Mutex<Weak<RetainedSlots>>,
-    /// Set for the copy from which a former owner answers reads. Its turns can have no external effect.
-    pub is_read_only: AtomicBool,
     /// Also counts the quorum rounds of outputs without a commit.
     unconfirmed_commits: TaskTracker,
     /// Held for reading while a commit registers itself, and for writing while the partition closes.
@@ -87,8 +82,6 @@ impl Partition {
             load: Mutex::new(load),
             unstaged_checksums: Mutex::default(),
             drain: Arc::default(),
-            retained_slots: Mutex::default(),
-            is_read_only: AtomicBool::new(false),
             unconfirmed_commits: TaskTracker::new(),
             commit_lock: RwLock::new(()),
             is_closed: AtomicBool::new(false),
@@ -145,13 +138,6 @@ impl Partition {
         self.tasks.cancel();
         let slots = self.table.lock().take_slots();
         let slots: Vec<_> = slots.into_values().collect();
-        if let Some(retained_slots) = self.retained_slots.lock().upgrade() {
-            retained_slots.lock().clone_from(&slots);
-        }
-        self.release_slots(slots);
-    }
-
-    pub fn release_slots(&self, slots: Vec<Arc<Slot>>) {
         let is_discarded = self.is_discarded.load(Ordering::SeqCst);
         self.host.scheduler.submit_closure(Group::Short, move || {
             for slot in &slots {

@@ -14,7 +14,6 @@ use pindb_executor::Scheduler;
 use pindb_flow_control::MemoryBudget;
 use pindb_protocol::{
     CpuUsage, EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad,
-    RetainedPartition,
 };
 use pindb_storage::{Storage, StorageConfig};
 use pindb_transport::NodeContext;
@@ -28,7 +27,6 @@ use crate::idempotency::check_key_length;
 use crate::interrupt::PageFaultObserver;
 use crate::job::{Job, RequestJob};
 use crate::partition::Partition;
-use crate::retained_databases::RetainedDatabases;
 use crate::slot::Slot;
 use crate::submission::{LatePolicy, Submission};
 use crate::{
@@ -99,7 +97,6 @@ impl Runtime {
             activation: Default::default(),
             cpu_usage: Default::default(),
             instances: Default::default(),
-            read_only_partitions: Default::default(),
             pending_replacements: Default::default(),
             sql_streams: Default::default(),
             outgoing_calls: Default::default(),
@@ -194,10 +191,7 @@ impl Runtime {
             {
                 return Err(CallError::bad_request("this operation accepts no idempotency key"));
             }
-            let slot = match self.get_slot(&key) {
-                Err(_) if operation.is_read_only() => self.host.get_read_only_slot(&key, &operation)?,
-                result => result?,
-            };
+            let slot = self.get_slot(&key)?;
             let create_job = move |responder| {
                 Job::Request(RequestJob {
                     operation,
@@ -271,11 +265,6 @@ impl Runtime {
         self.partitions.read().values().filter(|partition| !partition.is_closed()).cloned().collect()
     }
 
-    /// The open partitions, and the closed ones that answer read-only requests.
-    pub(crate) fn list_cached_partitions(&self) -> Vec<Arc<Partition>> {
-        [self.list_open_partitions(), self.host.read_only_partitions.lock().clone()].concat()
-    }
-
     /// Stops every entity's commits and responses, because the process is about to exit.
     pub fn discard_all_partitions(&self) {
         self.discard_matching(|_| true);
@@ -312,12 +301,7 @@ impl PartitionHost for Runtime {
 
     fn wait_before_move(&self, partition_id: PartitionId) -> BoxFuture<'static, bool> {
         let drain = self.partitions.read().get(&partition_id).map(|partition| partition.drain.clone());
-        let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
-        async move { drain.unwrap_or_default().wait_before_move(drain_timeout).await }.boxed()
-    }
-
-    fn retain_databases(&self, partition_id: PartitionId) -> Option<Box<dyn RetainedPartition>> {
-        Some(Box::new(RetainedDatabases::new(self.partitions.read().get(&partition_id)?.clone())?))
+        async move { drain.unwrap_or_default().wait_before_move().await }.boxed()
     }
 
     fn close_partition(&self, partition_id: PartitionId) -> BoxFuture<'static, Result<(), LogEnded>> {

@@ -279,7 +279,7 @@ impl Slot {
     /// Drops the state of an entity whose partition has closed.
     pub fn release_state(self: &Arc<Self>) {
         match self.state.try_lock() {
-            Some(mut state) => state.clear_after_close(self),
+            Some(mut state) => state.clear_after_close(),
             None => self.enqueue(Job::CheckTimeouts),
         }
     }

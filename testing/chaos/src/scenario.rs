@@ -192,6 +192,17 @@ pub const SCENARIOS: &[Scenario] = &[
         &[&[DegradeObjectStore, KillOwner], &[FailObjectStore, PauseOwner], &[KillObjectStore, KillOwner]],
     ),
     define_scenario(
+        "slow-store",
+        "Failovers and moves meet an object store that takes seconds or is down",
+        &[
+            &[DelayObjectStore, KillOwner],
+            &[DelayObjectStore, PauseOwner],
+            &[DelayObjectStore, DrainOwner],
+            &[FailObjectStore, MoveLedger],
+            &[FailObjectStore, DelayOwner],
+        ],
+    ),
+    define_scenario(
         "bucket-outage",
         "One of three buckets dies, hangs, fails or is slow, and an owner is replaced meanwhile",
         &[

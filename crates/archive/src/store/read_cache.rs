@@ -24,6 +24,8 @@ const EXTENT_WAIT_FACTOR: u64 = 3;
 /// A duplicate of a smaller range, such as one block, needs none of the `large_duplicate_permits`.
 const MIN_LARGE_DUPLICATE_BYTES: u64 = 256 << 10;
 const ENTRY_LIFETIME: Duration = Duration::from_secs(6);
+/// An entry also lasts for this multiple of its read's duration, since a warm-up precedes its claim by several requests.
+const LIFETIME_PER_READ_DURATION: u32 = 4;
 
 /// Consecutive parts of an object, each with its offset.
 pub(crate) type Slices = Vec<(u64, Bytes)>;
@@ -193,11 +195,14 @@ impl Archive {
         let foreground_demand = Arc::new(Notify::new());
         let (archive, key, demand) = (self.clone(), region.clone(), foreground_demand.clone());
         let read = self.spawn_operation(async move {
+            let start_time = archive.get_monotonic_time();
             let result = archive.read_region(&key, &demand).await;
+            let lifetime = ENTRY_LIFETIME
+                + LIFETIME_PER_READ_DURATION * archive.get_monotonic_time().saturating_sub(start_time);
             let tasks = archive.get_client().tasks.clone();
             let remove_entry = move || archive.remove_shared_read(&key);
             if result.is_ok() {
-                tasks.spawn(tokio::time::sleep(ENTRY_LIFETIME).map(move |()| remove_entry()));
+                tasks.spawn(tokio::time::sleep(lifetime).map(move |()| remove_entry()));
             } else {
                 remove_entry();
             }

@@ -12,7 +12,7 @@ use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, P
 use tokio::sync::OnceCell;
 
 use super::owned_log::{OwnedLog, ServedPartition};
-use super::read_fallback::end_remote_split_reads;
+use super::split_reads::end_split_reads;
 use super::stalled_claim::{monitor_claim, open_or_hand_over};
 use super::warm_up::read_speculatively;
 use crate::Cluster;
@@ -220,7 +220,6 @@ impl ClaimBatch {
         let Some(manifest) = monitor_claim(owned, claim).await else {
             return owned.unlock_partition(partition);
         };
-        cluster.split_fallbacks.end_reads(partition);
         membership.context.tasks.spawn(raise_epoch_record(cluster.clone(), manifest.clone()));
         let claim_time = membership.get_time();
         let known_logs = self.get_known_logs();
@@ -264,7 +263,7 @@ impl ClaimBatch {
         loop {
             let Some(manifest) = self.load_manifest(partition).await? else { return Ok(None) };
             let previous_log_end = match &manifest.ownership {
-                Ownership::Released if end_remote_split_reads(cluster, &manifest).await? => None,
+                Ownership::Released if end_split_reads(cluster, &manifest).await? => None,
                 Ownership::Released => return Ok(None),
                 Ownership::Split { children } => {
                     return create_children(cluster, &manifest, children).await.map(|()| None);

@@ -18,6 +18,7 @@ use crate::placement::partition_sizes::report_partition_sizes;
 use crate::placement::relay_selection::DirectorySelector;
 use crate::placement::saturation::{compare_load_with_relays, relieve_saturation};
 use crate::retry::retry_until_success;
+use crate::slow_nodes::stalled_hand_over::end_log_if_hand_over_stalls;
 use crate::standby::feed::feed_standbys;
 
 const CLOSED_LOG_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -42,6 +43,7 @@ pub(crate) async fn run_host(
         let log =
             retry_until_success(membership, "open a log", || open_log(&cluster, registered_log_id.take()))
                 .await;
+        cluster.unclosed_logs.lock().push(log.clone());
         let owned = Arc::new(OwnedLog::new(log, host.clone(), membership.context.tasks.child()));
         let log_id = owned.log_id();
         tracing::info!(%log_id, "opened a log");
@@ -52,6 +54,7 @@ pub(crate) async fn run_host(
         owned.tasks.spawn(compare_load_with_relays(cluster.clone(), owned.clone()));
         owned.tasks.spawn(start_standbys(cluster.clone(), owned.clone()));
         owned.tasks.spawn(report_partition_sizes(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(end_log_if_hand_over_stalls(cluster.clone(), owned.clone()));
         owned.tasks.spawn(end_log_when_isolated(cluster.clone(), owned.clone()));
         tokio::select! {
             biased;
@@ -145,6 +148,10 @@ async fn publish_ensembles(cluster: &Cluster, owned: &OwnedLog) {
 }
 
 impl Cluster {
+    pub(crate) fn forget_closed_log(&self, log_id: LogId) {
+        self.unclosed_logs.lock().retain(|log| log.log_id() != log_id);
+    }
+
     /// Returns once this host has long reached neither its coordinator nor a quorum of its relays. Its entities may then
     /// have moved without its knowledge.
     pub async fn wait_until_isolated(&self) {
@@ -190,6 +197,7 @@ pub(crate) async fn recover_own_log(cluster: Arc<Cluster>, log_id: LogId) -> Opt
         }
     })
     .await;
+    cluster.forget_closed_log(log_id);
     membership.context.tasks.spawn(retire_log(cluster, log_id, log.clone()));
     log
 }

@@ -14,6 +14,8 @@ use pindb_replication::HostLog;
 
 use crate::standby::feed::StandbyReports;
 
+const SKIP_PERIOD: Duration = Duration::from_secs(30);
+
 /// A partition that is not `Serving` is locked: only one task acts on its manifest.
 enum PartitionState {
     Claiming { start_time: Duration },
@@ -52,8 +54,8 @@ pub(crate) struct OwnedLog {
     pub standby_reports: Mutex<StandbyReports>,
     /// The hosts from which partitions came. Their disk caches have most of the data for some minutes.
     pub previous_owners: Mutex<BTreeMap<PartitionId, NodeId>>,
-    /// The latest epoch of each partition that was ever served or handed over from this log.
-    pub used_epochs: Mutex<BTreeMap<PartitionId, Epoch>>,
+    /// When an optional move last skipped each partition.
+    pub skip_times: Mutex<BTreeMap<PartitionId, Duration>>,
     /// The start and the end of the latest successful probe of the object store for a stalled move.
     pub store_probe: tokio::sync::Mutex<Range<Duration>>,
     partitions: Mutex<BTreeMap<PartitionId, PartitionState>>,
@@ -71,7 +73,7 @@ impl OwnedLog {
             should_decline_warm_up: AtomicBool::new(false),
             standby_reports: Mutex::default(),
             previous_owners: Mutex::default(),
-            used_epochs: Mutex::default(),
+            skip_times: Mutex::default(),
             store_probe: tokio::sync::Mutex::default(),
             partitions: Mutex::default(),
         }
@@ -107,6 +109,12 @@ impl OwnedLog {
     pub fn unlock_partition(&self, partition: PartitionId) {
         self.partitions.lock().remove(&partition);
         self.previous_owners.lock().remove(&partition);
+        self.skip_times.lock().remove(&partition);
+    }
+
+    /// Whether an optional move should choose other partitions, since a long call has just kept this one here.
+    pub fn was_skipped_recently(&self, partition: PartitionId, now: Duration) -> bool {
+        self.skip_times.lock().get(&partition).is_some_and(|&time| now < time + SKIP_PERIOD)
     }
 
     /// The hosts that probably have the partition's data, the best first: its seeded standby and its previous owner.
@@ -125,7 +133,6 @@ impl OwnedLog {
             return false;
         }
         let ServedPartition { partition, epoch, source, .. } = served.clone();
-        self.used_epochs.lock().insert(partition, epoch);
         self.host.open_partition(OwnedPartition { partition, epoch, log: self.log.clone(), source });
         partitions.insert(partition, PartitionState::Serving(served));
         true

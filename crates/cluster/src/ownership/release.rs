@@ -14,12 +14,12 @@ use tokio::time::{Instant, sleep, timeout_at};
 use super::claim::{build_route_fact, claim_children, start_claims};
 use super::move_preparation::MovePreparation;
 use super::owned_log::{OwnedLog, ServedPartition};
-use super::read_fallback::ReadFallback;
 use super::stalled_claim::monitor_claim;
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::Fact;
 use crate::messages::{Claim, Release, send_request};
+use crate::placement::host_policy::should_keep_partitions;
 use crate::placement::successors::Assignment;
 use crate::retry::retry_until_success;
 
@@ -89,7 +89,7 @@ fn should_postpone_move(
 }
 
 /// A closed partition is served again only after reads and a put, and an idle log may have sent neither for long.
-async fn is_object_store_usable(cluster: &Cluster, owned: &OwnedLog) -> bool {
+pub(crate) async fn is_object_store_usable(cluster: &Cluster, owned: &OwnedLog) -> bool {
     let (membership, archive) = (&cluster.membership, &cluster.archive);
     let result = futures::try_join!(
         archive.probe_puts(membership.node_id()),
@@ -123,7 +123,7 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
             continue;
         }
         let Ok(last_batch) = owned.log.archive_all().await else { return };
-        for ((ServedPartition { partition, epoch, source, .. }, fallback), successor) in closed {
+        for (ServedPartition { partition, epoch, source, .. }, successor) in closed {
             let (cluster, task_owned, archive_duration) =
                 (cluster.clone(), owned.clone(), start_time.elapsed());
             tasks.push(owned.tasks.spawn(async move {
@@ -133,7 +133,6 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
                     partition,
                     Release { epoch, last_batch },
                     &successor,
-                    fallback,
                     Some(source),
                 )
                 .await;
@@ -169,12 +168,9 @@ pub(super) async fn hand_over(
     partition: PartitionId,
     release: Release,
     successor: &NodeId,
-    fallback: Option<ReadFallback>,
     source: Option<Arc<PartitionArchive>>,
 ) {
     let membership = &cluster.membership;
-    owned.used_epochs.lock().insert(partition, release.epoch);
-    let fallback = fallback.and_then(|fallback| fallback.with_successor(cluster, successor));
     let Release { epoch, last_batch } = release;
     let previous_log = cluster.archive.get_known_log_manifest(owned.log_id());
     let claim = Claim { partitions: vec![partition], previous_log, release: Some(release) };
@@ -192,7 +188,6 @@ pub(super) async fn hand_over(
         }
     };
     let has_moved = matches!(reply.await, Ok(Ok(()))) && monitor_claim(owned, wait_for_claim).await;
-    drop(fallback);
     if has_moved {
         // A route is published only after the put that it describes, so the manifest no longer names `epoch`.
         owned.unlock_partition(partition);
@@ -223,13 +218,10 @@ pub(crate) async fn split_partition(
         let (owned, _guard) = (task_owned, cluster.archive.expedite_requests());
         owned.log.archive_all().await.ok()?;
         is_object_store_usable(&cluster, &owned).await.then_some(())?;
-        let (ServedPartition { epoch, source, .. }, fallback) =
+        let ServedPartition { epoch, source, .. } =
             close_partition(cluster.clone(), owned.clone(), partition).await?;
         let split =
             PartitionChange::Split { epoch, last_batch: owned.log.archive_all().await.ok()?, split_hashes };
-        if let Some(fallback) = fallback {
-            cluster.split_fallbacks.insert_fallback(partition, fallback);
-        }
         if let Ownership::Split { children } =
             record_release(&cluster, &owned, partition, split, Some(source)).await?.ownership
         {
@@ -237,33 +229,38 @@ pub(crate) async fn split_partition(
             metrics::counter!("pindb_cluster_splits_total").increment(1);
             claim_children(&cluster, &owned, children).await;
         }
-        cluster.split_fallbacks.end_reads(partition);
         Some(())
     });
     let _ = task.await;
 }
 
-/// Locks a partition and stops serving it. Returns `None` if it was not being served, if its running work postpones
-/// the move, or if the log has ended.
+/// Whether a move or a split of `partition` may end its running calls.
+fn is_move_required(cluster: &Cluster, partition: PartitionId) -> bool {
+    cluster.is_shutting_down()
+        || !should_keep_partitions(cluster)
+        || cluster.membership.read_directory().pins().find_pin(&partition).is_some()
+}
+
+/// Locks a partition and stops serving it. Returns `None` if it was not being served, if an optional move skips it,
+/// or if the log has ended.
 async fn close_partition(
     cluster: Arc<Cluster>,
     owned: Arc<OwnedLog>,
     partition: PartitionId,
-) -> Option<(ServedPartition, Option<ReadFallback>)> {
-    if !cluster.is_shutting_down() && !owned.host.wait_before_move(partition).await {
-        tracing::debug!(%partition, "postponing a move or a split until the partition's running work has ended");
+) -> Option<ServedPartition> {
+    if !is_move_required(&cluster, partition) && !owned.host.wait_before_move(partition).await {
+        tracing::debug!(%partition, "an optional move or split skips a partition with a long call");
+        owned.skip_times.lock().insert(partition, cluster.membership.get_time());
         return None;
     }
     let served = owned.lock_for_release(partition)?;
-    let retained = owned.host.retain_databases(partition);
     // The route stays until then, because the running calls may call entities of the same partition.
     owned.host.close_partition(partition).await.ok()?;
     // Calls on this node now wait for the next route. Other nodes go on forwarding to this one.
     let route = build_route_fact(&cluster, partition, served.epoch, None);
     cluster.membership.apply_private_facts(route.into_iter().collect());
     served.source.stop();
-    let fallback = retained.map(|retained| ReadFallback::start(&cluster, &owned, &served, retained));
-    Some((served, fallback))
+    Some(served)
 }
 
 /// Records a release or a split, and unlocks the partition. Returns `None` if a claim has already followed.

@@ -80,7 +80,7 @@ pub(super) async fn open_or_hand_over(
             let release = Release { epoch: manifest.epoch, last_batch };
             let (cluster, task_owned) = (cluster.clone(), owned.clone());
             owned.tasks.spawn(async move {
-                hand_over(&cluster, &task_owned, partition, release, &successor, None, None).await
+                hand_over(&cluster, &task_owned, partition, release, &successor, None).await
             });
             return None;
         }

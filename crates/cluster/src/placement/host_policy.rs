@@ -58,7 +58,8 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
             let partitions = owned.list_served_partitions();
             let (actions, returns) = {
                 // A partition that was just claimed is still being restored.
-                let settled_partitions = owned.list_partitions_claimed_before(stable_time);
+                let mut settled_partitions = owned.list_partitions_claimed_before(stable_time);
+                settled_partitions.retain(|&partition| !owned.was_skipped_recently(partition, now));
                 let previous_owners = owned.previous_owners.lock().clone();
                 let policy = Policy {
                     previous_owners,
@@ -97,7 +98,7 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
     }
 }
 
-fn should_keep_partitions(cluster: &Cluster) -> bool {
+pub(crate) fn should_keep_partitions(cluster: &Cluster) -> bool {
     cluster.membership.is_active() && !cluster.is_on_probation()
 }
 

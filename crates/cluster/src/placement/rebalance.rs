@@ -133,6 +133,7 @@ pub(crate) async fn donate_partitions(cluster: &Arc<Cluster>, request: Donate) {
     partitions.retain(|partition| {
         partition.first_hash < partition.last_hash
             && pins.find_pin(partition).is_none()
+            && !owned.was_skipped_recently(*partition, membership.get_time())
             && get_rate(*partition) < membership.config.hot_entity_calls_per_second
     });
     partitions.sort_by(|&left, &right| get_rate(left).total_cmp(&get_rate(right)));

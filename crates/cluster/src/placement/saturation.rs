@@ -119,6 +119,9 @@ async fn plan_moves(cluster: &Cluster, owned: &OwnedLog) -> Assignment {
         {
             break;
         }
+        if owned.was_skipped_recently(partition, membership.get_time()) {
+            continue;
+        }
         let cores = call_fraction * usage.busy_cores;
         let demand = Demand { cores, entity_count: owned.count_entities(partition) as u32 };
         let donor_idle_cores = idle_cores + cores + MIN_IDLE_GAP_FRACTION * count_cores(usage);

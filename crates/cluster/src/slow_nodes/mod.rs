@@ -1,10 +1,11 @@
 //! Finds nodes that are alive but much slower than their peers. See docs/placement.md and journal/slow-nodes.md.
 //!
-//! The results only choose relays and start planned moves, so a wrong one costs time and never an answer.
+//! The results only choose relays and start moves or recoveries, so a wrong one costs time and never an answer.
 
 pub(crate) mod detector;
 pub(crate) mod monitor;
 mod probation;
+pub(crate) mod stalled_hand_over;
 
 use pindb_protocol::NodeId;
 use serde::{Deserialize, Serialize};

@@ -4,7 +4,6 @@
 //! copied from the entity's history.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 
 use pindb_protocol::{EntityMetadata, RestoreError, RestoredEntity, Sequence};
 use pindb_storage::count_staging_commits;
@@ -64,9 +63,7 @@ impl IdempotencyKeys {
     /// Starts the next restore that the entity with `metadata` needs, and returns whether there is one. No job may run
     /// until its [`Restore::Keys`] has been passed to [`Self::finish_restore`].
     pub fn start_restore(&mut self, slot: &Arc<Slot>, metadata: &EntityMetadata) -> bool {
-        if self.next_restore_step == RestoreStep::Finished
-            || slot.partition.is_read_only.load(Ordering::Relaxed)
-        {
+        if self.next_restore_step == RestoreStep::Finished {
             return false;
         }
         let host = slot.get_host();

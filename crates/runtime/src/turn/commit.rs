@@ -1,7 +1,5 @@
 //! The end of a turn's transaction: its commit, and the release of its outputs to the output gate.
 
-use std::sync::atomic::Ordering;
-
 use pindb_protocol::Sequence;
 
 use super::operations::Effect;
@@ -31,10 +29,6 @@ impl ActiveTurn<'_> {
         if !self.activity.access.can_commit() && self.withhold_changes() {
             self.send_effects();
             return Ok(self.store.get_sequence());
-        }
-        // A constructor is exempt from `check_effect`, and a former owner could not commit the record of its effect.
-        if self.store.slot.partition.is_read_only.load(Ordering::Relaxed) && self.has_external_effects() {
-            return Err(CallError::not_owner());
         }
         if let Some(call_id) = self.new_call_id
             && self.activity.calls.get(&call_id).is_some_and(|call| call.has_other_effect.is_none())

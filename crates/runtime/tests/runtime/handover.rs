@@ -113,8 +113,8 @@ async fn old_code_that_accepts_entity_calls_is_reset_after_the_deploy_timeout() 
     assert!((3..6).contains(&start_time.elapsed().as_secs()));
 }
 
-/// Moves the partition as a drain of its node does, and returns the time until it is closed.
-fn spawn_unforced_move(host: &TestHost) -> JoinHandle<Duration> {
+/// Repeats an optional move until the partition is closed, and returns the time until then.
+fn spawn_optional_move(host: &TestHost) -> JoinHandle<Duration> {
     let (runtime, start_time) = (host.runtime.clone(), Instant::now());
     tokio::spawn(async move {
         while !runtime.wait_before_move(TEST_PARTITION).await {}
@@ -128,12 +128,12 @@ fn create_long_writer(duration_ms: u64) -> Request {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_call_postpones_a_move_while_the_partition_serves_every_request() {
+async fn a_long_call_postpones_an_optional_move_while_the_partition_serves_every_request() {
     for request in [create_long_writer(90_000), with_key(create_long_writer(90_000), "key")] {
         let host = start_simulated_host(HostConfig::default());
         let call = spawn_request(&host, request);
         run_until_idle().await;
-        let moving = spawn_unforced_move(&host);
+        let moving = spawn_optional_move(&host);
         sleep(Duration::from_secs(30)).await;
         host.execute_json(create_script(json!([["sleep", 2000]]))).await.unwrap();
         assert_eq!(call.await.unwrap().unwrap().body, "2");
@@ -150,75 +150,81 @@ async fn a_move_is_not_postponed_for_a_repeatable_call_or_beyond_a_deadline() {
         let host = start_simulated_host(HostConfig::default());
         let _call = spawn_request(&host, request);
         run_until_idle().await;
-        assert!(spawn_unforced_move(&host).await.unwrap() < Duration::from_secs(max_seconds));
+        assert!(spawn_optional_move(&host).await.unwrap() < Duration::from_secs(max_seconds));
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_retry_postpones_a_move_past_the_deadline_of_the_first_request() {
+async fn a_retry_postpones_an_optional_move_past_the_deadline_of_the_first_request() {
     let host = start_simulated_host(HostConfig::default());
     let request = with_key(create_long_writer(40_000), "key");
     let _first_call = spawn_request(&host, with_timeout(request.clone(), 2000));
     sleep(Duration::from_secs(3)).await;
     let retry = spawn_request(&host, request);
     run_until_idle().await;
-    let moving = spawn_unforced_move(&host);
+    let moving = spawn_optional_move(&host);
     assert_eq!(retry.await.unwrap().unwrap().body, "2");
     moving.await.unwrap();
 }
 
-/// A known issue: the drain waits for calls that it ends all the same.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the drain has held back slow methods")]
-async fn a_drain_that_ends_its_calls_takes_one_drain_timeout() {
-    let host = start_simulated_host(HostConfig::default());
-    assert!(host.runtime.wait_before_move(TEST_PARTITION).await);
-    let _call = spawn_request(&host, create_long_writer(20_000));
-    run_until_idle().await;
-    let start_time = Instant::now();
-    host.runtime.close_partition(TEST_PARTITION).await.unwrap();
-    assert!(start_time.elapsed() < Duration::from_secs(10), "the drain has held back slow methods");
-}
-
-/// A known issue.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the move has waited for the abandoned call")]
-async fn a_call_whose_client_has_disconnected_does_not_postpone_a_move() {
-    let host = start_simulated_host(HostConfig::default());
-    let call = spawn_request(&host, with_timeout(create_script(json!([["sleep", 100_000]])), 120_000));
-    run_until_idle().await;
-    call.abort();
-    let duration = spawn_unforced_move(&host).await.unwrap();
-    assert!(duration < Duration::from_secs(20), "the move has waited for the abandoned call");
-}
-
-/// Starts a call of `duration_ms` every second during a move. Returns the move's duration and the count of ended calls.
-async fn move_during_overlapping_calls(duration_ms: u64) -> (Duration, usize) {
-    let host = start_simulated_host(HostConfig::default());
-    let mut calls = vec![spawn_request(&host, create_long_writer(duration_ms))];
-    run_until_idle().await;
-    let moving = spawn_unforced_move(&host);
-    while !moving.is_finished() {
-        assert!(calls.len() < 200, "the move is starved");
-        sleep(Duration::from_secs(1)).await;
-        calls.push(spawn_request(&host, create_long_writer(duration_ms)));
+async fn a_required_move_has_one_deadline_whether_or_not_the_client_still_waits() {
+    for is_abandoned in [false, true] {
+        let host = start_simulated_host(HostConfig::default());
+        let call = spawn_request(&host, create_long_writer(100_000));
+        run_until_idle().await;
+        if is_abandoned {
+            call.abort();
+        }
+        let start_time = Instant::now();
+        host.runtime.close_partition(TEST_PARTITION).await.unwrap();
+        assert_eq!(start_time.elapsed().as_secs(), 5);
+        if !is_abandoned {
+            assert_eq!(call.await.unwrap().unwrap_err().outcome, Outcome::Unknown);
+        }
     }
-    let errors = join_all(calls).await.into_iter().filter_map(|result| result.unwrap().err());
-    (moving.await.unwrap(), errors.filter(|error| error.outcome == Outcome::Unknown).count())
 }
 
 #[tokio::test(start_paused = true)]
-async fn overlapping_calls_postpone_a_move_for_a_limited_time() {
-    let (duration, ended_count) = move_during_overlapping_calls(12_000).await;
-    assert!(duration < Duration::from_secs(4 * 13) && ended_count == 0, "{duration:?}, {ended_count}");
-    let (duration, _) = move_during_overlapping_calls(30_000).await;
-    assert!(duration < Duration::from_secs(3 * 31 + 15), "{duration:?}");
-    let (duration, ended_count) = move_during_overlapping_calls(2000).await;
-    assert!(duration < Duration::from_secs(5) && ended_count == 0, "{duration:?}, {ended_count}");
+async fn a_drain_admits_no_short_call_that_its_deadline_would_end() {
+    let host = start_simulated_host(HostConfig::default());
+    // The long call is unanswered, so it does not count for the method's mean duration.
+    host.execute_json(create_long_writer(400)).await.unwrap();
+    let _long_call = spawn_request(&host, create_long_writer(100_000));
+    run_until_idle().await;
+    let (closing, mut calls) = (tokio::spawn(host.runtime.close_partition(TEST_PARTITION)), Vec::new());
+    for _ in 0..49 {
+        calls.push(spawn_request(&host, create_long_writer(400)));
+        sleep(Duration::from_millis(100)).await;
+    }
+    closing.await.unwrap().unwrap();
+    let errors = Vec::from_iter(join_all(calls).await.into_iter().filter_map(|result| result.unwrap().err()));
+    assert!(
+        errors.len() <= 12 && errors.iter().all(|error| error.outcome == Outcome::NotApplied),
+        "{errors:?}"
+    );
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_transfer_postpones_a_move_while_it_makes_progress() {
+async fn an_optional_move_ends_none_of_the_overlapping_calls() {
+    for (duration_ms, should_move) in [(800, true), (2000, false), (30_000, false)] {
+        let host = start_simulated_host(HostConfig::default());
+        let mut calls = vec![spawn_request(&host, create_long_writer(duration_ms))];
+        run_until_idle().await;
+        let moving = spawn_optional_move(&host);
+        while !moving.is_finished() && calls.len() < 200 {
+            sleep(Duration::from_millis(500)).await;
+            calls.push(spawn_request(&host, create_long_writer(duration_ms)));
+        }
+        assert_eq!(moving.is_finished(), should_move, "duration_ms is {duration_ms}");
+        moving.await.unwrap();
+        let mut errors = join_all(calls).await.into_iter().filter_map(|result| result.unwrap().err());
+        assert!(errors.all(|error| error.outcome == Outcome::NotApplied), "duration_ms is {duration_ms}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transfer_postpones_an_optional_move_while_it_makes_progress() {
     let host = start_simulated_host(HostConfig::default());
     call_counter(&host, "add", json!([1])).await.unwrap();
     let request = Request::new(create_key("a"), Operation::Inspect);
@@ -227,14 +233,14 @@ async fn a_transfer_postpones_a_move_while_it_makes_progress() {
 
     let _idle_export = host.runtime.export_database(&request).await.unwrap();
     assert!(!host.runtime.wait_before_move(TEST_PARTITION).await);
-    sleep(Duration::from_secs(6)).await;
+    sleep(Duration::from_secs(10)).await;
     assert!(host.runtime.wait_before_move(TEST_PARTITION).await);
 
     let chunks = stream::iter(file.chunks(file.len().div_ceil(8))).then(async |chunk| {
         sleep(Duration::from_secs(4)).await;
         Ok(chunk.to_vec().into())
     });
-    let (key, moving) = (create_key("b"), spawn_unforced_move(&host));
+    let (key, moving) = (create_key("b"), spawn_optional_move(&host));
     host.runtime.import_database(&key, chunks, Default::default()).await.unwrap();
     assert!(moving.await.unwrap() < Duration::from_secs(33));
 }

@@ -67,6 +67,14 @@ impl Injection<'_> {
         self.apply_temporarily(&[OBJECT_STORE], faults).await
     }
 
+    /// The round lasts until an overlapping failover or move has had three round trips.
+    pub(super) async fn delay_object_store(&mut self) -> Result<()> {
+        let latency_ms = self.random.random_range(1000..3000);
+        self.apply_temporarily(&[OBJECT_STORE], json!({ "latency_ms": latency_ms })).await?;
+        self.sleep_for_random_time(2 * latency_ms..3 * latency_ms).await;
+        Ok(())
+    }
+
     pub(super) async fn fail_object_store(&mut self) -> Result<()> {
         let field = if self.random.random() { "error_fraction" } else { "lost_response_fraction" };
         self.apply_temporarily(&[OBJECT_STORE], json!({ field: 1.0 })).await?;

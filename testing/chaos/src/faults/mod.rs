@@ -56,6 +56,7 @@ pub(crate) enum Fault {
     PauseOwnerRepeatedly,
     DelayThreeDisks,
     BlockOwnerLink,
+    DelayObjectStore,
 }
 
 /// A ledger and the nodes that serve it.
@@ -131,6 +132,7 @@ impl Injection<'_> {
             Fault::StallDisk => self.stall_disks().await,
             Fault::SkewClocks => self.skew_clocks().await,
             Fault::DegradeObjectStore => self.degrade_object_store().await,
+            Fault::DelayObjectStore => self.delay_object_store().await,
             Fault::FailObjectStore => self.fail_object_store().await,
             Fault::KillOwnerWithoutBucket => self.kill_owner_without_bucket().await,
             Fault::EraseBucket => self.erase_bucket().await,

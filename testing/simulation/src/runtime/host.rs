@@ -185,10 +185,6 @@ impl PartitionHost for RuntimeHost {
         }
     }
 
-    fn retain_databases(&self, partition: PartitionId) -> Option<Box<dyn pindb_protocol::RetainedPartition>> {
-        self.get_runtime()?.retain_databases(partition)
-    }
-
     fn close_partition(&self, partition: PartitionId) -> BoxFuture<'static, Result<(), LogEnded>> {
         let (closing, partitions) =
             (self.get_runtime().map(|runtime| runtime.close_partition(partition)), self.partitions.clone());

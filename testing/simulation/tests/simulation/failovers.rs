@@ -7,7 +7,7 @@ use pindb_simulation::{Operation, Settings, Step};
 use pindb_transport::Service;
 use tokio::time::timeout;
 
-use crate::standby_support::check_standby_scenario;
+use crate::standby_support::{check_configured_standby_scenario, create_standby_settings};
 use crate::support::*;
 
 #[test]
@@ -159,18 +159,25 @@ fn failover_follows_a_crash_sooner_than_a_silent_death() {
 
 #[test]
 fn failover_after_a_crash_takes_three_round_trips_of_a_slow_store() {
-    check_failover_round_trips(true);
+    check_failover_round_trips(Settings::default(), true, 3);
 }
 
 #[test]
 fn failover_after_a_silent_death_takes_three_round_trips_of_a_slow_store() {
-    check_failover_round_trips(false);
+    check_failover_round_trips(Settings::default(), false, 3);
+}
+
+/// Each of the two conditional puts takes two round trips.
+#[test]
+fn failover_takes_under_six_round_trips_of_three_slow_buckets() {
+    check_failover_round_trips(Settings { has_three_buckets: true, ..Settings::default() }, false, 6);
 }
 
 /// Each round trip is longer than the detection of the failure, so the simulated time gives their number.
-fn check_failover_round_trips(is_port_closed: bool) {
+fn check_failover_round_trips(settings: Settings, is_port_closed: bool, round_trip_count: u64) {
+    let settings = create_standby_settings(settings);
     for round_trip_ms in [2000, 4000, 8000] {
-        check_standby_scenario(3, async |world, target, _| {
+        check_configured_standby_scenario(3, &settings, async |world, target, _| {
             world.store_faults.lock().delay_ms = round_trip_ms / 2;
             target.call_owner(WRITE).await.unwrap();
             let start_time = world.simulator.get_time();
@@ -182,7 +189,7 @@ fn check_failover_round_trips(is_port_closed: bool) {
             world.write_until_confirmed(&target.key).await;
             let duration_ms = (world.simulator.get_time() - start_time).as_millis() as u64;
             println!("round_trip_ms {round_trip_ms}: the first write took {duration_ms} ms");
-            assert!(duration_ms <= 1000 + 3 * round_trip_ms, "{duration_ms} ms");
+            assert!(duration_ms <= 1000 + round_trip_count * round_trip_ms, "{duration_ms} ms");
             world.store_faults.lock().delay_ms = 0;
         });
     }

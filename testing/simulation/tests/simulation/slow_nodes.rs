@@ -21,6 +21,53 @@ fn delayed_owner_hands_its_partitions_over() {
 }
 
 #[test]
+fn slow_owner_that_cannot_hand_over_is_replaced_unless_the_object_store_is_down() {
+    #[derive(Clone, Copy, PartialEq)]
+    enum Obstacle {
+        RequestTimeouts,
+        NoStoreAtOwner,
+        NoStoreAnywhere,
+    }
+    for obstacle in [Obstacle::RequestTimeouts, Obstacle::NoStoreAtOwner, Obstacle::NoStoreAnywhere] {
+        check_scenario(Settings::default(), async |world, target| {
+            let owner_index = target.owner.node_index;
+            // An owner with unarchived writes would be replaced for its failed uploads.
+            *world.traffic.lock() = None;
+            sleep_ms(20_000).await;
+            match obstacle {
+                Obstacle::NoStoreAtOwner => drop(world.store_faults.lock().blocked_nodes.insert(owner_index)),
+                _ => world.store_faults.lock().error_fraction = 1.0,
+            }
+            world.network_faults.lock().node_delays_ms.insert(owner_index, 100);
+            sleep_ms(5000).await;
+            for step in 1..=50 {
+                if obstacle == Obstacle::RequestTimeouts {
+                    // A sudden delay of this length would count as silence.
+                    world.network_faults.lock().node_delays_ms.insert(owner_index, 100 + 50 * step);
+                }
+                sleep_ms(200).await;
+            }
+            match obstacle {
+                // At this delay the owner can also take itself for isolated, and end its log sooner.
+                Obstacle::RequestTimeouts => world.store_faults.lock().error_fraction = 0.0,
+                _ => assert_eq!(find_owner(world, target), Some(owner_index)),
+            }
+            sleep_ms(35_000).await;
+            if obstacle == Obstacle::NoStoreAnywhere {
+                target.call_owner(WRITE).await.unwrap();
+                world.store_faults.lock().error_fraction = 0.0;
+                sleep_ms(10_000).await;
+            }
+            assert!(
+                find_owner(world, target).is_some_and(|owner| owner != owner_index),
+                "the slow host stays"
+            );
+            assert_eq!(target.is_log_closed(), obstacle != Obstacle::NoStoreAnywhere);
+        });
+    }
+}
+
+#[test]
 fn repeatedly_paused_owner_loses_its_partitions() {
     for pause_ms in [270, 450] {
         check_scenario(Settings::default(), async |world, target| {

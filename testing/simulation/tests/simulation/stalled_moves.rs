@@ -5,6 +5,7 @@ use std::sync::Arc;
 use pindb_cluster::PinTarget;
 use pindb_simulation::{Operation, Process, RuntimeSettings, Settings, Step, World};
 
+use crate::standby_support::check_standby_scenario;
 use crate::support::*;
 
 fn create_runtime_settings() -> Settings {
@@ -32,9 +33,8 @@ fn pause_owner_at_manifest_put(target: &Target) -> impl Future<Output = Arc<Proc
     })
 }
 
-/// Runs `scenario` with the successor, once the object store has failed after its claim's put and the former owner
-/// has answered a read.
-fn check_stalled_move(scenario: impl AsyncFn(&World, &Target, Arc<Process>)) {
+#[test]
+fn former_owner_answers_nothing_while_its_move_waits_for_the_object_store() {
     check_scenario(create_runtime_settings(), async |world, target| {
         *world.traffic.lock() = None;
         sleep_ms(3000).await;
@@ -48,45 +48,11 @@ fn check_stalled_move(scenario: impl AsyncFn(&World, &Target, Arc<Process>)) {
         world.store_faults.lock().error_fraction = 1.0;
         successor.set_paused(false);
         sleep_ms(30_000).await;
-        target.call_owner(Operation::ReadOnlyCall).await.unwrap();
-        target.assert_owner_answers_none(&[WRITE]).await;
-        scenario(world, target, successor).await;
-    });
-}
-
-#[test]
-fn former_owner_answers_no_read_unless_both_logs_have_a_quorum() {
-    for is_owner_isolated in [true, false] {
-        check_stalled_move(async |world, target, successor| {
-            let hosts = [successor.node_index, target.owner.node_index];
-            let isolated_index = hosts[usize::from(is_owner_isolated)];
-            world.network_faults.lock().separate_nodes(&[isolated_index], &world.list_nodes_except(&hosts));
-            target.assert_owner_answers_none(&[Operation::ReadOnlyCall]).await;
-        });
-    }
-}
-
-#[test]
-fn former_owner_answers_no_read_without_its_successor() {
-    check_stalled_move(async |_, target, successor| {
-        target.cut_owner_from(&[successor.node_index]);
-        target.assert_owner_answers_none(&[Operation::ReadOnlyCall]).await;
-    });
-}
-
-#[test]
-fn paused_former_owner_answers_no_read_after_its_successor_has_served() {
-    check_stalled_move(async |world, target, _| {
-        target.owner.set_paused(true);
+        target.assert_owner_answers_none(&[WRITE, Operation::ReadOnlyCall]).await;
         world.store_faults.lock().error_fraction = 0.0;
         world.write_until_confirmed(&target.key).await;
-        let resume_owner = async { target.owner.set_paused(false) };
-        tokio::join!(biased; target.assert_owner_answers_none(&[Operation::ReadOnlyCall]), resume_owner);
+        assert!(!target.is_log_closed());
     });
-}
-
-async fn stall_split(world: &World, target: &Target) {
-    stall_split_at_put(world, target, true).await;
 }
 
 /// The object store fails at the put of the split, which takes effect only if `is_applied`.
@@ -114,24 +80,9 @@ async fn stall_split_at_put(world: &World, target: &Target, is_applied: bool) {
 }
 
 #[test]
-fn splitting_host_answers_reads_without_another_host_until_a_child_is_claimed() {
+fn children_of_a_recorded_split_are_claimed_without_the_splitting_host() {
     check_scenario(create_runtime_settings(), async |world, target| {
-        stall_split(world, target).await;
-        target.cut_owner_from(&world.list_nodes_except(&[target.owner.node_index])[..1]);
-        target.call_owner(Operation::ReadOnlyCall).await.unwrap();
-        assert!(!target.is_log_closed());
-        world.store_faults.lock().blocked_nodes.insert(target.owner.node_index);
-        world.store_faults.lock().error_fraction = 0.0;
-        world.write_until_confirmed(&target.key).await;
-        target.assert_owner_answers_none(&[Operation::ReadOnlyCall]).await;
-    });
-}
-
-#[test]
-fn splitting_host_answers_reads_until_another_host_claims_a_child() {
-    check_scenario(create_runtime_settings(), async |world, target| {
-        stall_split(world, target).await;
-        target.call_owner(Operation::ReadOnlyCall).await.unwrap();
+        stall_split_at_put(world, target, true).await;
         world.store_faults.lock().blocked_nodes.insert(target.owner.node_index);
         world.store_faults.lock().error_fraction = 0.0;
         world.write_until_confirmed(&target.key).await;
@@ -166,4 +117,44 @@ fn owner_records_no_release_while_its_successor_claims_on_a_slow_store() {
             () = world.write_until_confirmed(&target.key) => {}
         }
     });
+}
+
+#[test]
+fn drain_stops_writes_for_four_round_trips_of_a_slow_store() {
+    const ROUND_TRIP_MS: u64 = 3000;
+    check_standby_scenario(3, async |world, target, _| {
+        world.store_faults.lock().delay_ms = ROUND_TRIP_MS / 2;
+        let write_until_closed = async {
+            while target.call_owner(WRITE).await.is_ok() {
+                sleep_ms(100).await;
+            }
+        };
+        tokio::join!(biased; drain_owner(target), write_until_closed);
+        let start_time = world.simulator.get_time();
+        world.write_until_confirmed(&target.key).await;
+        let gap_ms = (world.simulator.get_time() - start_time).as_millis() as u64;
+        println!("round_trip_ms {ROUND_TRIP_MS}: writes stopped for {gap_ms} ms");
+        assert!(gap_ms <= 1000 + 4 * ROUND_TRIP_MS, "{gap_ms} ms");
+        world.store_faults.lock().delay_ms = 0;
+    });
+}
+
+#[test]
+fn last_node_closes_its_log_at_its_shutdown() {
+    // After the longer delay, the host has ended its log because it is isolated.
+    for delay_ms in [0, 20_000] {
+        check_scenario(Settings::default(), async |world, target| {
+            *world.traffic.lock() = None;
+            sleep_ms(3000).await;
+            target.call_owner(WRITE).await.unwrap();
+            for node_index in world.list_nodes_except(&[target.owner.node_index]) {
+                world.get_process(node_index).kill();
+            }
+            target.assert_owner_answers_none(&[WRITE]).await;
+            sleep_ms(delay_ms).await;
+            target.owner.run_on_cluster(async |cluster| cluster.shut_down().await).await.unwrap();
+            target.owner.kill();
+            assert!(target.is_log_closed());
+        });
+    }
 }
