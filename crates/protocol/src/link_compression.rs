@@ -16,7 +16,7 @@ use zstd::stream::raw::{CParameter, DParameter, Decoder, Encoder, InBuffer, Oper
 
 use crate::batch::{MAX_PLAIN_RECORDS_BYTES, PLAIN_RECORDS_FORMAT_VERSION};
 use crate::compression::COMPRESSION_LEVEL;
-use crate::{Batch, BatchIndex, NodeId};
+use crate::{Batch, BatchIndex, Mutation, NodeId};
 
 /// Distinct from the versions of stored payloads.
 const BLOCK_FORMAT_VERSION: u8 = 5;
@@ -140,14 +140,16 @@ impl LinkDecoder {
             };
             let ((distance, checksum), compressed) = postcard::take_from_bytes::<(u64, [u8; 4])>(block)
                 .map_err(|_| LinkError::InvalidBlock { index })?;
-            if distance > 0
+            let is_checked = !Mutation::TrustLinkBlocks.is_active();
+            if is_checked
+                && distance > 0
                 && self.previous_index.and_then(|previous| previous.0.checked_add(distance)) != Some(index.0)
             {
                 return Err(LinkError::MissedBlock { index });
             }
             self.previous_index = None;
             if self.decompress_block(compressed, distance == 0).is_err()
-                || compute_checksum(index, &self.buffer) != checksum
+                || is_checked && compute_checksum(index, &self.buffer) != checksum
             {
                 return Err(LinkError::InvalidBlock { index });
             }

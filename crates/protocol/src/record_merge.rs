@@ -3,12 +3,12 @@
 
 use crate::commit_events::{EventListBuilder, iterate_commit_events, prepend_events, split_events};
 use crate::page_delta::merge_deltas;
-use crate::{CommitFlags, EntityMetadata, Entry};
+use crate::{CommitFlags, EntityMetadata, Entry, Mutation};
 
 /// A deletion stays alone, because the state before it must be restorable.
 fn is_mergeable(entry: &Entry) -> bool {
-    entry.metadata.flags.contains(CommitFlags::IS_MERGEABLE)
-        && entry.metadata.exists()
+    let is_permitted = entry.metadata.flags.contains(CommitFlags::IS_MERGEABLE) && entry.metadata.exists();
+    (is_permitted || Mutation::MergeEveryCommit.is_active())
         && entry.permits_compact_encoding()
         && !entry.key.is_key_store()
 }

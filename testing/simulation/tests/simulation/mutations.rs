@@ -128,6 +128,16 @@ fn each_broken_rule_of_three_buckets_is_caught_by_a_random_seed() {
 }
 
 #[test]
+fn a_forbidden_merge_and_a_block_after_a_lost_one_are_caught_by_a_random_seed() {
+    for (mutation, expected) in [(Mutation::MergeEveryCommit, "merge: "), (Mutation::TrustLinkBlocks, "R2: ")]
+    {
+        Mutation::set_active(Some(mutation));
+        let mut violations = (0..30).filter_map(|seed| run_seed(seed, false).violation);
+        assert!(violations.any(|violation| violation.contains(expected)), "no seed catches {mutation:?}");
+    }
+}
+
+#[test]
 fn a_version_that_rises_before_the_last_upgrade_is_caught_by_a_random_seed() {
     Mutation::set_active(Some(Mutation::RaiseVersionBeforeLastUpgrade));
     for run in [run_seed, run_runtime_seed] {
