@@ -60,7 +60,11 @@ define_catalog! {
     Counter pindb_archive_jobs_total{kind}: "Finished archive maintenance jobs.";
     Histogram pindb_archive_restore_phase_seconds{phase}: "The duration of a phase of a partition's restore.";
     Counter pindb_archive_restored_entities_total: "Entities that were read from the archive.";
-    Counter pindb_archive_uploaded_bytes_total{kind}: "Uploaded bytes of segments, merges, checkpoints and compactions.";
+    Gauge pindb_archive_dormant_names: "Names in the dormant layers of the partitions that this host owns or is the standby of.";
+    Gauge pindb_archive_dormant_index_bytes: "The memory for those names.";
+    Counter pindb_archive_demoted_names_total: "Entities, key stores and deleted names that have become dormant.";
+    Counter pindb_archive_dormant_restores_total: "Restores from dormant layers.";
+    Counter pindb_archive_uploaded_bytes_total{kind}: "Uploaded bytes of segments, merges, checkpoints, compactions and dormant layers.";
 
     Gauge pindb_cache_memory_bytes: "Database pages in memory, bounded by host.cache_mib.";
     Counter pindb_cache_page_fetches_total: "Page faults that waited for the archive.";

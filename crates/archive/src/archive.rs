@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use object_store::ObjectStore;
 use pindb_executor::{Environment, TaskScope};
+use pindb_protocol::ProtocolVersion;
 use tokio::sync::{Mutex, Notify, Semaphore};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -74,6 +75,8 @@ pub(crate) struct SharedState {
     pub are_replicas_unused: AtomicBool,
     /// Only a backup or a fork sets one.
     pub write_fence: parking_lot::Mutex<Option<WriteFence>>,
+    /// Only a node has one.
+    cluster_version_source: OnceLock<Box<dyn Fn() -> ProtocolVersion + Send + Sync>>,
     pub logs: LogRegistry,
     pub read_cache: ReadCache,
     /// Only a host has one.
@@ -135,6 +138,7 @@ impl Archive {
             version_bounds: VersionBounds::default(),
             are_replicas_unused: AtomicBool::new(false),
             write_fence: Default::default(),
+            cluster_version_source: OnceLock::new(),
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),
             disk_cache: OnceLock::new(),
@@ -205,6 +209,15 @@ impl Archive {
     /// The threads that serve the object store's connections, and on which work on indexes belongs.
     pub fn get_runtime(&self) -> &tokio::runtime::Handle {
         self.shared.tasks.get_runtime()
+    }
+
+    /// Lets the archive write the formats of the version that `get_version` returns. Only the first call counts.
+    pub fn follow_cluster_version(&self, get_version: impl Fn() -> ProtocolVersion + Send + Sync + 'static) {
+        _ = self.shared.cluster_version_source.set(Box::new(get_version));
+    }
+
+    pub(crate) fn get_cluster_version(&self) -> ProtocolVersion {
+        self.shared.cluster_version_source.get().map_or(ProtocolVersion::MINIMUM, |get_version| get_version())
     }
 
     pub fn config(&self) -> &ArchiveConfig {

@@ -16,6 +16,14 @@ pub struct ArchiveConfig {
     pub checkpoint_segment_count: u64,
     /// A partition is checkpointed when its oldest record outside a layer is about this old.
     pub checkpoint_age_seconds: u64,
+    /// An entity of up to 8 MiB that is neither written nor in the page cache for this long becomes dormant.
+    pub dormant_after_seconds: u64,
+    /// Beyond this many active entities in one partition, the least recently used ones become dormant.
+    pub max_active_entities: u64,
+    /// Entities and deleted names become dormant in batches of at least this many of one partition.
+    pub min_demoted_names: u64,
+    /// The uncompressed size at which a block of a dormant layer ends. Each block takes 13 bytes of memory.
+    pub dormant_block_bytes: u64,
     /// This many consecutive segments of a log are merged into one, unless one holds 4 MiB of commits or more. A value below 2 turns merging off.
     pub merge_segment_count: usize,
     /// The memory for compressed data that restores share. It is freed when they end.
@@ -36,6 +44,10 @@ impl Default for ArchiveConfig {
             checkpoint_replay_kib: 12 * 1024,
             checkpoint_segment_count: 24,
             checkpoint_age_seconds: 1800,
+            dormant_after_seconds: 24 * 3600,
+            max_active_entities: 100_000,
+            min_demoted_names: 1000,
+            dormant_block_bytes: 32 << 10,
             merge_segment_count: 6,
             read_cache_mib: 256,
             disk_cache_mib: 0,

@@ -10,6 +10,7 @@ mod changes;
 mod config;
 mod copy;
 mod disk_cache;
+mod dormant;
 mod duty_cycle;
 mod error;
 mod format;

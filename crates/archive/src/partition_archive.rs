@@ -1,6 +1,7 @@
 //! The archived state of a partition that this node owns.
 
 use std::collections::BTreeMap;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,13 +10,14 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use pindb_executor::TaskScope;
-use pindb_protocol::partition_manifest::{Ownership, PartitionManifest};
+use pindb_protocol::partition_manifest::{LayerKind, Ownership, PartitionManifest};
 use pindb_protocol::{
-    EntityFilter, EntityKey, EntityMetadata, LogManifest, PartitionId, PartitionSource, RestoreError,
-    RestoredEntity, Sequence,
+    EntityBatches, EntityFilter, EntityKey, EntityMetadata, EntityPin, LogManifest, PartitionId,
+    PartitionSource, RestoreError, RestoredEntity, Sequence,
 };
 
-use crate::error::Result;
+use crate::dormant::pins::PinTable;
+use crate::error::{ArchiveError, Result};
 use crate::maintenance::maintain_partition;
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::view::LogSource;
@@ -32,6 +34,8 @@ const PREPARED_RESTORE_LIFETIME: Duration = Duration::from_secs(30);
 /// garbage until it is stopped or dropped.
 pub struct PartitionArchive {
     reader: Arc<PartitionReader>,
+    /// That of the reader's state, whose lock a caller need not wait for.
+    pins: Arc<PinTable>,
     maintenance: TaskScope,
     bulk_restore_end_time: Duration,
     /// Whether this host was the partition's standby, and had its data.
@@ -117,7 +121,9 @@ impl PartitionArchive {
             tokio::time::sleep(PREPARED_RESTORE_LIFETIME).await;
             expiring.lock().clear();
         });
+        let pins = reader.state.read().pins.clone();
         Self {
+            pins,
             maintenance,
             prepared_restores,
             was_seeded: standby.is_some_and(PartitionStandby::is_seeded),
@@ -140,14 +146,19 @@ impl PartitionArchive {
     fn restore_prepared_entity(&self, key: &EntityKey) -> Option<BoxFuture<'static, Option<RestoredEntity>>> {
         let (restore, reader) = (self.prepared_restores.lock().get(key)?.clone(), self.reader.clone());
         let is_current = move |entity: &RestoredEntity| {
-            reader.state.read().get_entity(&entity.key).metadata == entity.metadata
+            reader
+                .state
+                .read()
+                .entities
+                .get(&entity.key)
+                .is_some_and(|active| active.metadata == entity.metadata)
         };
         Some(restore.map(|entity| entity.filter(is_current)).boxed())
     }
 
-    /// Entities whose first commit is not archived yet are not counted.
+    /// The active entities that have a database. Those whose first commit is not archived yet are not counted.
     pub fn count_entities(&self) -> usize {
-        self.reader.state.read().entities.len()
+        self.reader.state.read().database_count
     }
 
     /// Makes checkpoints and compactions rarer for a while, because the successor would not have to read their input.
@@ -168,16 +179,63 @@ impl Drop for PartitionArchive {
 }
 
 impl PartitionSource for PartitionArchive {
-    fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata> {
-        self.reader.state.read().entities.get(key).map(|entity| entity.metadata)
+    fn pin_entity(&self, key: &EntityKey) -> EntityPin {
+        Box::new(self.pins.pin_entity(key))
     }
 
-    fn visit_key_range(
-        &self,
-        start: std::ops::Bound<&EntityKey>,
-        visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata) -> bool,
-    ) {
-        self.reader.visit_key_range(start, visitor);
+    fn is_dormant(&self, key: &EntityKey) -> bool {
+        let state = self.reader.state.read();
+        if let Some(entity) = state.entities.get(key) {
+            entity.record_activation(self.reader.archive.get_wall_time_ms());
+        }
+        !(state.confirm_metadata(key) && state.confirm_metadata(&key.to_key_store()))
+    }
+
+    fn load_metadata(&self, key: &EntityKey) -> BoxFuture<'static, Result<(), RestoreError>> {
+        let (reader, keys) = (self.reader.clone(), [key.clone(), key.to_key_store()]);
+        let load = self.reader.archive.limit_restore_time(async move { reader.load_metadata(&keys).await });
+        Box::pin(self.reader.archive.spawn_operation(load).err_into())
+    }
+
+    fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata> {
+        self.reader.state.read().get_metadata(key)
+    }
+
+    fn visit_active_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {
+        self.reader.state.read().entities.iter().for_each(|(key, entity)| visitor(key, &entity.metadata));
+    }
+
+    fn visit_cleanup_candidates(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {
+        let state = self.reader.state.read();
+        state.cleanup_keys.iter().for_each(|key| visitor(key, &state.entities[key].metadata));
+    }
+
+    fn stream_key_range(&self, start: Bound<EntityKey>) -> EntityBatches {
+        self.reader.clone().stream_key_range(start).err_into().boxed()
+    }
+
+    fn stream_due_entities(&self, times_ms: Range<u64>) -> EntityBatches {
+        let reader = self.reader.clone();
+        let create_stream = move || {
+            let state = reader.state.read();
+            let active = state.entities.iter().filter(|(key, entity)| {
+                !key.is_key_store()
+                    && entity.metadata.get_due_time_ms().is_some_and(|time_ms| times_ms.contains(&time_ms))
+            });
+            let active = Vec::from_iter(active.map(|(key, entity)| (key.clone(), entity.metadata)));
+            let dormant =
+                reader.clone().stream_time_range(state.view.dormant.clone(), LayerKind::Dormant, times_ms);
+            stream::iter([Ok(active)]).chain(dormant)
+        };
+        let tasks = self.reader.archive.shared.tasks.clone();
+        stream::once(async move { tasks.run_blocking(create_stream).await }).flatten().err_into().boxed()
+    }
+
+    fn stream_dormant_key_stores(&self, times_ms: Range<u64>) -> EntityBatches {
+        let state = self.reader.state.read();
+        state.min_dormant_store_time_ms.fetch_max(times_ms.end, std::sync::atomic::Ordering::Relaxed);
+        let dormant = state.view.dormant.clone();
+        self.reader.clone().stream_time_range(dormant, LayerKind::DormantKeys, times_ms).err_into().boxed()
     }
 
     fn is_entity_on_disk(&self, key: &EntityKey, max_content_bytes: u64) -> bool {
@@ -186,23 +244,27 @@ impl PartitionSource for PartitionArchive {
             && self.reader.is_entity_on_disk(key, max_content_bytes)
     }
 
-    fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {
-        self.reader.state.read().entities.iter().for_each(|(key, entity)| visitor(key, &entity.metadata));
-    }
-
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
-        let (reader, keys) = (self.reader.clone(), [key.clone()]);
+        let (reader, owned_key) = (self.reader.clone(), key.clone());
         let archive = &self.reader.archive;
         let is_in_bulk_restore = self.reader.archive.get_monotonic_time() < self.bulk_restore_end_time;
         let mode = if is_in_bulk_restore { ReadMode::Requested } else { ReadMode::Direct };
         let prepared_restore = self.restore_prepared_entity(key);
         let restore = archive.spawn_operation(self.reader.archive.limit_restore_time(async move {
-            if let Some(prepared_restore) = prepared_restore
-                && let Some(entity) = prepared_restore.await
-            {
-                return Ok(entity);
+            let restore = async {
+                if let Some(prepared_restore) = prepared_restore
+                    && let Some(entity) = prepared_restore.await
+                {
+                    return Ok(entity);
+                }
+                reader.restore_entities(std::slice::from_ref(&owned_key), mode).await?.remove(0)
+            };
+            let store_keys = Vec::from_iter((!owned_key.is_key_store()).then(|| owned_key.to_key_store()));
+            let (result, store_result) = futures::join!(restore, reader.load_metadata(&store_keys));
+            if result.as_ref().is_err_and(ArchiveError::is_damage) {
+                _ = reader.load_listed_metadata(&owned_key).await;
             }
-            reader.restore_entities(&keys, mode).await?.remove(0)
+            store_result.and(result)
         }));
         Box::pin(restore.err_into())
     }

@@ -1,19 +1,22 @@
 //! Checks that everything that the manifests need exists and is intact.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
-use pindb_protocol::partition_manifest::LogRange;
+use pindb_protocol::partition_manifest::{Checkpoint, LayerKind, LayerReference, LogRange};
 use pindb_protocol::{
-    BatchIndex, EntityKey, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages,
-    SegmentReference, Sequence,
+    BatchIndex, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, SegmentReference,
 };
 use serde::Serialize;
 
+use crate::dormant::cursor::TableCursor;
+use crate::dormant::{DormantLayers, SequenceChanges};
 use crate::error::{ArchiveError, Result};
 use crate::format::block::Piece;
-use crate::format::paths::SEGMENT_DIRECTORY;
+use crate::format::dormant::{Table, get_indexed_time_ms};
+use crate::format::paths::{SEGMENT_DIRECTORY, format_layer_path};
 use crate::restore::page_source::visit_pages;
 use crate::restore::reader::PartitionReader;
 use crate::restore::run::Run;
@@ -107,15 +110,10 @@ fn list_absent_segments(
     paths
 }
 
-/// Fails if `sequences` does not reach the last commit of an entity of `reader`.
-fn check_sequences(
-    reader: &PartitionReader,
-    sequences: &BTreeMap<EntityKey, Sequence>,
-    absent_paths: &[String],
-) -> Result<()> {
-    for (key, entity) in &reader.state.read().entities {
-        let sequence = sequences.get(key).copied().unwrap_or_default();
-        if sequence < entity.metadata.sequence {
+/// Fails if the start of one of `changes` has not reached its end.
+fn check_sequences(changes: &SequenceChanges, absent_paths: &[String]) -> Result<()> {
+    for (key, &Range { start: sequence, end }) in changes {
+        if sequence < end {
             let problem = format!(
                 "the retained segments lack sequence {}; the missing segments are among: {}",
                 sequence.next(),
@@ -187,7 +185,7 @@ impl Archive {
         let mut history_report = VerificationReport::default();
         history_report.record_damage(partition, history.await)?;
         let mut entities =
-            stream::iter(readers).flat_map(|reader| self.restore_snapshot(reader, &|_, _| true));
+            stream::iter(readers).flat_map(|reader| self.restore_snapshot(reader, Arc::new(|_, _| true)));
         while let Some(restored) = entities.next().await {
             let is_key_store = restored.as_ref().is_ok_and(|restored| restored.key.is_key_store());
             let result = self.verify_entity(partition, restored).await;
@@ -239,10 +237,19 @@ impl Archive {
         for layer in layers.into_values() {
             results.push(async { self.visit_pieces(&self.load_layer(layer).await?.0, |_| {}).await }.await);
         }
+        let mut dormant_layers =
+            Vec::from_iter(manifest.iterate_checkpoints().flat_map(|checkpoint| &checkpoint.dormant_layers));
+        dormant_layers.sort_by_key(|layer| layer.id);
+        dormant_layers.dedup();
+        for &layer in dormant_layers {
+            results.push(self.verify_dormant_layer(layer).await);
+        }
         let oldest = manifest.iterate_checkpoints().next().unwrap_or(&manifest.checkpoint);
-        let entities = self.load_checkpoint(oldest).await.map(|(_, entities)| entities);
-        let mut sequences: BTreeMap<EntityKey, Sequence> = BTreeMap::new();
-        sequences.extend(entities.iter().flatten().map(|(key, metadata)| (key.clone(), metadata.sequence)));
+        let active = Vec::from_iter(
+            reader.state.read().entities.iter().map(|(key, entity)| (key.clone(), entity.metadata)),
+        );
+        let mut changes =
+            self.find_changed_entities(reader.partition, oldest, &manifest.checkpoint, active).await;
         let inputs = self.list_retained_segments(manifest, oldest.replay_start).await?;
         let absent_paths = list_absent_segments(manifest.get_ranges_from(oldest.replay_start), &inputs);
         let mut segments = self.stream_segment_runs(inputs);
@@ -250,17 +257,52 @@ impl Archive {
             let runs = loaded.as_ref().map_or(&[][..], |(runs, _)| runs);
             for log_run in runs {
                 let visit = self.visit_pieces(&log_run.run, |piece| {
-                    let sequence = sequences.entry(piece.key.clone()).or_default();
-                    if piece.completes_commit() && piece.metadata.can_follow(&piece.key, *sequence) {
-                        *sequence = piece.metadata.sequence;
+                    if let Some(change) =
+                        changes.as_mut().ok().and_then(|changes| changes.get_mut(&piece.key))
+                        && piece.completes_commit()
+                        && piece.metadata.can_follow(&piece.key, change.start)
+                    {
+                        change.start = piece.metadata.sequence;
                     }
                 });
                 results.push(visit.await);
             }
             results.push(loaded.map(drop));
         }
-        results.push(entities.and_then(|_| check_sequences(reader, &sequences, &absent_paths)));
+        results.push(changes.and_then(|changes| check_sequences(&changes, &absent_paths)));
         combine_errors(results)
+    }
+
+    /// Checks the blocks of each table, that lookups find the snapshots, and that the other tables agree with them.
+    async fn verify_dormant_layer(&self, reference: LayerReference) -> Result<()> {
+        let checkpoint = Checkpoint { dormant_layers: vec![reference], ..Checkpoint::default() };
+        let layers = DormantLayers::new(self, &checkpoint).load_indexes(self).await?;
+        let (layer, mut digests, mut is_indexed) = (&layers[0], [0_u64; 2], true);
+        for table in [Table::Snapshots, Table::Names, Table::Times] {
+            let mut cursor = TableCursor::new(self, &layers, table, ReadMode::Direct, |layer| {
+                layer.index.get_blocks(table)
+            });
+            while let Some(pieces) = cursor.read_batch().await? {
+                for Piece { key, metadata, .. } in pieces {
+                    let digest = key.partition_hash().wrapping_mul(metadata.sequence.0 << 1 | 1);
+                    is_indexed &= layer.index.may_contain((&key).into());
+                    if table != Table::Times && reference.id.kind == LayerKind::Dormant {
+                        digests[0] ^= digest;
+                    }
+                    if table != Table::Names && get_indexed_time_ms(&key, &metadata).is_some() {
+                        digests[1] ^= digest;
+                    }
+                }
+            }
+        }
+        if !is_indexed || digests != [0; 2] {
+            let path = format_layer_path(&reference.id, reference.part_count - 1);
+            return Err(ArchiveError::from_damage(
+                path,
+                "the layer's tables and index have different entities",
+            ));
+        }
+        layer.index_damage.clone().map_or(Ok(()), Err)
     }
 
     async fn visit_pieces(&self, run: &Run, mut visitor: impl FnMut(&Piece)) -> Result<()> {

@@ -18,6 +18,7 @@ const POSITIVE_KEYS: [&str; 26] = [
     "http.read_timeout_ms",
     "http.idle_timeout_ms",
     "http.default_timeout_ms",
+    "archive.min_demoted_names",
     "cluster.initial_hosts",
     "cluster.initial_site_hosts",
     "cluster.group_partitions_per_host",
@@ -51,6 +52,7 @@ fn get_range(key: &str) -> RangeInclusive<i64> {
         ("cluster.initial_hosts" | "cluster.initial_site_hosts" | "cluster.group_partitions_per_host", _) => {
             MAX_INITIAL_COUNT
         }
+        ("archive.dormant_block_bytes", _) => 1 << 20,
         // A value above any disk's size keeps the relay from growing.
         ("relay.min_free_disk_mib", _) => MAX_COUNT,
         (_, Some("seconds")) => MAX_SECONDS,

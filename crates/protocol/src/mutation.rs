@@ -38,6 +38,8 @@ pub enum Mutation {
     IgnorePeerLatency,
     MergeEveryCommit,
     TrustLinkBlocks,
+    ForgetDeletedNames,
+    BuildOnDemotedLayers,
     /// This one and the following are in the entity runtime.
     R1ReleaseUnconfirmedOutputs,
     R6AnswerWithoutLease,

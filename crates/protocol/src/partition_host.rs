@@ -1,6 +1,6 @@
 //! The interfaces between partition ownership, the archive and the entity runtime.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -54,22 +54,45 @@ pub struct RestoredEntity {
 
 pub type EntityFilter = Arc<dyn Fn(&EntityKey) -> bool + Send + Sync>;
 
+/// Consecutive results of a listing. The stream ends after an error.
+pub type EntityBatches = BoxStream<'static, Result<Vec<(EntityKey, EntityMetadata)>, RestoreError>>;
+
+/// See [`PartitionSource::pin_entity`].
+pub type EntityPin = Box<dyn Send + Sync>;
+
 /// The archived state of one owned partition. It advances as the owner's log is archived, so a cached
 /// database may be dropped once `get_metadata` reports its sequence.
+///
+/// Memory has the metadata of *active* entities. That of a *dormant* entity or deleted name needs a read.
 pub trait PartitionSource: Send + Sync + 'static {
-    /// Answers from memory. `None` means that no commit of the entity is archived, or that `key` is that of a cleared key
-    /// store which the archive has forgotten.
+    /// While the result exists, an entity that is not dormant does not become so, nor does its key store.
+    fn pin_entity(&self, key: &EntityKey) -> EntityPin;
+
+    /// Whether `get_metadata` may not know the pinned entity or its key store. That ends with a successful `load_metadata` or
+    /// `restore_entity`, and can end with a failed one.
+    fn is_dormant(&self, key: &EntityKey) -> bool;
+
+    fn load_metadata(&self, key: &EntityKey) -> BoxFuture<'static, Result<(), RestoreError>>;
+
+    /// Answers from memory. For a pinned entity that is not dormant, `None` means that none of its commits is archived, or
+    /// that `key` is that of a cleared key store which the archive has forgotten.
     fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata>;
 
-    /// Visits every archived entity, deleted ones included, from memory.
-    fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata));
+    /// Visits the active entities and key stores. An entity with durable calls, staged pages or a due purge is active.
+    fn visit_active_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata));
 
-    /// Like `visit_entities`, in key order from `start` on, for as long as `visitor` returns true.
-    fn visit_key_range(
-        &self,
-        start: Bound<&EntityKey>,
-        visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata) -> bool,
-    );
+    /// Visits only those of them that are key stores with pages, or have staged pages.
+    fn visit_cleanup_candidates(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata));
+
+    /// Yields the entities from `start` on in key order, without key stores. It can include deleted names.
+    fn stream_key_range(&self, start: Bound<EntityKey>) -> EntityBatches;
+
+    /// Yields the entities whose due time is in `times_ms`, the active ones without a read.
+    fn stream_due_entities(&self, times_ms: Range<u64>) -> EntityBatches;
+
+    /// Yields the dormant key stores with pages whose commit time is in `times_ms`. Later, no key store with a time before the
+    /// end of `times_ms` becomes dormant.
+    fn stream_dormant_key_stores(&self, times_ms: Range<u64>) -> EntityBatches;
 
     /// Whether a restore of the entity would read only the local disk, and decompress at most `max_content_bytes`.
     fn is_entity_on_disk(&self, key: &EntityKey, max_content_bytes: u64) -> bool;
@@ -97,7 +120,7 @@ pub trait PartitionSource: Send + Sync + 'static {
         Duration::ZERO
     }
 
-    /// Restores the entities for which `is_needed` holds at their turn, with a few large reads. Each poll of the
+    /// Restores the active entities for which `is_needed` holds at their turn, with a few large reads. Each poll of the
     /// stream can decode one entity.
     fn prefetch_entities(
         &self,

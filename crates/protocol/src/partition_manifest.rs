@@ -19,7 +19,7 @@ pub struct PartitionManifest {
     pub restore_points: Vec<RestorePoint>,
     /// The number of layers of kind `Checkpoint` ever recorded.
     pub checkpoint_count: u64,
-    /// The number of layers of kind `Compaction` ever recorded.
+    /// The number of changes ever recorded that add a layer of kind `Compaction`, or change the dormant layers.
     pub compaction_count: u64,
 }
 
@@ -65,12 +65,45 @@ pub struct LogPosition {
     pub batch: BatchIndex,
 }
 
-/// The partition's state is `layers`, followed by the records from `replay_start` on.
+/// The partition's state is `layers` or, for an entity that none of them has, `dormant_layers`, followed by the records from
+/// `replay_start` on.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(into = "EncodedCheckpoint", from = "EncodedCheckpoint")]
 pub struct Checkpoint {
     /// Oldest first. The first layer holds snapshots, and the others hold merged deltas.
     pub layers: Vec<LayerReference>,
+    /// In no order. Of an entity's snapshots in them, the one with the highest sequence counts.
+    pub dormant_layers: Vec<LayerReference>,
     pub replay_start: LogPosition,
+}
+
+impl Checkpoint {
+    pub fn iterate_all_layers(&self) -> impl Iterator<Item = &LayerReference> {
+        self.layers.iter().chain(&self.dormant_layers)
+    }
+}
+
+/// Without dormant layers, this is the encoding of protocol version 3. With them, a reader of that version fails on their kind.
+#[derive(Serialize, Deserialize)]
+struct EncodedCheckpoint {
+    layers: Vec<LayerReference>,
+    replay_start: LogPosition,
+}
+
+impl From<Checkpoint> for EncodedCheckpoint {
+    fn from(checkpoint: Checkpoint) -> Self {
+        Self {
+            layers: checkpoint.iterate_all_layers().copied().collect(),
+            replay_start: checkpoint.replay_start,
+        }
+    }
+}
+
+impl From<EncodedCheckpoint> for Checkpoint {
+    fn from(EncodedCheckpoint { layers, replay_start }: EncodedCheckpoint) -> Self {
+        let (dormant_layers, layers) = layers.into_iter().partition(|layer| layer.id.kind.is_dormant());
+        Self { layers, dormant_layers, replay_start }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -85,6 +118,18 @@ pub struct RestorePoint {
 pub enum LayerKind {
     Checkpoint,
     Compaction,
+    /// Snapshots of entities, and the deletions that hide such snapshots.
+    Dormant,
+    /// The same for key stores.
+    DormantKeys,
+    /// The last commits of deleted entities.
+    Deleted,
+}
+
+impl LayerKind {
+    pub fn is_dormant(self) -> bool {
+        !matches!(self, Self::Checkpoint | Self::Compaction)
+    }
 }
 
 /// The unique name of a layer. It carries the manifest state that recording the layer depends on (R11).
@@ -93,7 +138,7 @@ pub struct LayerId {
     pub partition: PartitionId,
     pub epoch: Epoch,
     pub kind: LayerKind,
-    /// The manifest's count of layers of `kind`, once this layer is recorded.
+    /// The manifest's `checkpoint_count` or `compaction_count`, once this layer is recorded.
     pub number: u64,
     pub nonce: u64,
 }
@@ -131,6 +176,15 @@ pub enum PartitionChange {
     /// Replaces consecutive layers with one that has the same effect, or with none if they hold no entity of
     /// the partition.
     Compact { epoch: Epoch, replaced: Vec<LayerId>, layer: Option<LayerReference> },
+    /// Like `Compact`, and also adds `dormant_layers`. `replaced` has either consecutive layers or dormant ones. `number` is
+    /// the `compaction_count` afterwards.
+    CompactDormant {
+        epoch: Epoch,
+        number: u64,
+        replaced: Vec<LayerId>,
+        layer: Option<LayerReference>,
+        dormant_layers: Vec<LayerReference>,
+    },
     /// Adds a restore point if one is due, and drops those that the retention window does not need.
     RotateRestorePoints { epoch: Epoch, time_ms: u64, retention_ms: u64 },
 }
@@ -194,7 +248,7 @@ impl PartitionManifest {
     pub fn create_layer_id(&self, kind: LayerKind, nonce: u64) -> LayerId {
         let count = match kind {
             LayerKind::Checkpoint => self.checkpoint_count,
-            LayerKind::Compaction => self.compaction_count,
+            _ => self.compaction_count,
         };
         LayerId { partition: self.partition, epoch: self.epoch, kind, number: count + 1, nonce }
     }
@@ -223,8 +277,22 @@ impl PartitionManifest {
         }
         match id.kind {
             LayerKind::Checkpoint => self.checkpoint_count += 1,
-            LayerKind::Compaction => self.compaction_count += 1,
+            _ => self.compaction_count += 1,
         }
+        Ok(())
+    }
+
+    fn replace_layers(
+        &mut self,
+        replaced: &[LayerId],
+        layer: Option<LayerReference>,
+    ) -> Result<(), PartitionRejection> {
+        let layers = &mut self.checkpoint.layers;
+        let ids: Vec<LayerId> = layers.iter().map(|layer| layer.id).collect();
+        let start = (0..ids.len())
+            .find(|&start| !replaced.is_empty() && ids[start..].starts_with(replaced))
+            .ok_or(PartitionRejection::StaleLayer)?;
+        layers.splice(start..start + replaced.len(), layer);
         Ok(())
     }
 
@@ -333,12 +401,27 @@ impl PartitionChange {
                 if let Some(layer) = layer {
                     manifest.count_layer(layer.id)?;
                 }
-                let layers = &mut manifest.checkpoint.layers;
-                let ids: Vec<LayerId> = layers.iter().map(|layer| layer.id).collect();
-                let start = (0..ids.len())
-                    .find(|&start| !replaced.is_empty() && ids[start..].starts_with(replaced))
-                    .ok_or(PartitionRejection::StaleLayer)?;
-                layers.splice(start..start + replaced.len(), *layer);
+                manifest.replace_layers(replaced, *layer)?;
+            }
+            Self::CompactDormant { epoch, number, replaced, layer, dormant_layers } => {
+                manifest.check_epoch(*epoch)?;
+                let has_layer =
+                    |id: &LayerId| current.checkpoint.iterate_all_layers().any(|layer| layer.id == *id);
+                if manifest.compaction_count == *number
+                    && !replaced.iter().any(has_layer)
+                    && layer.iter().chain(dormant_layers).all(|layer| has_layer(&layer.id))
+                {
+                    return Ok(manifest);
+                }
+                if manifest.compaction_count + 1 != *number || !replaced.iter().all(has_layer) {
+                    return Err(PartitionRejection::StaleLayer);
+                }
+                if !replaced.iter().all(|id| id.kind.is_dormant()) {
+                    manifest.replace_layers(replaced, *layer)?;
+                }
+                manifest.compaction_count = *number;
+                manifest.checkpoint.dormant_layers.retain(|layer| !replaced.contains(&layer.id));
+                manifest.checkpoint.dormant_layers.extend(dormant_layers);
             }
             &Self::RotateRestorePoints { epoch, time_ms, retention_ms } => {
                 manifest.check_epoch(epoch)?;
@@ -460,6 +543,29 @@ mod tests {
         }
         let times_ms = Vec::from_iter(manifest.restore_points.iter().map(|point| point.time_ms));
         assert_eq!(times_ms, [1020, 5, 1100, 1200]);
+    }
+
+    #[test]
+    fn only_one_change_of_the_dormant_layers_has_each_number() {
+        let owned = create_owned_manifest();
+        let owned = apply_twice(&create_checkpoint(&owned, 1), &owned);
+        let create_change = |manifest: &PartitionManifest, replaced: LayerReference, nonce: Option<u64>| {
+            let ids = nonce.map(|nonce| manifest.create_layer_id(LayerKind::Dormant, nonce));
+            PartitionChange::CompactDormant {
+                epoch: manifest.epoch,
+                number: manifest.compaction_count + 1,
+                replaced: vec![replaced.id],
+                layer: None,
+                dormant_layers: Vec::from_iter(ids.map(|id| LayerReference { id, ..replaced })),
+            }
+        };
+        let demoted = apply_twice(&create_change(&owned, owned.checkpoint.layers[0], Some(2)), &owned);
+        assert_eq!((demoted.checkpoint.layers.len(), demoted.checkpoint.dormant_layers.len()), (0, 1));
+        let competitor = create_change(&owned, owned.checkpoint.layers[0], Some(3));
+        assert_eq!(competitor.apply(&demoted), Err(PartitionRejection::StaleLayer));
+        let merged =
+            apply_twice(&create_change(&demoted, demoted.checkpoint.dormant_layers[0], None), &demoted);
+        assert_eq!((merged.compaction_count, merged.checkpoint.iterate_all_layers().count()), (2, 0));
     }
 
     #[test]

@@ -76,7 +76,10 @@ impl CachedCopy {
         Ok(Self {
             key: restored.key.clone(),
             metadata: restored.metadata,
-            database: host.storage.install(restored)?,
+            database: match restored.metadata.page_count {
+                0 => host.storage.create_empty(),
+                _ => host.storage.install(restored)?,
+            },
             needs_page_in: matches!(&restored.pages, RestoredPages::OnDemand(source) if !source.is_local()),
         })
     }
@@ -122,6 +125,11 @@ async fn install_entities(partition: Arc<Partition>) {
     let is_needed = move |key: &EntityKey| {
         let is_uncached = |slot: Arc<Slot>| slot.state.try_lock().is_none_or(|state| state.stored.is_none());
         !key.is_key_store()
+            && filtered_partition
+                .owned
+                .source
+                .get_metadata(key)
+                .is_some_and(|metadata| metadata.page_count > 0)
             && !filtered_partition.owned.source.is_entity_on_disk(key, u64::MAX)
             && filtered_partition.get_slot(key).is_ok_and(is_uncached)
     };
@@ -193,11 +201,14 @@ async fn page_in_database(partition: Arc<Partition>, key: EntityKey, database: D
 }
 
 impl Slot {
-    /// Reads the state of an entity that has no cached database, and tells the output gate that it is durable.
-    pub fn load_archived_metadata(&self) -> EntityMetadata {
-        let metadata = self.partition.owned.source.get_metadata(&self.key).unwrap_or_default();
+    /// Reads the state of an entity that has no cached database, and tells the output gate that it is durable. Returns `None`
+    /// for a dormant entity.
+    pub fn load_archived_metadata(&self) -> Option<EntityMetadata> {
+        let source = &self.partition.owned.source;
+        let metadata =
+            (!source.is_dormant(&self.key)).then(|| source.get_metadata(&self.key).unwrap_or_default())?;
         self.advance_gate(Ok(()), |gate| gate.confirm_commit(metadata));
-        metadata
+        Some(metadata)
     }
 }
 
@@ -218,12 +229,12 @@ impl EntityState {
             return self.restore_keys(slot);
         }
         let metadata = slot.load_archived_metadata();
-        if metadata.page_count == 0 {
+        if let Some(metadata) = metadata.filter(|metadata| metadata.page_count == 0) {
             self.stored = Some(StoredEntity::new(slot.get_host().storage.create_empty(), metadata));
             return self.restore_keys(slot);
         }
         // After a failure here, the restore below reports the error.
-        let restored = slot.partition.owned.source.restore_cached_entity(&slot.key);
+        let restored = metadata.and_then(|_| slot.partition.owned.source.restore_cached_entity(&slot.key));
         if restored.is_none_or(|result| self.install_restored(slot, result).is_err()) {
             self.is_restoring = true;
             slot.is_restore_queued.store(true, Ordering::Relaxed);
@@ -250,7 +261,7 @@ impl EntityState {
                 Job::Request(RequestJob { operation: Operation::DeleteDamaged, responder, .. })
                     if error.is_damage() =>
                 {
-                    let next_job = self.delete_unrestorable_entity(slot, responder);
+                    let next_job = self.delete_unrestorable_entity(slot, responder, error);
                     self.deferred_jobs.extend(next_job);
                 }
                 Job::Request(RequestJob { operation: Operation::Delete, .. }) if error.is_damage() => {
@@ -299,9 +310,12 @@ impl EntityState {
 
     fn install_copy(&mut self, slot: &Slot, copy: CachedCopy) -> Result<(), CallError> {
         // While this copy was being read, the entity may have been activated, written, archived and dropped.
-        let (sequence, archived_sequence) = (copy.metadata.sequence, slot.load_archived_metadata().sequence);
-        if sequence != archived_sequence {
-            let message = format!("sequence {sequence} was restored, but {archived_sequence} is archived");
+        let archived_sequence = slot.load_archived_metadata().map(|metadata| metadata.sequence);
+        if archived_sequence != Some(copy.metadata.sequence) {
+            let message = format!(
+                "sequence {} was restored, but {archived_sequence:?} is archived",
+                copy.metadata.sequence
+            );
             return Err(CallError::not_applied(ErrorCode::Unavailable, message));
         }
         if copy.needs_page_in {

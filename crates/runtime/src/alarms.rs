@@ -1,11 +1,15 @@
 //! A partition's alarms. Their times come from entity metadata, so no database is opened before one is due.
+//!
+//! The queue has every alarm before a horizon. Of the later ones, it keeps only those of entities that have a slot.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use parking_lot::Mutex;
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, RestoreError};
 use tokio::sync::{Notify, Semaphore};
 
 use crate::partition::Partition;
@@ -18,6 +22,10 @@ const PERMIT_TIMEOUT: Duration = Duration::from_millis(10);
 const MAX_BACKOFF_EXPONENT: u32 = 8;
 /// The wall clock can jump, so a sleep until an alarm is divided into steps of this length.
 const MAX_SLEEP_MS: u64 = 5_000;
+/// The horizon is advanced to this far ahead when half of it is left, which also covers an outage of the object store.
+const HORIZON_MS: u64 = 3_600_000;
+const SWEEP_INTERVAL_MS: u64 = 60_000;
+const LOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) fn compute_retry_delay_ms(first_delay_ms: u64, retry_count: u32) -> u64 {
     first_delay_ms.max(1) << retry_count.min(MAX_BACKOFF_EXPONENT)
@@ -75,6 +83,10 @@ pub(crate) struct AlarmQueue {
 }
 
 impl AlarmQueue {
+    pub fn count_alarms(&self) -> usize {
+        self.index.lock().by_key.len()
+    }
+
     pub fn schedule(&self, key: &EntityKey, time_ms: Option<u64>) {
         let mut index = self.index.lock();
         if let Some(alarm) = index.by_key.remove(key) {
@@ -152,37 +164,84 @@ impl Slot {
     }
 }
 
-/// Adds the archived alarms to those that commits have scheduled since the partition was opened, so that no call waits
-/// for this. An alarm that such a commit has postponed or deleted is dispatched early, and `handle_alarm` corrects it.
-fn load_archived_alarms(partition: &Partition) {
-    let mut alarms = Vec::new();
-    partition.owned.source.visit_entities(&mut |key, metadata| {
-        if let Some(time_ms) = metadata
-            .get_due_time_ms()
-            .filter(|_| !key.is_key_store() && partition.owned.partition.contains(key))
-        {
-            alarms.push((time_ms, key.clone()));
-        }
-    });
-    let by_key = alarms.iter().map(|(time_ms, key)| (key.clone(), Alarm::new(*time_ms))).collect();
-    let mut loaded = AlarmIndex { by_key, by_time: alarms.into_iter().collect() };
-    let mut index = partition.alarms.index.lock();
-    for (time_ms, key) in std::mem::take(&mut index.by_time) {
-        loaded.schedule_no_later_than(&key, time_ms);
-        let attempts = index.by_key.remove(&key).and_then(|alarm| alarm.attempts);
-        loaded.by_key.entry(key).and_modify(|alarm| alarm.attempts = attempts);
+/// Adds the archived alarms in `times_ms` to those that commits have scheduled, so that no call waits for this. An alarm
+/// that such a commit has postponed or deleted is dispatched early, and `handle_alarm` corrects it.
+async fn load_archived_alarms(partition: &Arc<Partition>, times_ms: Range<u64>) -> Result<(), RestoreError> {
+    let mut batches = partition.owned.source.stream_due_entities(times_ms);
+    while let Some(batch) = batches.try_next().await? {
+        let loaded_partition = partition.clone();
+        let schedule_batch = move || {
+            for (key, metadata) in batch {
+                if let Some(time_ms) = metadata.get_due_time_ms() {
+                    loaded_partition.alarms.schedule_no_later_than(&key, time_ms);
+                }
+            }
+        };
+        partition.tasks.run_blocking(schedule_batch).await;
     }
-    *index = loaded;
+    Ok(())
+}
+
+/// Removes the alarms from `horizon_ms` on that `load_archived_alarms` will find again.
+fn forget_distant_alarms(partition: &Partition, horizon_ms: u64) {
+    let by_time = partition
+        .alarms
+        .index
+        .lock()
+        .by_time
+        .iter()
+        .rev()
+        .take_while(|entry| entry.0 >= horizon_ms)
+        .cloned()
+        .collect::<Vec<_>>();
+    for entry in by_time {
+        // Without a slot, the archive has the entity's latest commit.
+        let (table, index) = (partition.table.lock(), &mut *partition.alarms.index.lock());
+        let is_first_dispatch = |alarm: &Alarm| alarm.dispatch_count == 0 && alarm.attempts.is_none();
+        let archived = partition.owned.source.get_metadata(&entry.1);
+        if !table.slots.contains_key(&entry.1)
+            && !partition.is_closed()
+            && archived.is_none_or(|metadata| metadata.get_due_time_ms() == Some(entry.0))
+            && index.by_key.get(&entry.1).is_some_and(is_first_dispatch)
+            && index.by_time.remove(&entry)
+        {
+            index.by_key.remove(&entry.1);
+        }
+    }
+    let by_key = &mut partition.alarms.index.lock().by_key;
+    by_key.shrink_to(2 * by_key.len());
+}
+
+async fn advance_horizon(partition: Arc<Partition>) {
+    let (mut horizon_ms, mut sweep_time_ms) = (0, 0);
+    loop {
+        let (now_ms, mut delay) =
+            (partition.host.environment.get_wall_time_ms(), Duration::from_millis(MAX_SLEEP_MS));
+        if horizon_ms < now_ms + HORIZON_MS / 2 {
+            match load_archived_alarms(&partition, horizon_ms..now_ms + HORIZON_MS).await {
+                Ok(()) => horizon_ms = now_ms + HORIZON_MS,
+                Err(error) => {
+                    tracing::warn!(partition = %partition.owned.partition, %error, "cannot read the alarms of dormant entities");
+                    delay = LOAD_RETRY_DELAY;
+                }
+            }
+        }
+        if horizon_ms > 0 && now_ms.abs_diff(sweep_time_ms) >= SWEEP_INTERVAL_MS {
+            let swept_partition = partition.clone();
+            partition.tasks.run_blocking(move || forget_distant_alarms(&swept_partition, horizon_ms)).await;
+            sweep_time_ms = now_ms;
+        }
+        tokio::time::sleep(delay).await;
+    }
 }
 
 /// Loads the archived alarms and dispatches each alarm when it is due.
 pub(crate) fn start_alarms(partition: &Arc<Partition>) {
+    partition.tasks.spawn(advance_horizon(partition.clone()));
     partition.tasks.spawn(dispatch_alarms(partition.clone()));
 }
 
 async fn dispatch_alarms(partition: Arc<Partition>) {
-    let loaded_partition = partition.clone();
-    partition.tasks.run_blocking(move || load_archived_alarms(&loaded_partition)).await;
     let (host, queue) = (&partition.host, &partition.alarms);
     let permits = Arc::new(Semaphore::new(MAX_WAITING_ALARMS));
     loop {

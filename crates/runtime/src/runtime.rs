@@ -296,6 +296,7 @@ impl PartitionHost for Runtime {
         alarms::start_alarms(&partition);
         partition.tasks.spawn(activation::prefetch_partition(partition.clone()));
         partition.tasks.spawn(crate::purge::run_purges(partition.clone()));
+        partition.tasks.spawn(crate::idempotency::clear_dormant_key_stores(partition.clone()));
         self.partitions.write().insert(partition_id, partition);
     }
 

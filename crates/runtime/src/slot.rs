@@ -9,7 +9,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pindb_executor::{Group, SLICE_DURATION, Task, get_slice_id, is_slice_long, set_slice_handler};
 use pindb_flow_control::Flow;
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, EntityPin};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
@@ -77,6 +77,7 @@ impl Drop for JobSuspension<'_> {
 pub(crate) struct Slot {
     pub key: EntityKey,
     pub partition: Arc<Partition>,
+    _pin: EntityPin,
     inbox: Mutex<Inbox>,
     /// Locked by a worker for a whole slice, so other threads only use `try_lock`.
     pub state: Mutex<EntityState>,
@@ -100,6 +101,7 @@ pub(crate) struct Slot {
 impl Slot {
     pub fn new(key: EntityKey, partition: Arc<Partition>) -> Arc<Self> {
         Arc::new(Self {
+            _pin: partition.owned.source.pin_entity(&key),
             key,
             partition,
             inbox: Mutex::default(),
@@ -193,7 +195,8 @@ impl Slot {
 
     /// Whether an entity that has not run must come from the archive.
     fn is_only_archived(&self) -> bool {
-        self.partition.owned.source.get_metadata(&self.key).is_some()
+        let source = &self.partition.owned.source;
+        source.get_metadata(&self.key).is_some() || source.is_dormant(&self.key)
     }
 
     pub fn has_run(&self) -> bool {

@@ -38,8 +38,8 @@ pub use network::NetworkFaults;
 pub use object_store::StoreFaults;
 pub use process::Process;
 pub use run::{
-    Report, run_bucket_seed, run_deletion_seed, run_manifest_damage_seed, run_runtime_seed, run_scenario,
-    run_seed,
+    Report, run_bucket_seed, run_deletion_seed, run_dormancy_seed, run_manifest_damage_seed,
+    run_runtime_seed, run_scenario, run_seed,
 };
 pub use runtime::RuntimeSettings;
 pub use settings::Settings;

@@ -8,8 +8,8 @@ use clap::Parser;
 use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use pindb_simulation::{
-    Report, enable_tracing, run_bucket_seed, run_deletion_seed, run_manifest_damage_seed, run_runtime_seed,
-    run_seed,
+    Report, enable_tracing, run_bucket_seed, run_deletion_seed, run_dormancy_seed, run_manifest_damage_seed,
+    run_runtime_seed, run_seed,
 };
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
@@ -47,6 +47,9 @@ struct Arguments {
     /// Stores the archive on three buckets, of which one is usually down, hanging, slow or wiped.
     #[arg(long, conflicts_with_all = ["deletions", "manifest_damage", "upgrade"])]
     three_buckets: bool,
+    /// Makes entities dormant within seconds. With `--runtime`, further clients delete entities.
+    #[arg(long, conflicts_with_all = ["deletions", "manifest_damage", "upgrade", "three_buckets"])]
+    dormancy: bool,
     /// Runs each seed twice, and fails if the runs differ.
     #[arg(long)]
     check_replay: bool,
@@ -57,6 +60,8 @@ fn run_seed_with_timeout(seed: u64, arguments: &Arguments) -> Report {
     let run_simulation = match arguments {
         Arguments { three_buckets: true, runtime: true, .. } => |seed, _| run_bucket_seed(seed, true),
         Arguments { three_buckets: true, .. } => |seed, _| run_bucket_seed(seed, false),
+        Arguments { dormancy: true, runtime: true, .. } => |seed, _| run_dormancy_seed(seed, true),
+        Arguments { dormancy: true, .. } => |seed, _| run_dormancy_seed(seed, false),
         Arguments { runtime: true, .. } => run_runtime_seed,
         Arguments { deletions: true, .. } => |seed, _| run_deletion_seed(seed),
         Arguments { manifest_damage: true, .. } => |seed, _| run_manifest_damage_seed(seed),

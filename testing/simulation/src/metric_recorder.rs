@@ -7,11 +7,13 @@ use metrics::{Counter, CounterFn, Gauge, Histogram, Key, KeyName, Metadata, Reco
 use crate::run::CURRENT_SIMULATOR;
 
 /// Each metric with the name of its counter in the run.
-const RECORDED_METRICS: [(&str, &str); 7] = [
+const RECORDED_METRICS: [(&str, &str); 9] = [
     ("pindb_bucket_preempted_rounds_total", "preempted_rounds"),
     ("pindb_relay_corruptions_total", "relay_corruptions"),
     ("pindb_host_dropped_databases_total", "dropped_databases"),
     ("pindb_standby_prepared_restores_total", "prepared_restores"),
+    ("pindb_archive_demoted_names_total", "demoted_names"),
+    ("pindb_archive_dormant_restores_total", "dormant_restores"),
     ("pindb_standby_failures_total", "standby_failures"),
     ("pindb_archive_disk_cache_failures_total", "disk_cache_failures"),
     ("pindb_host_resumed_durable_calls_total", "resumed_durable_calls"),

@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pindb_protocol::{
-    AppendRefusal, ConfirmCallback, EntityKey, Epoch, LogEnded, LogId, LogRecord, MetadataFormat,
+    AppendRefusal, ConfirmCallback, EntityKey, EntityPin, Epoch, LogEnded, LogId, LogRecord, MetadataFormat,
     OwnedPartition, PartitionHost, PartitionId, PartitionLoad, RestoreError, RestoredEntity, Sequence,
 };
 use pindb_transport::NodeContext;
@@ -39,6 +39,7 @@ async fn wait_for_confirmations(
 struct CachedEntity {
     database: Database,
     last_commit: Option<Confirmation>,
+    _pin: EntityPin,
 }
 
 struct HostedPartition {
@@ -105,6 +106,7 @@ impl PageArrayHost {
                 break (entity.database.version, entity.last_commit.clone());
             }
             let source = &partition.owned.source;
+            let _pin = source.pin_entity(key);
             let result = match source.restore_cached_entity(key) {
                 Some(result) => result,
                 None => source.restore_entity(key).await,
@@ -169,7 +171,7 @@ impl PageArrayHost {
         )?;
         let mut histories = self.simulator.histories.lock();
         histories.entry(key.clone()).or_default().record_write(entity.database.version, database.version);
-        *entity = CachedEntity { database, last_commit: Some(confirmation) };
+        (entity.database, entity.last_commit) = (database, Some(confirmation));
         Ok(throttle_delay)
     }
 }
@@ -195,8 +197,10 @@ async fn install_entity(
     };
     let restored = result.map_err(check_error)?;
     let key = restored.key.clone();
+    let pin = owned.source.pin_entity(&key);
     let is_current = |sequence| {
         partition.entities.lock().as_ref().is_some_and(|entities| !entities.contains_key(&key))
+            && !owned.source.is_dormant(&key)
             && owned.source.get_metadata(&key).unwrap_or_default().sequence == sequence
     };
     // Pages that are read on demand may come from a later sequence, if the entity is written meanwhile.
@@ -214,7 +218,7 @@ async fn install_entity(
     simulator.increment_counter("restores");
     simulator.check_history(&key, |history| history.check_restore(owned.epoch.0, database.version));
     if is_current && let Some(entities) = partition.entities.lock().as_mut() {
-        entities.insert(key, CachedEntity { database, last_commit: None });
+        entities.insert(key, CachedEntity { database, last_commit: None, _pin: pin });
     }
     Ok(())
 }

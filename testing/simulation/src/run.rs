@@ -84,6 +84,20 @@ pub fn run_bucket_seed(seed: u64, has_runtime: bool) -> Report {
     run_random_faults(seed, settings, random)
 }
 
+/// Like [`run_seed`], or with `has_runtime` like [`run_deletion_seed`], while every entity becomes dormant as soon as it
+/// can. Every fourth seed is an upgrade.
+pub fn run_dormancy_seed(seed: u64, has_runtime: bool) -> Report {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    let generate_settings = if has_runtime { Settings::generate_with_runtime } else { Settings::generate };
+    let mut settings = Settings {
+        is_upgrading: seed % 4 == 3,
+        has_deletions: has_runtime,
+        ..generate_settings(&mut random)
+    };
+    settings.enable_dormancy(&mut random);
+    run_random_faults(seed, settings, random)
+}
+
 fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -> Report {
     run_scenario(seed, settings, async |world| {
         if world.settings.has_three_buckets {

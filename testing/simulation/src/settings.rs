@@ -184,6 +184,25 @@ impl Settings {
         Traffic { large_write_fraction: self.traffic.large_write_fraction.min(max_fraction), ..self.traffic }
     }
 
+    /// Spreads the calls so thinly that entities are idle for a whole checkpoint, and keeps few of them active.
+    pub(crate) fn enable_dormancy(&mut self, random: &mut Rng) {
+        self.entity_count = 48;
+        self.traffic.mean_interval_ms = self.traffic.mean_interval_ms.max(20);
+        self.log.segment_interval_ms = self.log.segment_interval_ms.min(300);
+        self.archive = ArchiveConfig {
+            checkpoint_age_seconds: 1,
+            checkpoint_segment_count: 2,
+            max_active_entities: choose(random, &[0, 0, 2]),
+            min_demoted_names: choose(random, &[1, 1, 3]),
+            dormant_block_bytes: choose(random, &[0, 100, 30_000]),
+            ..self.archive.clone()
+        };
+    }
+
+    pub(crate) fn has_dormancy(&self) -> bool {
+        self.archive.max_active_entities < self.entity_count as u64
+    }
+
     fn enlarge_writes(&mut self, max_write_bytes: usize, large_write_fraction: f64) {
         self.traffic = Traffic { max_write_bytes, large_write_fraction, ..self.traffic };
         let LogConfig { max_unarchived_mib, max_unarchived_seconds, segment_interval_ms, .. } = self.log;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::partition_manifest::{Checkpoint, LogPosition, PartitionManifest};
+use pindb_protocol::partition_manifest::{LogPosition, PartitionManifest};
 use pindb_protocol::{EntityKey, Sequence};
 
 use crate::Archive;
@@ -38,16 +38,16 @@ impl Archive {
             .expect("the hole is inside the retention window");
         let later = (leaf.iterate_checkpoints().find(|checkpoint| checkpoint.replay_start >= hole.end))
             .unwrap_or(&leaf.checkpoint);
-        if earlier.layers == later.layers {
+        if earlier.iterate_all_layers().eq(later.iterate_all_layers()) {
             return Ok(());
         }
-        let (mut sequences, mut unchecked) =
-            futures::try_join!(self.read_sequences(earlier), self.read_sequences(later))?;
+        let later_entities = self.load_checkpoint(later).await?.1;
+        let mut changes = self.find_changed_entities(leaf.partition, earlier, later, later_entities).await?;
+        changes.retain(|key, _| !key.is_key_store());
         // `sequences` advances to the start of the hole. `unchecked` has the entities that have changed after that,
         // until their next commit is found.
-        unchecked.retain(|key, sequence| {
-            leaf.partition.contains(key) && !key.is_key_store() && sequences.get(key) < Some(&*sequence)
-        });
+        let (mut sequences, mut unchecked): (Sequences, Sequences) =
+            changes.into_iter().map(|(key, change)| ((key.clone(), change.start), (key, change.end))).unzip();
         let mut inputs = self.list_retained_segments(leaf, earlier.replay_start).await?;
         // An earlier listing showed the hole, so the feed would skip a segment that has been put back since.
         inputs.retain(|(range, segment)| {
@@ -86,13 +86,6 @@ impl Archive {
         }
         drop(segments);
         stream::iter(checks).buffered(CONCURRENT_READS).boxed().try_collect().await
-    }
-
-    async fn read_sequences(&self, checkpoint: &Checkpoint) -> Result<Sequences> {
-        let entities = self.load_checkpoint(checkpoint).await?.1;
-        let mut sequences = Sequences::new();
-        sequences.extend(entities.into_iter().map(|(key, metadata)| (key, metadata.sequence)));
-        Ok(sequences)
     }
 
     /// Fails unless `runs` hold the commit after each of `previous_sequences`.

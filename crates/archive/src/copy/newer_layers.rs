@@ -13,6 +13,7 @@ use super::CONCURRENT_REQUESTS;
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::decode_block;
+use crate::format::dormant::DormantIndex;
 use crate::format::frame::take_frame;
 use crate::format::paths::format_segment_path;
 use crate::format::run::RunIndex;
@@ -27,7 +28,9 @@ fn list_commits(mut frames: &[u8]) -> Result<Commits, DecodeError> {
     while !frames.is_empty() {
         let frame = take_frame(&mut frames)?;
         match decode_block(frame) {
-            Err(_) if frames.is_empty() && RunIndex::decode(frame).is_ok() => {}
+            Err(_)
+                if frames.is_empty()
+                    && (RunIndex::decode(frame).is_ok() || DormantIndex::decode(frame).is_ok()) => {}
             pieces => commits.extend(
                 pieces?.into_iter().map(|piece| ((piece.key, piece.metadata.sequence), piece.metadata)),
             ),
@@ -50,15 +53,15 @@ impl Archive {
         let mut missing_commits = BTreeMap::new();
         for path in layer_paths {
             let commits = list_commits(&self.get_object(path).await?);
-            for ((key, sequence), metadata) in
-                commits.map_err(|error| ArchiveError::from_damage(path, error))?
-            {
-                let reached_sequence = reader.state.read().get_entity(&key).metadata.sequence;
-                if leaf.partition.contains(&key)
-                    && reached_sequence < sequence
-                    && !metadata.clears_key_store(&key)
-                {
-                    missing_commits.insert(key, reached_sequence);
+            let mut commits = commits.map_err(|error| ArchiveError::from_damage(path, error))?;
+            commits
+                .retain(|(key, _), metadata| leaf.partition.contains(key) && !metadata.clears_key_store(key));
+            let mut commits = Vec::from_iter(commits.into_keys());
+            commits.sort_by_key(|(key, _)| key.partition_hash());
+            let keys = Vec::from_iter(commits.iter().map(|commit| commit.0.clone()));
+            for ((key, sequence), reached) in commits.into_iter().zip(reader.find_metadata(&keys).await?) {
+                if reached.sequence < sequence {
+                    missing_commits.insert(key, reached.sequence);
                 }
             }
         }

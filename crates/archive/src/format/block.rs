@@ -4,6 +4,7 @@ use bytes::Bytes;
 use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, Sequence};
 use serde::{Deserialize, Serialize};
 
+use super::dormant::Table;
 use super::frame::{decode_frame, report_malformed};
 
 const FORMAT_VERSION: u8 = 1;
@@ -25,14 +26,16 @@ pub(crate) enum PieceKind {
     /// In a segment: the bytes from `offset` of one commit's deltas.
     Fragment { offset: u64, is_last: bool },
     /// In a layer: one chunk's merged deltas since `base_sequence`. An entity's chunk 0 is always present.
-    /// A key store that is reset within the layer has the `base_sequence` 0, even if an earlier layer has it.
+    /// With the `base_sequence` 0, it replaces whatever earlier layers have of the entity.
     Chunk { chunk_index: u32, base_sequence: Sequence },
+    /// In a dormant layer: an entry of one of its tables.
+    Dormant(Table),
 }
 
 impl Piece {
     pub fn get_chunk_index(&self) -> Option<u32> {
         match self.kind {
-            PieceKind::Fragment { .. } => None,
+            PieceKind::Fragment { .. } | PieceKind::Dormant(_) => None,
             PieceKind::Chunk { chunk_index, .. } => Some(chunk_index),
         }
     }

@@ -2,11 +2,13 @@
 
 use bytes::Bytes;
 use pindb_protocol::page_delta::DeltaBuilder;
+use pindb_protocol::partition_manifest::LayerKind;
 use pindb_protocol::*;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use super::block::decode_block;
+use super::block::{Piece, PieceKind, decode_block};
+use super::dormant::{DormantIndex, DormantWriter, IndexBuilder, Table};
 use super::frame::{decode_frame, encode_frame};
 use super::segment::{EncodedSection, EncodedSegment, decode_entries, split_segment};
 use crate::restore::entities::is_restored_completely;
@@ -106,6 +108,64 @@ proptest! {
         let entries = decode_entries(&segment.into()).unwrap_or_default();
         for (entry, expected) in entries.iter().zip(decode_entries(&original).unwrap()) {
             prop_assert_eq!(&entry.data, &expected.data);
+        }
+    }
+}
+
+/// The blocks and the index of a dormant layer with two parts and all three tables.
+fn create_dormant_layer() -> (Vec<Bytes>, Bytes) {
+    let mut keys = Vec::from_iter((0..5).map(|index| EntityKey::new("Flight", &index.to_string()).unwrap()));
+    keys.sort_by_key(EntityKey::partition_hash);
+    let mut writer = DormantWriter::new(LayerKind::Dormant, 0, 400);
+    for key in keys {
+        let mut deltas = DeltaBuilder::default();
+        let checksum = deltas.add_page(0, None, &create_page());
+        let metadata = EntityMetadata {
+            sequence: Sequence(1),
+            page_count: 1,
+            checksum,
+            alarm_time_ms: Some(7),
+            ..Default::default()
+        };
+        writer.add_snapshot(&Piece {
+            key,
+            metadata,
+            kind: PieceKind::Dormant(Table::Snapshots),
+            data: deltas.finish(),
+        });
+    }
+    let (parts, builder) = writer.finish(|| ());
+    (parts.concat(), builder.finish(1, false))
+}
+
+proptest! {
+    #[test]
+    fn a_mutated_dormant_index_names_only_blocks_that_it_has(mutations in generate_mutations(), hash: u64) {
+        if let Ok(index) = DormantIndex::decode(&mutate_frame(&create_dormant_layer().1, &mutations)) {
+            let key = EntityKey::new("Flight", "3").unwrap();
+            _ = index.may_contain((&key).into());
+            let blocks = [Table::Snapshots, Table::Names, Table::Times].into_iter().flat_map(|table| index.get_blocks(table));
+            for block_index in blocks.chain([index.find_hash_block(hash)]).chain(index.find_time_blocks(&(0..hash))) {
+                let location = index.locate_block(block_index);
+                prop_assert!(!location.range.is_empty() && location.range.end <= index.list_part_sizes()[location.part_index]);
+            }
+        }
+    }
+
+    #[test]
+    fn a_mutated_snapshot_never_yields_wrong_pages(mutations in generate_mutations()) {
+        let block = mutate_frame(&create_dormant_layer().0[0], &mutations);
+        let mut builder = IndexBuilder::default();
+        _ = builder.add_part(&block).map(|()| DormantIndex::decode(&builder.finish(0, true)));
+        for piece in decode_block(&block).unwrap_or_default() {
+            let mut replay = Replay::new(&piece.key, Sequence(0));
+            if replay.add_pieces([piece]).is_ok()
+                && replay.metadata.page_count > 0
+                && is_restored_completely(&replay.metadata)
+                && let Ok(image) = replay.build_image()
+            {
+                prop_assert_eq!(&image[..], &create_page()[..]);
+            }
         }
     }
 }

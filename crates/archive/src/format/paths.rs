@@ -30,6 +30,13 @@ pub(crate) const ROOT_NAMES: [&str; 16] = [
     "tokens",
     "upgrade-time",
 ];
+const LAYER_EXTENSIONS: [(&str, LayerKind); 5] = [
+    ("checkpoint", LayerKind::Checkpoint),
+    ("compaction", LayerKind::Compaction),
+    ("dormant", LayerKind::Dormant),
+    ("keys", LayerKind::DormantKeys),
+    ("deleted", LayerKind::Deleted),
+];
 
 pub(crate) fn format_segment_path(log_id: LogId, segment: &SegmentReference) -> String {
     let SegmentReference { id, first_batch, last_batch, index_offset, .. } = segment;
@@ -58,10 +65,7 @@ pub(crate) fn format_layer_directory(partition: PartitionId) -> String {
 pub(crate) fn format_layer_path(id: &LayerId, part_index: u32) -> String {
     let LayerId { partition, epoch, kind, number, nonce } = *id;
     let directory = format_layer_directory(partition);
-    let extension = match kind {
-        LayerKind::Checkpoint => "checkpoint",
-        LayerKind::Compaction => "compaction",
-    };
+    let (extension, _) = LAYER_EXTENSIONS.iter().find(|entry| entry.1 == kind).expect("each kind is listed");
     format!(
         "{directory}/{:016x}-{:x}-{number:x}-{nonce:016x}-{part_index:x}.{extension}",
         partition.last_hash, epoch.0
@@ -69,11 +73,8 @@ pub(crate) fn format_layer_path(id: &LayerId, part_index: u32) -> String {
 }
 
 pub(crate) fn parse_layer_path(path: &str) -> Option<LayerId> {
-    let (stem, kind) = match path.rsplit_once('.')? {
-        (stem, "checkpoint") => (stem, LayerKind::Checkpoint),
-        (stem, "compaction") => (stem, LayerKind::Compaction),
-        _ => return None,
-    };
+    let (stem, extension) = path.rsplit_once('.')?;
+    let &(_, kind) = LAYER_EXTENSIONS.iter().find(|entry| entry.0 == extension)?;
     let [group, first_hash, last_hash, epoch, number, nonce, _] = parse_fields(stem, LAYER_DIRECTORY)?;
     let partition = PartitionId { group: PlacementGroup(group), first_hash, last_hash };
     Some(LayerId { partition, epoch: Epoch(epoch), kind, number, nonce })

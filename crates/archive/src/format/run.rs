@@ -89,7 +89,7 @@ impl RunIndex {
         }
         let (is_first, is_last) = match piece.kind {
             PieceKind::Fragment { offset, is_last } => (offset == 0, is_last),
-            PieceKind::Chunk { .. } => (true, true),
+            PieceKind::Chunk { .. } | PieceKind::Dormant(_) => (true, true),
         };
         if is_last {
             entity.metadata = Some(piece.metadata);

@@ -1,20 +1,21 @@
 //! Checkpoints: a new layer with the merged deltas of the commits that a restore would otherwise replay (R10).
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use pindb_protocol::partition_manifest::{LayerKind, LogPosition, PartitionChange};
-use pindb_protocol::{EntityKey, EntityMetadata, Sequence};
+use pindb_protocol::partition_manifest::{LayerId, LayerKind, LogPosition, PartitionChange};
+use pindb_protocol::{EntityKey, EntityMetadata, Mutation, Sequence};
 
 use super::layer_writer::{
-    MaintenanceResult, PacedWriter, PieceTransform, count_uploaded_bytes, find_entities, merge_chunk,
+    MaintenanceResult, PacedWriter, PieceTransform, Queries, count_uploaded_bytes, find_entities, merge_chunk,
 };
+use crate::dormant::DormantLayers;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
 use crate::restore::pieces::{IntactPieces, PieceQuery, collect_addresses};
-use crate::restore::reader::PartitionReader;
+use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::replay::Replay;
 use crate::restore::run::{BlockAddress, LogRun};
 use crate::restore::view::View;
@@ -136,7 +137,8 @@ struct EntityChanges {
 type DamagedEntities = Arc<Mutex<BTreeMap<EntityKey, ArchiveError>>>;
 
 struct CommitMerger {
-    layer_sequences: BTreeMap<EntityKey, Sequence>,
+    /// It is 0 for an entity that the checkpoint writes whole.
+    layer_sequences: HashMap<EntityKey, Sequence>,
     deletions: BTreeMap<EntityKey, EntityMetadata>,
     /// Blocks after the checkpoint's input, which are read only to find the deletion of a damaged entity.
     later_blocks: BTreeSet<BlockAddress>,
@@ -167,6 +169,7 @@ impl PieceTransform for CommitMerger {
                 .replay
                 .add_pieces(pieces.pieces.into_iter().find(|piece| piece.metadata.page_count == 0))?;
         }
+        entity.replay.treat_layers_as_commits();
         for (chunk_index, deltas) in entity.replay.take_chunk_deltas()? {
             entity.chunks.entry(chunk_index).or_default().push(deltas);
         }
@@ -226,48 +229,82 @@ fn split_query(PieceQuery { key, chunks, blocks }: PieceQuery) -> impl Iterator<
 
 /// A damaged block stops checkpoints until it is put back or its entities are deleted, so that the segments which
 /// a repair needs are kept.
-pub(crate) async fn write_checkpoint(reader: &PartitionReader) -> MaintenanceResult {
+pub(crate) async fn write_checkpoint(reader: &Arc<PartitionReader>) -> MaintenanceResult {
     let damaged_entities = DamagedEntities::default();
-    let result = attempt_checkpoint(reader, &[], damaged_entities.clone()).await;
+    let result = attempt_checkpoint(reader, Vec::new(), damaged_entities.clone()).await;
     let damaged_keys: Vec<_> = damaged_entities.lock().keys().cloned().collect();
     if damaged_keys.is_empty() {
         return result;
     }
-    attempt_checkpoint(reader, &damaged_keys, DamagedEntities::default()).await
+    attempt_checkpoint(reader, damaged_keys, DamagedEntities::default()).await
 }
 
-async fn attempt_checkpoint(
+struct CheckpointJob {
+    id: LayerId,
+    replay_start: LogPosition,
+    queries: Queries,
+    merger: CommitMerger,
+}
+
+/// Returns `None` if the replay start cannot advance. The error has dormant layers whose indexes must be loaded first.
+fn prepare_job(
     reader: &PartitionReader,
+    state: &ReaderState,
     damaged_keys: &[EntityKey],
     damaged_entities: DamagedEntities,
-) -> MaintenanceResult {
-    let archive = &reader.archive;
-    let (id, runs, later_runs, entities, deletions, replay_start) = {
-        let state = reader.state.read();
-        let Some((run_count, replay_start)) = plan_checkpoint(&state.view) else { return Ok(()) };
-        let mut runs: Vec<_> = state.view.log_runs.iter().map(|log_run| log_run.run.clone()).collect();
-        let later_runs = runs.split_off(run_count);
-        let entities = find_entities(&state, &runs);
-        let deletions = state.find_deletions(entities.iter().map(|entity| &entity.0));
-        let id = state.view.manifest.body.create_layer_id(LayerKind::Checkpoint, archive.generate_random());
-        (id, runs, later_runs, entities, deletions, replay_start)
-    };
+) -> Result<Option<CheckpointJob>, DormantLayers> {
+    let view = state.view.clone();
+    let Some((run_count, replay_start)) = plan_checkpoint(&view) else { return Ok(None) };
+    let mut runs: Vec<_> = view.log_runs.iter().map(|log_run| log_run.run.clone()).collect();
+    let later_runs = runs.split_off(run_count);
+    let (mut entities, mut base_queries) = (find_entities(state, &runs), BTreeMap::new());
+    let pending_demotion = reader.pending_demotion.lock().clone();
+    // The layers define each of their entities completely. So one that is dormant, or is becoming so, is written whole.
+    for (key, layer_sequence) in &mut entities {
+        let blocks = if *layer_sequence == Sequence(0) {
+            view.dormant.find_blocks(key).ok_or_else(|| view.dormant.clone())?
+        } else if pending_demotion.contains_key(&view, key) && !Mutation::BuildOnDemotedLayers.is_active() {
+            *layer_sequence = Sequence(0);
+            PieceQuery::new(key, 0..=u32::MAX, &view.layers).blocks
+        } else {
+            continue;
+        };
+        if !blocks.is_empty() {
+            base_queries.insert(key.clone(), PieceQuery { key: key.clone(), chunks: 0..=u32::MAX, blocks });
+        }
+    }
     let mut later_queries: BTreeMap<_, _> =
         damaged_keys.iter().map(|key| (key.clone(), PieceQuery::new(key, 0..=0, &later_runs))).collect();
     let merger = CommitMerger {
         layer_sequences: entities.iter().cloned().collect(),
-        deletions,
+        deletions: state.find_deletions(entities.iter().map(|entity| &entity.0)),
         later_blocks: collect_addresses(later_queries.values()),
         damaged_entities,
         current: None,
     };
-    let queries = entities
-        .into_iter()
-        .flat_map(|(key, _)| {
-            [PieceQuery::new(&key, 0..=0, &runs)].into_iter().chain(later_queries.remove(&key))
-        })
-        .flat_map(split_query);
-    let layer = archive.write_layer(id, Box::new(queries), merger).await?;
+    let queries = entities.into_iter().flat_map(move |(key, _)| {
+        let queries = [PieceQuery::new(&key, 0..=0, &runs)].into_iter().chain(later_queries.remove(&key));
+        base_queries.remove(&key).into_iter().chain(queries.flat_map(split_query))
+    });
+    let id = view.manifest.body.create_layer_id(LayerKind::Checkpoint, reader.archive.generate_random());
+    Ok(Some(CheckpointJob { id, replay_start, queries: Box::new(queries), merger }))
+}
+
+async fn attempt_checkpoint(
+    reader: &Arc<PartitionReader>,
+    damaged_keys: Vec<EntityKey>,
+    damaged_entities: DamagedEntities,
+) -> MaintenanceResult {
+    let CheckpointJob { id, replay_start, queries, merger } = loop {
+        let (keys, entities) = (damaged_keys.clone(), damaged_entities.clone());
+        match reader.plan_maintenance(move |reader, state| prepare_job(reader, state, &keys, entities)).await
+        {
+            Ok(Some(job)) => break job,
+            Ok(None) => return Ok(()),
+            Err(dormant) => drop(dormant.load_indexes(&reader.archive).await?),
+        }
+    };
+    let layer = reader.archive.write_layer(id, queries, merger).await?;
     count_uploaded_bytes("checkpoint", layer);
     reader.record_change(PartitionChange::Checkpoint { epoch: reader.epoch, layer, replay_start }).await
 }

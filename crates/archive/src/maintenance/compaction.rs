@@ -1,23 +1,27 @@
 //! Compaction: replaces the newest layers of a partition with one layer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use pindb_protocol::page_delta::{PageChecksum, iterate_deltas};
 use pindb_protocol::partition_manifest::{LayerKind, PartitionChange};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, PURGES_PER_RETENTION_WINDOW, Sequence};
 
+use super::demotion::{DemotionCandidates, write_demoted_entities};
+use super::dormant_output::DormantOutput;
 use super::layer_writer::{
     MaintenanceResult, PacedWriter, PieceTransform, count_uploaded_bytes, find_entities, merge_chunk,
 };
+use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, PieceKind};
 use crate::restore::pieces::{IntactPieces, PieceQuery};
 use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::replay::{Replay, check_totals};
-use crate::restore::run::{LogRun, Run};
+use crate::restore::run::{EntityUpdates, Run};
 use crate::restore::view::View;
 
-const MIN_MERGED_LAYERS: usize = 4;
+pub(super) const MIN_MERGED_LAYERS: usize = 4;
 /// With more layers than this, checkpoints are followed by compactions of up to `MAX_INLINE_BYTES`.
 const MAX_LAYERS: usize = 12;
 const MAX_INLINE_BYTES: u64 = 256 << 20;
@@ -34,6 +38,36 @@ const MAX_PIECE_HEADER_BYTES: u64 = 1024;
 /// Bounds the write amplification of removing erased rows when the retention window is short.
 const MIN_CHECKPOINTS_PER_REWRITE: u64 = 16;
 
+/// The age at which a layer that may hold erased data is replaced.
+pub(super) fn compute_erasure_age_seconds(archive: &Archive) -> u64 {
+    let config = archive.config();
+    let purge_interval_seconds = config.retention_seconds / u64::from(PURGES_PER_RETENTION_WINDOW);
+    (config.retention_seconds - purge_interval_seconds).max(config.checkpoint_age_seconds)
+}
+
+/// If a compaction is due, returns the index of its oldest input, and the entities that it demotes.
+pub(super) fn plan_compaction(
+    reader: &PartitionReader,
+    state: &ReaderState,
+    kind: LayerKind,
+) -> Option<(usize, EntityUpdates)> {
+    let first_index = select_layers(reader, state, kind);
+    if kind == LayerKind::Checkpoint {
+        return Some((first_index?, Vec::new()));
+    }
+    let candidates = DemotionCandidates::find(reader, state);
+    let min_index = find_last_input(reader, &state.view).map_or(0, |index| index + 1);
+    let demotion_index = candidates.select_first_layer(reader, &state.view.layers, min_index);
+    let first_index = first_index.into_iter().chain(demotion_index).min()?;
+    Some((first_index, candidates.select_entities(reader, first_index)))
+}
+
+/// The index of the newest layer that a running compaction reads.
+fn find_last_input(reader: &PartitionReader, view: &View) -> Option<usize> {
+    let is_input = |id| reader.compaction_inputs.lock().values().any(|inputs| inputs.contains(id));
+    view.manifest.body.checkpoint.layers.iter().rposition(|layer| is_input(&layer.id))
+}
+
 /// The index of the oldest layer to merge with all newer ones, if a compaction is due.
 ///
 /// Layers are merged once the others outweigh the largest. Sizes therefore grow geometrically, and both the number
@@ -43,13 +77,12 @@ const MIN_CHECKPOINTS_PER_REWRITE: u64 = 16;
 ///
 /// A compaction of gigabytes runs for minutes. So that layers do not accumulate meanwhile, the task that writes
 /// checkpoints merges the newest ones itself once there are many; its output has the kind `Checkpoint`.
-pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind: LayerKind) -> Option<usize> {
+fn select_layers(reader: &PartitionReader, state: &ReaderState, kind: LayerKind) -> Option<usize> {
     let archive = &reader.archive;
     let (oldest, newer) = state.view.layers.split_first()?;
     let sizes: Vec<u64> = state.view.layers.iter().map(|layer| layer.summary.content_bytes).collect();
 
-    let is_input = |id| reader.compaction_inputs.lock().values().any(|inputs| inputs.contains(id));
-    let last_input = state.view.manifest.body.checkpoint.layers.iter().rposition(|layer| is_input(&layer.id));
+    let last_input = find_last_input(reader, &state.view);
     let mut first_index = last_input.map_or(0, |index| index + 1);
     let suspect_index = find_last_suspect_layer(reader, &state.view);
     if kind == LayerKind::Checkpoint {
@@ -77,9 +110,7 @@ pub(crate) fn select_layers(reader: &PartitionReader, state: &ReaderState, kind:
     let manifest = &state.view.manifest.body;
     let is_inherited =
         manifest.checkpoint.layers.iter().any(|layer| layer.id.partition != manifest.partition);
-    let purge_interval_seconds = config.retention_seconds / u64::from(PURGES_PER_RETENTION_WINDOW);
-    let has_old_deletions = age_seconds
-        >= (config.retention_seconds - purge_interval_seconds).max(config.checkpoint_age_seconds)
+    let has_old_deletions = age_seconds >= compute_erasure_age_seconds(archive)
         && (is_inherited
             || oldest.summary.has_cleared_key_stores
             || newer.iter().any(|layer| layer.summary.has_deletions || is_rewrite_due));
@@ -148,8 +179,7 @@ struct LayerMerger {
     /// Whether the inputs include the oldest layer, so that `finish` checks every entity as a whole.
     is_full: bool,
     deletions: BTreeMap<EntityKey, EntityMetadata>,
-    /// A replay needs the layers' sequence of each key in these runs, since they can repeat commits of the layers.
-    log_runs: Vec<LogRun>,
+    view: Arc<View>,
     current: Option<MergedEntity>,
 }
 
@@ -199,9 +229,11 @@ impl PieceTransform for LayerMerger {
                 entity.page_count += u32::from(delta.has_zero_base);
                 entity.checksum = entity.checksum ^ delta.checksum;
             }
+            // A replay needs the layers' sequence of each key in the log runs, since they can repeat commits of the layers.
             let is_forgotten = self.is_full
                 && entity.metadata.clears_key_store(key)
-                && !self.log_runs.iter().any(|log_run| log_run.run.may_contain(key));
+                && !self.view.log_runs.iter().any(|log_run| log_run.run.may_contain(key))
+                && !self.view.dormant.may_contain(key);
             if !is_forgotten && (chunk_index == 0 || !data.is_empty()) {
                 let kind = PieceKind::Chunk { chunk_index, base_sequence: entity.base_sequence };
                 writer.add_piece(&Piece { key: key.clone(), metadata: entity.metadata, kind, data });
@@ -221,29 +253,51 @@ impl PieceTransform for LayerMerger {
     }
 }
 
-pub(crate) async fn compact_layers(reader: &PartitionReader, kind: LayerKind) -> MaintenanceResult {
+pub(crate) async fn compact_layers(reader: &Arc<PartitionReader>, kind: LayerKind) -> MaintenanceResult {
     let archive = &reader.archive;
-    let (view, first_index, replaced, entities, deletions) = {
-        // An upgradable lock excludes the other compaction until the inputs are registered.
-        let state = reader.state.upgradable_read();
-        let Some(first_index) = select_layers(reader, &state, kind) else { return Ok(()) };
+    let prepare_job = move |reader: &PartitionReader, state: &ReaderState| {
+        let (first_index, demoted_entities) = plan_compaction(reader, state, kind)?;
+        let id = state.view.manifest.body.create_layer_id(kind, reader.archive.generate_random());
+        if !demoted_entities.is_empty() {
+            reader.pending_demotion.lock().add_entities(id.number, &demoted_entities);
+        }
         let inputs = &state.view.manifest.body.checkpoint.layers[first_index..];
         let replaced: Vec<_> = inputs.iter().map(|layer| layer.id).collect();
         reader.compaction_inputs.lock().insert(kind, replaced.clone());
-        let entities = find_entities(&state, &state.view.layers[first_index..]);
+        let entities = find_entities(state, &state.view.layers[first_index..]);
         let mut deletions = state.find_deletions(entities.iter().map(|entity| &entity.0));
         deletions.retain(|key, deletion| deletion.sequence == state.get_entity(key).layer_sequence);
-        (state.view.clone(), first_index, replaced, entities, deletions)
+        Some((state.view.clone(), id, first_index, replaced, entities, deletions, demoted_entities))
     };
-    let merger =
-        LayerMerger { is_full: first_index == 0, deletions, log_runs: view.log_runs.clone(), current: None };
-    let id = view.manifest.body.create_layer_id(kind, archive.generate_random());
-    let queries = entities.into_iter().flat_map(|(key, _)| plan_queries(key, &view.layers[first_index..]));
-    let result = match archive.to_background().write_layer(id, Box::new(queries), merger).await {
-        Ok(layer) => {
-            count_uploaded_bytes("compaction", layer);
-            reader.record_change(PartitionChange::Compact { epoch: reader.epoch, replaced, layer }).await
-        }
+    let Some((view, id, first_index, replaced, entities, deletions, demoted_entities)) =
+        reader.plan_maintenance(prepare_job).await
+    else {
+        return Ok(());
+    };
+    let merger = LayerMerger { is_full: first_index == 0, deletions, view: view.clone(), current: None };
+    let (layers, mut output) = (
+        view.layers[first_index..].to_vec(),
+        DormantOutput::new(&archive.to_background(), id, view.dormant.clone()),
+    );
+    let write_layers = async {
+        let (dormant_layers, demoted_keys) =
+            write_demoted_entities(reader, &view, layers.clone(), demoted_entities, &mut output).await?;
+        let has_demotions = !demoted_keys.is_empty();
+        let keys = entities.into_iter().map(|(key, _)| key).filter(move |key| !demoted_keys.contains(key));
+        let queries = keys.flat_map(move |key| Vec::from_iter(plan_queries(key, &layers)));
+        let layer = archive.to_background().write_layer(id, Box::new(queries), merger).await?;
+        count_uploaded_bytes("compaction", layer);
+        let (epoch, replaced) = (reader.epoch, replaced.clone());
+        Ok(match has_demotions {
+            false => PartitionChange::Compact { epoch, replaced, layer },
+            true => {
+                PartitionChange::CompactDormant { epoch, number: id.number, replaced, layer, dormant_layers }
+            }
+        })
+    };
+    let result = Box::pin(write_layers).await;
+    let result = match output.discard_after_damage(result).await {
+        Ok(change) => reader.record_change(change).await,
         Err(error) => {
             if error.is_damage() && find_last_suspect_layer(reader, &view) < Some(first_index) {
                 *reader.last_suspect_layer.lock() = replaced.last().copied();

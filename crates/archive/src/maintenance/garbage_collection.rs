@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::{
-    LayerId, LogPosition, LogRange, PartitionChange, PartitionManifest,
+    Checkpoint, LayerId, LogPosition, LogRange, PartitionChange, PartitionManifest,
 };
 use pindb_protocol::{
     LogChange, LogId, LogManifest, Mutation, PartitionId, PlacementGroup, SegmentReference,
@@ -134,10 +134,7 @@ fn can_use_layer(manifest: &PartitionManifest, id: LayerId) -> bool {
     let can_be_recorded =
         id.partition == manifest.partition && (id.epoch, id.number) >= (next_id.epoch, next_id.number);
     can_be_recorded && !Mutation::R11DeletePendingLayers.is_active()
-        || manifest
-            .iterate_checkpoints()
-            .flat_map(|checkpoint| &checkpoint.layers)
-            .any(|layer| layer.id == id)
+        || manifest.iterate_checkpoints().flat_map(Checkpoint::iterate_all_layers).any(|layer| layer.id == id)
 }
 
 /// Whether `segment` is in no version of the log's manifest from `manifest` on, and other segments hold all

@@ -27,9 +27,13 @@ use crate::store::read_cache::ReadMode;
 
 /// The uncompressed input of one step. The next step's input is read meanwhile.
 const STEP_BYTES: u64 = 8 << 20;
-const PART_BYTES: usize = 16 << 20;
+/// A query need not have any blocks of its own.
+const MAX_STEP_QUERIES: usize = 1 << 16;
+pub(super) const PART_BYTES: usize = 16 << 20;
 
 pub(crate) type MaintenanceResult = Result<(), UpdateError<PartitionRejection>>;
+
+pub(crate) type Queries = Box<dyn Iterator<Item = PieceQuery> + Send>;
 
 pub(crate) struct PacedWriter {
     run: RunWriter,
@@ -95,38 +99,56 @@ pub(crate) fn count_uploaded_bytes(kind: &'static str, layer: Option<LayerRefere
 
 impl Archive {
     /// A job has a low priority, unless segment uploads wait for it.
-    fn select_priority(&self) -> Self {
+    pub(crate) fn select_priority(&self) -> Self {
         if self.are_checkpoints_behind() { self.clone() } else { self.to_background() }
     }
 
-    /// Takes the queries of one step, and reads their blocks.
-    async fn fetch_step(
+    /// Takes the queries of one step, and reads their blocks. Also returns the remaining queries.
+    pub(super) async fn fetch_step(
         &self,
-        queries: &mut (dyn Iterator<Item = PieceQuery> + Send),
-    ) -> Result<(Vec<PieceQuery>, BlockSet)> {
-        let (mut step_queries, mut addresses, mut step_bytes) = (Vec::new(), BTreeSet::new(), 0);
-        while step_bytes < STEP_BYTES
-            && let Some(query) = queries.next()
-        {
-            let new_blocks = query.blocks.iter().filter(|&address| addresses.insert(address.clone()));
-            step_bytes += new_blocks.map(|address| u64::from(address.content_bytes)).sum::<u64>();
-            step_queries.push(query);
-        }
-        Ok((step_queries, self.select_priority().fetch_blocks(addresses, ReadMode::Direct).await?))
+        mut queries: Queries,
+    ) -> Result<(Vec<PieceQuery>, BlockSet, Queries)> {
+        let archive = self.select_priority();
+        let take_queries = move || {
+            let (mut step_queries, mut addresses, mut step_bytes) = (Vec::new(), BTreeSet::new(), 0);
+            let mut duty_cycle = archive.start_duty_cycle();
+            while step_bytes < STEP_BYTES
+                && step_queries.len() < MAX_STEP_QUERIES
+                && let Some(query) = queries.next()
+            {
+                let new_blocks = query.blocks.iter().filter(|&address| addresses.insert(address.clone()));
+                step_bytes += new_blocks.map(|address| u64::from(address.content_bytes)).sum::<u64>();
+                step_queries.push(query);
+                duty_cycle.pause_if_due();
+            }
+            (step_queries, addresses, queries)
+        };
+        let (step_queries, addresses, queries) =
+            self.select_priority().get_client().tasks.run_blocking(take_queries).await;
+        Ok((step_queries, self.select_priority().fetch_blocks(addresses, ReadMode::Direct).await?, queries))
     }
 
     /// Uploads the layer `id`. Returns `None` if `transform` writes no piece.
     pub(crate) async fn write_layer(
         &self,
         id: LayerId,
-        queries: Box<dyn Iterator<Item = PieceQuery> + Send + '_>,
+        queries: Queries,
         transform: impl PieceTransform,
     ) -> Result<Option<LayerReference>> {
         let result = self.upload_parts(id, queries, transform).await;
-        // No put will record `id`. Garbage collection cannot know that until a later attempt succeeds.
-        if matches!(result, Err(ArchiveError::Corrupt(_))) {
-            for path in self.list_paths(&format_layer_directory(id.partition)).await? {
-                if parse_layer_path(&path) == Some(id) {
+        self.discard_layers_after_damage(&[id], result).await
+    }
+
+    /// Returns `result`, after deleting the layers `ids` of one partition if it is `Corrupt`. No put will record them then.
+    /// Garbage collection cannot know that until a later attempt succeeds.
+    pub(super) async fn discard_layers_after_damage<T>(
+        &self,
+        ids: &[LayerId],
+        result: Result<T>,
+    ) -> Result<T> {
+        if let (Err(ArchiveError::Corrupt(_)), Some(first)) = (&result, ids.first()) {
+            for path in self.list_paths(&format_layer_directory(first.partition)).await? {
+                if parse_layer_path(&path).is_some_and(|id| ids.contains(&id)) {
                     self.delete_object(&path).await?;
                 }
             }
@@ -158,14 +180,14 @@ impl Archive {
     async fn upload_parts(
         &self,
         id: LayerId,
-        mut queries: Box<dyn Iterator<Item = PieceQuery> + Send + '_>,
+        queries: Queries,
         mut transform: impl PieceTransform,
     ) -> Result<Option<LayerReference>> {
         let mut writer =
             PacedWriter { run: RunWriter::new(self.get_wall_time_ms()), duty_cycle: self.start_duty_cycle() };
         // No view has the layer yet, so `parts` keeps it in the disk cache.
         let (mut parts, mut stored_bytes) = (Vec::new(), 0);
-        let (mut step_queries, mut blocks) = self.fetch_step(&mut *queries).await?;
+        let (mut step_queries, mut blocks, mut queries) = self.fetch_step(queries).await?;
         let mut is_finished = false;
         while !is_finished {
             is_finished = step_queries.is_empty();
@@ -189,8 +211,8 @@ impl Archive {
                 };
                 self.select_priority().get_client().tasks.run_blocking(transform_pieces).await
             };
-            ((writer, transform), (step_queries, blocks)) =
-                try_join(run_step, self.fetch_step(&mut *queries)).await?;
+            ((writer, transform), (step_queries, blocks, queries)) =
+                try_join(run_step, self.fetch_step(queries)).await?;
         }
         if writer.run.is_empty() {
             return Ok(None);

@@ -2,6 +2,9 @@
 
 pub mod checkpoint;
 pub mod compaction;
+pub mod demotion;
+mod dormant_merge;
+mod dormant_output;
 pub mod garbage_collection;
 pub mod layer_writer;
 pub mod schedule;

@@ -5,19 +5,20 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pindb_protocol::Epoch;
-use pindb_protocol::partition_manifest::{LayerKind, PartitionRejection};
+use pindb_protocol::partition_manifest::{LayerKind, LayerReference, PartitionRejection};
 use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::checkpoint::{compute_replay_bytes, has_checkpoint_backlog, is_checkpoint_due, write_checkpoint};
-use super::compaction::{compact_layers, select_layers};
+use super::compaction::{compact_layers, plan_compaction};
+use super::dormant_merge::{MergePlanner, merge_dormant_layers};
 use super::garbage_collection::collect_garbage;
 use super::layer_writer::MaintenanceResult;
 use crate::Archive;
 use crate::archive::CONCURRENT_CHECKPOINTS;
 use crate::disk_cache::plan_downloads;
 use crate::error::{ArchiveError, UpdateError};
-use crate::restore::reader::PartitionReader;
+use crate::restore::reader::{PartitionReader, ReaderState};
 use crate::restore::view::LogSource;
 use crate::store::log_manifests::KnownLog;
 
@@ -90,18 +91,18 @@ async fn follow_log(reader: &PartitionReader, log: &KnownLog) {
 
 /// Downloads the blocks of small databases that this host has neither written nor followed as a standby, or has lost.
 /// Returns only if the node has no disk cache.
-async fn fill_disk_cache(reader: &PartitionReader) -> Option<()> {
+async fn fill_disk_cache(reader: &Arc<PartitionReader>) -> Option<()> {
     let archive = &reader.archive.to_background();
     let cache = archive.shared.disk_cache.get()?;
     loop {
         sleep(DISK_CACHE_CHECK_INTERVAL.mul_f64(archive.generate_jitter())).await;
-        let ranges = {
-            let state = reader.state.read();
+        let plan_ranges = |_: &PartitionReader, state: &ReaderState| {
             let mut ranges =
                 plan_downloads(state.view.log_runs.iter().flat_map(|log_run| log_run.run.iterate_blocks()));
             ranges.extend(state.plan_layer_downloads(|_| false).initial);
             ranges
         };
+        let ranges = reader.plan_maintenance(plan_ranges).await;
         let is_full = || !cache.has_space_for_owner();
         if !ranges.is_empty()
             && !is_full()
@@ -162,12 +163,10 @@ async fn run_checkpoints(reader: &Arc<PartitionReader>) {
 }
 
 /// Selecting layers visits each of their entities, so new segments do not repeat it.
-async fn wait_for_new_layer(reader: &PartitionReader) {
-    let get_layers = || reader.get_view().manifest.body.checkpoint.layers.clone();
-    let initial_layers = get_layers();
+async fn wait_for_new_layer(reader: &PartitionReader, known_layers: &[LayerReference]) {
     loop {
         let changed = reader.changed.notified();
-        if get_layers() != initial_layers {
+        if reader.get_view().manifest.body.checkpoint.layers != known_layers {
             return;
         }
         changed.await;
@@ -176,22 +175,43 @@ async fn wait_for_new_layer(reader: &PartitionReader) {
 
 async fn run_compactions(reader: &Arc<PartitionReader>) {
     let interval = reader.archive.get_poll_interval().min(STANDBY_GRACE_PERIOD);
+    let mut merge_planner = MergePlanner::default();
     loop {
-        let changed = reader.changed.notified();
-        if select_layers(reader, &reader.state.read(), LayerKind::Compaction).is_some() {
-            reader.archive.wait_until_background_work_is_due().await;
-            let guard = reader.archive.shared.compaction_lock.lock().await;
-            let start_time = reader.archive.get_monotonic_time();
-            let result = Box::pin(compact_layers(reader, LayerKind::Compaction)).await;
-            drop(guard);
-            if !handle_result(reader, "compaction", start_time, result).await {
-                return;
-            }
-            _ = timeout(reader.archive.get_poll_interval(), changed).await;
+        let (changed, archive) = (reader.changed.notified(), &reader.archive);
+        let layers = reader.get_view().manifest.body.checkpoint.layers.clone();
+        let plan = reader.plan_maintenance(|reader, state| {
+            plan_compaction(reader, state, LayerKind::Compaction).is_some()
+        });
+        let is_compaction_due = !layers.is_empty() && plan.await;
+        if is_compaction_due
+            && !run_compaction(reader, Box::pin(compact_layers(reader, LayerKind::Compaction))).await
+        {
+            return;
+        }
+        // Merges and demotions alternate in this task, since each relies on the other's result.
+        let merge_plan = Box::pin(merge_planner.select_layers(reader)).await.transpose();
+        let is_merge_due = merge_plan.is_some();
+        if let Some(plan) = merge_plan
+            && !run_compaction(reader, Box::pin(async { merge_dormant_layers(reader, plan?).await })).await
+        {
+            return;
+        }
+        if is_compaction_due || is_merge_due {
+            _ = timeout(archive.get_poll_interval(), changed).await;
         } else {
-            _ = timeout(interval, wait_for_new_layer(reader)).await;
+            _ = timeout(interval, wait_for_new_layer(reader, &layers)).await;
         }
     }
+}
+
+/// Returns whether maintenance of the partition continues.
+async fn run_compaction(reader: &PartitionReader, job: impl Future<Output = MaintenanceResult>) -> bool {
+    reader.archive.wait_until_background_work_is_due().await;
+    let guard = reader.archive.shared.compaction_lock.lock().await;
+    let start_time = reader.archive.get_monotonic_time();
+    let result = job.await;
+    drop(guard);
+    handle_result(reader, "compaction", start_time, result).await
 }
 
 async fn run_garbage_collections(reader: &PartitionReader) {

@@ -8,9 +8,11 @@ use super::commit_pages::CommitPages;
 use super::history_deltas::HistoryDeltas;
 use super::page_source::ArchivedPages;
 use super::pieces::{BlockSet, PieceQuery, collect_addresses};
-use super::reader::{ArchivedEntity, PartitionReader};
+use super::reader::PartitionReader;
 use super::replay::Replay;
 use super::run::BlockAddress;
+use crate::dormant::isolate_blocks;
+use crate::dormant::pins::Pin;
 use crate::error::Result;
 use crate::format::block::CHUNK_PAGES;
 
@@ -39,7 +41,10 @@ fn is_quick_to_decode(query: &PieceQuery) -> bool {
 pub(crate) struct RestorePlan {
     /// Selects all chunks of a database that is restored completely, and otherwise only the first.
     pub query: PieceQuery,
-    metadata: EntityMetadata,
+    /// `None` for a dormant entity, whose snapshot has it.
+    metadata: Option<EntityMetadata>,
+    /// A dormant entity is pinned, so that its metadata can be recorded.
+    pin: Option<Pin>,
     is_complete: bool,
     /// Whether the disk cache has every block of the entity.
     pub is_on_disk: bool,
@@ -66,8 +71,9 @@ impl PartitionReader {
 
     /// Restores an entity on the calling thread, if that decodes few bytes and none of them needs I/O.
     pub fn restore_cached_entity(self: &Arc<Self>, key: &EntityKey) -> Option<Result<RestoredEntity>> {
-        let plan = self.plan_restore(key);
-        if !is_quick_to_decode(&plan.query) || plan.is_complete && !is_small_database(&plan.metadata) {
+        let plan = self.plan_restore(key)?;
+        let is_small = plan.metadata.as_ref().is_none_or(is_small_database);
+        if !is_quick_to_decode(&plan.query) || plan.is_complete && !is_small {
             return None;
         }
         let mut blocks = self.archive.get_cached_blocks(&plan.query)?;
@@ -76,43 +82,68 @@ impl PartitionReader {
 
     pub async fn fetch_entities(&self, keys: &[EntityKey], mode: ReadMode) -> Result<FetchedEntities> {
         self.read_with_reload(|| async {
-            let entities = Vec::from_iter(keys.iter().map(|key| self.plan_restore(key)));
+            let mut entities = Vec::with_capacity(keys.len());
+            while let Some(key) = keys.get(entities.len()) {
+                match self.plan_restore(key) {
+                    Some(plan) => entities.push(plan),
+                    None => {
+                        drop(self.get_view().dormant.select_for_key(key).load_indexes(&self.archive).await?)
+                    }
+                }
+            }
             let addresses = collect_addresses(entities.iter().map(|plan| &plan.query));
             Ok(FetchedEntities { blocks: self.archive.fetch_blocks(addresses, mode).await?, entities })
         })
         .await
     }
 
-    pub fn plan_restore(&self, key: &EntityKey) -> RestorePlan {
-        let (view, ArchivedEntity { metadata, .. }) = self.state.read().get_view_and_entity(key);
-        let all_chunks = 0..=metadata.page_count.saturating_sub(1) / CHUNK_PAGES;
-        let mut query = PieceQuery::new(key, all_chunks, view.iterate_runs());
+    /// Returns `None` if the entity needs a dormant layer's index which is not loaded.
+    pub fn plan_restore(&self, key: &EntityKey) -> Option<RestorePlan> {
+        let state = self.state.read();
+        let (view, mut dormant_blocks) = (state.view.clone(), state.find_dormant_blocks(key)?);
+        let known_metadata = state.entities.get(key).map(|entity| entity.metadata);
+        let pin = known_metadata.is_none().then(|| state.pins.pin_entity(key));
+        drop(state);
+        dormant_blocks.chunks_mut(1).for_each(isolate_blocks);
+        let create_query = |chunks| {
+            let mut query = PieceQuery::new(key, chunks, view.iterate_runs());
+            query.blocks.splice(..0, dormant_blocks.iter().cloned());
+            query
+        };
+        let metadata = known_metadata.unwrap_or_default();
+        let mut query = create_query(0..=metadata.page_count.saturating_sub(1) / CHUNK_PAGES);
         let is_on_disk = !self.is_snapshot && query.blocks.iter().all(BlockAddress::is_on_disk);
         let mut is_complete = is_small_database(&metadata);
         if !is_complete {
-            let first_chunk = PieceQuery::new(key, 0..=0, view.iterate_runs());
+            let first_chunk = create_query(0..=0);
+            let has_cheap_first_chunk =
+                is_on_disk && dormant_blocks.is_empty() && is_quick_to_decode(&first_chunk);
             // The deltas from segments would stay in memory, outside the page cache's budget.
-            is_complete =
-                is_restored_completely(&metadata) && !(is_on_disk && is_quick_to_decode(&first_chunk));
+            is_complete = is_restored_completely(&metadata) && !has_cheap_first_chunk;
             if !is_complete {
                 query = first_chunk;
             }
         }
-        RestorePlan { query, metadata, is_complete, is_on_disk }
+        Some(RestorePlan { query, metadata: known_metadata, pin, is_complete, is_on_disk })
     }
 
     pub fn build_entity(
         self: &Arc<Self>,
         blocks: &mut BlockSet,
-        RestorePlan { query, metadata, is_complete, is_on_disk }: RestorePlan,
+        RestorePlan { query, metadata, pin, is_complete, is_on_disk }: RestorePlan,
         mode: ReadMode,
     ) -> Result<RestoredEntity> {
         let mut replay = Replay::new(&query.key, Sequence(0));
         let pieces = blocks.take_intact_pieces(&query);
         let damage = pieces.damage.clone();
         replay.add_intact_pieces(pieces)?;
+        let (key, metadata) = (query.key, metadata.unwrap_or(replay.metadata));
         replay.check_metadata(&metadata)?;
-        let key = query.key;
+        if let Some(pin) = pin {
+            pin.record_metadata(&key, metadata);
+            metrics::counter!("pindb_archive_dormant_restores_total")
+                .increment((metadata.sequence > Sequence(0)).into());
+        }
         metrics::counter!("pindb_archive_restored_entities_total").increment(1);
         if is_complete {
             return Ok(RestoredEntity {

@@ -25,6 +25,7 @@ use super::view::View;
 use crate::Archive;
 use crate::copy::reconciliation::find_last_required_batch;
 use crate::error::{ArchiveError, Result};
+use crate::format::block::Piece;
 use crate::store::read_cache::ReadMode;
 
 const CONCURRENT_INDEX_READS: usize = 16;
@@ -48,6 +49,15 @@ impl RestoreTarget {
             Self::TimeMs(time_ms) => commit.commit_time_ms <= time_ms,
         }
     }
+}
+
+/// An entity's state in one checkpoint.
+struct Base<'a> {
+    checkpoint: &'a Checkpoint,
+    layers: Vec<Run>,
+    metadata: EntityMetadata,
+    /// Present if the entity is dormant.
+    snapshot: Option<Piece>,
 }
 
 impl Archive {
@@ -105,7 +115,7 @@ impl Archive {
         let leaf =
             leaf.ok_or_else(|| ArchiveError::Invalid(format!("{key} is not in partition {partition}")))?;
         let reader = self.open_snapshot(leaf).await?;
-        let (view, latest) = (reader.get_view(), reader.state.read().get_entity(key).metadata);
+        let (view, latest) = (reader.get_view(), reader.find_metadata(std::slice::from_ref(key)).await?[0]);
         let target = match target {
             RestoreTarget::Sequence(sequence) if sequence > latest.sequence => {
                 return Err(ArchiveError::Invalid(format!(
@@ -117,8 +127,8 @@ impl Archive {
             _ => target,
         };
         let mut later_commits = vec![latest];
-        let (checkpoint, layers, base) =
-            self.find_base(&view.manifest.body, key, target, &mut later_commits).await?;
+        let Base { checkpoint, layers, metadata: base, snapshot } =
+            self.find_base(&view, key, target, &mut later_commits).await?;
         let target = match target {
             RestoreTarget::TimeMs(time_ms) => {
                 let manifest = &view.manifest.body;
@@ -130,8 +140,11 @@ impl Archive {
             }
             _ => target,
         };
+        let mut replay =
+            Replay::resume(key, if snapshot.is_some() { EntityMetadata::default() } else { base });
+        replay.add_pieces(snapshot)?;
         let (metadata, overlay) =
-            self.replay_until(&view, checkpoint.replay_start, Replay::resume(key, base), key, target).await?;
+            self.replay_until(&view, checkpoint.replay_start, replay, key, target).await?;
         Ok((
             metadata,
             ArchivedPages::pin_layers(self.clone(), key.clone(), metadata.page_count, layers, overlay),
@@ -142,18 +155,25 @@ impl Archive {
     /// The key's metadata in each newer checkpoint is added to `later_commits`.
     async fn find_base<'a>(
         &self,
-        manifest: &'a PartitionManifest,
+        view: &'a View,
         key: &EntityKey,
         target: RestoreTarget,
         later_commits: &mut Vec<EntityMetadata>,
-    ) -> Result<(&'a Checkpoint, Vec<Run>, EntityMetadata)> {
-        let mut base = EntityMetadata::default();
-        for checkpoint in manifest.iterate_checkpoints().rev().collect::<Vec<_>>() {
+    ) -> Result<Base<'a>> {
+        let (mut base, mut dormant) = (EntityMetadata::default(), view.dormant.clone());
+        for checkpoint in view.manifest.body.iterate_checkpoints().rev().collect::<Vec<_>>() {
             let (layers, entities) = self.load_checkpoint(checkpoint).await?;
-            base =
-                entities.iter().rfind(|entity| entity.0 == *key).map(|entity| entity.1).unwrap_or_default();
+            let (active, mut snapshot) = (entities.iter().rfind(|entity| entity.0 == *key), None);
+            if active.is_none() {
+                dormant = dormant.create_successor(self, checkpoint);
+                snapshot = dormant.find_snapshots(self, std::slice::from_ref(key)).await?.remove(0);
+            }
+            base = active
+                .map(|entity| entity.1)
+                .or(snapshot.as_ref().map(|piece| piece.metadata))
+                .unwrap_or_default();
             if target.includes_commit(&base) {
-                return Ok((checkpoint, layers, base));
+                return Ok(Base { checkpoint, layers, metadata: base, snapshot });
             }
             later_commits.push(base);
         }
@@ -248,7 +268,8 @@ impl Archive {
         key: &EntityKey,
         target: RestoreTarget,
     ) -> Result<(EntityMetadata, HistoryDeltas)> {
-        let mut deltas = HistoryDeltas::new(self.clone(), key.clone(), Default::default());
+        let mut deltas =
+            HistoryDeltas::new(self.clone(), key.clone(), replay.take_chunk_deltas()?.into_iter().collect());
         let is_at_target = |replay: &Replay| target == RestoreTarget::Sequence(replay.metadata.sequence);
         let mut reads = self.stream_log_blocks(view, start, key).await?;
         let mut next_record: Option<EntityMetadata> = None;

@@ -1,6 +1,7 @@
 //! Reading entities back: from manifests to runs, from runs to pieces, and from pieces to pages.
 
 mod commit_pages;
+mod dormant_scan;
 pub mod entities;
 mod fingerprint_filter;
 pub mod history;

@@ -14,6 +14,7 @@ use super::reader::PartitionReader;
 use super::replay::{build_pages, check_totals};
 use super::run::Run;
 use crate::Archive;
+use crate::dormant::DormantLayers;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::CHUNK_PAGES;
 use crate::store::read_cache::ReadMode;
@@ -64,18 +65,24 @@ impl ArchivedPages {
         }
     }
 
-    /// The query for the chunk's deltas in layers, and the deltas to apply after those.
-    fn plan_read(&self, chunk_index: u32) -> (PieceQuery, Option<Bytes>) {
+    /// The query for the chunk's deltas in layers, and the deltas to apply after those. The error has the dormant layers
+    /// whose indexes must be loaded first.
+    fn plan_read(&self, chunk_index: u32) -> Result<(PieceQuery, Option<Bytes>), DormantLayers> {
         let chunks = chunk_index..=chunk_index;
         match &self.basis {
             Basis::Current(reader) => {
                 // Layers can already hold the overlay's first commits. Writing those bytes again is harmless.
                 let state = reader.state.read();
                 let overlay = state.overlays.get(&self.key).and_then(|(_, deltas)| deltas.get(&chunk_index));
-                (PieceQuery::new(&self.key, chunks, &state.view.layers), overlay.cloned())
+                let mut query = PieceQuery::new(&self.key, chunks, &state.view.layers);
+                // The entity may have been demoted since its restore.
+                query
+                    .blocks
+                    .extend(state.find_dormant_blocks(&self.key).ok_or_else(|| state.view.dormant.clone())?);
+                Ok((query, overlay.cloned()))
             }
             // Its deltas may be in a file, so `decode_chunk` reads them.
-            Basis::Pinned(pinned) => (PieceQuery::new(&self.key, chunks, &pinned.0), None),
+            Basis::Pinned(pinned) => Ok((PieceQuery::new(&self.key, chunks, &pinned.0), None)),
         }
     }
 
@@ -93,7 +100,12 @@ impl ArchivedPages {
             Basis::Current(_) => Vec::from_iter(overlay),
             Basis::Pinned(pinned) => pinned.1.read_chunk(*query.chunks.start())?,
         };
-        let IntactPieces { damage, pieces } = blocks.take_intact_pieces(query);
+        let IntactPieces { damage, mut pieces } = blocks.take_intact_pieces(query);
+        // Dormant layers have no order, so a damaged one may have had the latest snapshot.
+        if pieces.iter().any(|piece| piece.get_chunk_index().is_none()) {
+            damage.clone().map_or(Ok(()), Err)?;
+            pieces.sort_by_key(|piece| piece.metadata.sequence);
+        }
         let pages =
             build_pages(&self.key, pieces.iter().map(|piece| &piece.data).chain(&overlay), range.clone());
         if let Some(damage) = damage
@@ -110,7 +122,13 @@ impl ArchivedPages {
     }
 
     async fn read_chunk(&self, chunk_index: u32) -> Result<Vec<(u32, Bytes)>> {
-        let ((query, overlay), source) = (self.plan_read(chunk_index), self.clone());
+        let (query, overlay) = loop {
+            match self.plan_read(chunk_index) {
+                Ok(plan) => break plan,
+                Err(dormant) => drop(dormant.load_indexes(&self.archive).await?),
+            }
+        };
+        let source = self.clone();
         let blocks = self.archive.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?;
         // A call waits for this, so it does not queue behind the restores of other entities.
         self.archive.shared.tasks.run_blocking(move || source.decode_chunk(blocks, &query, overlay)).await
@@ -118,7 +136,7 @@ impl ArchivedPages {
 
     /// Reads the chunk of `page_index` on the calling thread. Returns `None` if that needs I/O, or fails.
     fn read_cached_chunk(&self, page_index: u32) -> Option<Vec<(u32, Bytes)>> {
-        let (query, overlay) = self.plan_read(page_index / CHUNK_PAGES);
+        let (query, overlay) = self.plan_read(page_index / CHUNK_PAGES).ok()?;
         let pages = self.decode_chunk(self.archive.get_cached_blocks(&query)?, &query, overlay).ok()?;
         pages.iter().any(|&(index, _)| index == page_index).then_some(pages)
     }

@@ -1,9 +1,10 @@
-//! Restores all entities of a partition with few, large reads.
+//! Restores all active entities of a partition with few, large reads.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::{FutureExt, Stream, StreamExt, stream};
+use pindb_protocol::partition_manifest::LayerKind;
 use pindb_protocol::{EntityFilter, EntityKey, PAGE_BYTES, RestoredEntity};
 
 use super::entities::{FetchedEntities, is_restored_completely};
@@ -55,6 +56,13 @@ impl PartitionReader {
                 reader.archive.to_background().spawn_operation(async move {
                     reader.archive.wait_until_prefetch_is_due().await;
                     let permit = reader.archive.shared.prefetch_permits.clone().acquire_owned().await.ok();
+                    // The runtime installs only an entity of which it knows whether it has a key store.
+                    reader
+                        .get_view()
+                        .dormant
+                        .select_kind(LayerKind::DormantKeys)
+                        .load_indexes(&reader.archive)
+                        .await?;
                     keys.retain(|key| is_needed(key));
                     Ok((reader.fetch_entities(&keys, ReadMode::Prefetch).await?, permit))
                 })
@@ -122,13 +130,13 @@ impl PartitionReader {
             let busy = collect_extents(
                 busy_keys.iter().map(|key| PieceQuery::new(key, 0..=u32::MAX, view.iterate_runs())),
             );
-            let restored = collect_extents(keys.iter().map(|key| self.plan_restore(key).query));
+            let restored = collect_extents(keys.iter().filter_map(|key| Some(self.plan_restore(key)?.query)));
             ExtentPlan { restored: restored.difference(&busy).cloned().collect(), busy }
         };
         archive.run_decoder(plan).await
     }
 
-    /// All keys, in groups that are restored together. Databases that are paged in on demand come first, since
+    /// The active keys, in groups that are restored together. Databases that are paged in on demand come first, since
     /// their first calls need further reads. The others follow in stored order.
     pub fn group_keys(&self) -> Vec<Vec<EntityKey>> {
         let mut entities: Vec<_> =

@@ -4,7 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use bytes::Bytes;
-use pindb_protocol::page_delta::{DeltaError, Page, PageChecksum, iterate_deltas, merge_deltas_into_chunks};
+use pindb_protocol::page_delta::{
+    DeltaError, Page, PageChecksum, iterate_deltas, merge_deltas, merge_deltas_into_chunks,
+};
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, Sequence};
 
 use super::pieces::IntactPieces;
@@ -20,12 +22,13 @@ pub(crate) struct Replay {
     /// The metadata after the last complete commit.
     pub metadata: EntityMetadata,
     layer_deltas: Vec<Bytes>,
+    /// A dormant snapshot counts as the first commit.
     log_deltas: Vec<Bytes>,
     /// The fragments so far of the commit after `metadata`.
     incomplete_commit: Vec<u8>,
     /// Set while the pieces so far depend on a damaged block.
     pub damage: Option<ArchiveError>,
-    /// Whether the pieces so far include the reset of a key store, so that the result needs no earlier state.
+    /// Whether the pieces so far include a snapshot or the reset of a key store, so that the result needs no earlier state.
     pub has_reset: bool,
 }
 
@@ -83,7 +86,10 @@ impl Replay {
         let current = self.metadata.sequence;
         match kind {
             PieceKind::Chunk { chunk_index, base_sequence } => {
-                if chunk_index == 0 && base_sequence == Sequence(0) && self.key.is_key_store() {
+                if chunk_index == 0
+                    && base_sequence == Sequence(0)
+                    && (self.key.is_key_store() || metadata.sequence >= current)
+                {
                     self.has_reset = true;
                 } else if current != if chunk_index == 0 { base_sequence } else { metadata.sequence } {
                     return Err(self.report_damage(format!(
@@ -92,6 +98,9 @@ impl Replay {
                 }
                 self.layer_deltas.push(data);
             }
+            // Dormant layers have no order.
+            PieceKind::Dormant(_) if metadata.sequence <= current => return Ok(()),
+            PieceKind::Dormant(_) => (self.log_deltas, self.has_reset) = (vec![data], true),
             // Replay starts at the first fragment of any incomplete commit, so it can repeat what a layer holds. The
             // range of a record that was cut short can end after the commits that have replaced it.
             PieceKind::Fragment { .. } if metadata.get_first_sequence() <= current => return Ok(()),
@@ -141,6 +150,18 @@ impl Replay {
             checksums.fold((0, 0_u64), |(count, sum), checksum| (count + 1, sum ^ checksum));
         check_totals(&self.key, &self.metadata, page_count, checksum)?;
         Ok(pages.content)
+    }
+
+    /// The deltas that define the whole database, once its pages are checked. The conditions of `build_image` apply.
+    pub fn build_snapshot(&self) -> Result<Bytes> {
+        self.build_image()?;
+        let deltas = self.layer_deltas.iter().chain(&self.log_deltas).map(|deltas| &deltas[..]);
+        merge_deltas(deltas, self.metadata.page_count).map_err(|error| self.report_damage(error))
+    }
+
+    /// Makes `take_chunk_deltas` include the deltas that were added from layers.
+    pub fn treat_layers_as_commits(&mut self) {
+        self.log_deltas.splice(..0, self.layer_deltas.drain(..));
     }
 
     /// Up to `limit` chunks that the last `limit` commits from segments changed, newest commits first.

@@ -9,6 +9,7 @@ use pindb_protocol::partition_manifest::{LayerReference, LogRange};
 use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, LogId, SegmentReference, Sequence};
 
 use super::fingerprint_filter::FingerprintFilter;
+use super::index_rebuild::summarize_rebuilt_index;
 use crate::Archive;
 use crate::disk_cache::CachedPart;
 use crate::error::{ArchiveError, Result};
@@ -28,6 +29,10 @@ pub(crate) type EntityUpdates = Vec<(EntityKey, EntityMetadata)>;
 pub(crate) fn compute_fingerprint(key: &EntityKey) -> u32 {
     // A key store has the hash of its entity.
     key.partition_hash() as u32 ^ u32::from(key.is_key_store())
+}
+
+pub(super) fn format_last_part_path(layer: &LayerReference) -> String {
+    format_layer_path(&layer.id, layer.part_count.saturating_sub(1))
 }
 
 pub(crate) struct RunSummary {
@@ -228,25 +233,30 @@ impl Archive {
         Ok(content)
     }
 
+    pub(crate) fn get_layer_index_part(&self, layer: &LayerReference) -> Arc<CachedPart> {
+        self.get_index_part(&format_last_part_path(layer))
+    }
+
+    pub(crate) async fn read_layer_index(
+        &self,
+        layer: &LayerReference,
+        part: &Arc<CachedPart>,
+    ) -> Result<Bytes> {
+        let range = layer.index_offset..layer.index_offset.saturating_add(layer.index_bytes);
+        match self.read_index_from_disk(part, range.clone(), has_valid_checksum).await {
+            Some(frame) => Ok(frame),
+            None => self.download_index(&format_last_part_path(layer).into(), part, range).await,
+        }
+    }
+
     pub(crate) async fn load_layer(&self, layer: &LayerReference) -> Result<(Run, EntityUpdates)> {
-        let path: Arc<str> = format_layer_path(&layer.id, layer.part_count.saturating_sub(1)).into();
-        let index_range = layer.index_offset..layer.index_offset.saturating_add(layer.index_bytes);
-        let index_part = self.get_index_part(&path);
-        let frame =
-            match self.read_index_from_disk(&index_part, index_range.clone(), has_valid_checksum).await {
-                Some(frame) => frame,
-                None => self.download_index(&path, &index_part, index_range).await?,
-            };
-        let decoded = self.run_decoder(move || RunSummary::decode(&frame)).await;
-        let (summary, updates) = match decoded {
+        let index_part = self.get_layer_index_part(layer);
+        let frame = self.read_layer_index(layer, &index_part).await?;
+        let (summary, updates) = match self.run_decoder(move || RunSummary::decode(&frame)).await {
             Ok(decoded) => decoded,
-            Err(error) => {
-                let whole_parts =
-                    (1..layer.part_count).map(|number| (format_layer_path(&layer.id, number - 1), None));
-                let parts = whole_parts.chain([(path.to_string(), Some(0..layer.index_offset))]).collect();
-                let block_bytes = layer.stored_bytes.saturating_sub(layer.index_bytes);
-                Box::pin(self.rebuild_summary(parts, block_bytes, error)).await?
-            }
+            Err(error) => summarize_rebuilt_index(
+                Box::pin(self.rebuild_layer_index(layer, error, RunIndex::add_part)).await?,
+            )?,
         };
         let regions: Arc<[Region]> = (0..)
             .zip(&summary.part_bytes)
@@ -353,8 +363,8 @@ impl Archive {
                 Ok(decoded) => decoded,
                 Err(error) => {
                     let parts = vec![(path.to_string(), Some(blocks.clone()))];
-                    let (summary, updates) =
-                        Box::pin(self.rebuild_summary(parts, block_bytes, error)).await?;
+                    let rebuild = self.rebuild_index(parts, block_bytes, error, RunIndex::add_part);
+                    let (summary, updates) = summarize_rebuilt_index(Box::pin(rebuild).await?)?;
                     (Arc::new(summary), updates)
                 }
             };

@@ -1,6 +1,7 @@
 //! Reads partitions without owning them, also while a cluster is running.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -15,19 +16,24 @@ use crate::Archive;
 use crate::error::{ArchiveError, Result};
 use crate::store::read_cache::ReadMode;
 
-type EntitySelector<'a> = dyn Fn(&EntityKey, &EntityMetadata) -> bool + Sync + 'a;
+pub(super) type EntitySelector<'a> = dyn Fn(&EntityKey, &EntityMetadata) -> bool + Sync + 'a;
+pub(crate) type SharedSelector<'a> = Arc<dyn Fn(&EntityKey, &EntityMetadata) -> bool + Send + Sync + 'a>;
 
 impl Archive {
     /// The archived entities of `partition` and its descendants that exist, in key order.
     pub async fn list_entities(&self, partition: PartitionId) -> Result<Vec<(EntityKey, EntityMetadata)>> {
+        retry_stale_read(|_| self.attempt_listing(partition)).await
+    }
+
+    async fn attempt_listing(&self, partition: PartitionId) -> Result<Vec<(EntityKey, EntityMetadata)>> {
         let mut entities = Vec::new();
         let mut readers = self.stream_snapshots(partition).await?;
         while let Some(reader) = readers.try_next().await? {
-            entities.extend(
-                reader.state.read().entities.iter().map(|(key, entity)| (key.clone(), entity.metadata)),
-            );
+            let mut batches = reader.stream_key_range(Bound::Unbounded);
+            while let Some(batch) = batches.try_next().await? {
+                entities.extend(batch.into_iter().filter(|(_, metadata)| metadata.exists()));
+            }
         }
-        entities.retain(|(key, metadata)| metadata.exists() && !key.is_key_store());
         entities.sort_by(|left, right| left.0.cmp(&right.0));
         Ok(entities)
     }
@@ -40,16 +46,26 @@ impl Archive {
         is_selected: &'a EntitySelector<'a>,
     ) -> Result<BoxStream<'a, Result<RestoredEntity>>> {
         let readers = self.stream_snapshots(partition).await?;
-        let is_entity_selected =
-            |key: &EntityKey, metadata: &EntityMetadata| !key.is_key_store() && is_selected(key, metadata);
+        let is_entity_selected = move |key: &EntityKey, metadata: &EntityMetadata| {
+            !key.is_key_store() && is_selected(key, metadata)
+        };
         Ok(readers
-            .map_ok(move |reader| self.restore_snapshot(reader, &is_entity_selected))
+            .map_ok(move |reader| self.restore_snapshot(reader, Arc::new(is_entity_selected)))
             .try_flatten()
             .boxed())
     }
 
     /// Like [`Self::restore_partition`], for the entities of the snapshot `reader`.
-    pub(crate) fn restore_snapshot(
+    pub(crate) fn restore_snapshot<'a>(
+        &'a self,
+        reader: Arc<PartitionReader>,
+        is_selected: SharedSelector<'a>,
+    ) -> BoxStream<'a, Result<RestoredEntity>> {
+        let active = self.restore_active_entities(reader.clone(), &*is_selected);
+        active.chain(self.restore_dormant_entities(reader, is_selected)).boxed()
+    }
+
+    pub(super) fn restore_active_entities(
         &self,
         reader: Arc<PartitionReader>,
         is_selected: &EntitySelector<'_>,

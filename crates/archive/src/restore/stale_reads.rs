@@ -13,7 +13,7 @@ const CONFIRMING_ATTEMPT_COUNT: usize = 3;
 const MAX_ATTEMPT_COUNT: usize = 64;
 
 /// The errors of the earlier attempts at one read.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct ReadAttempts(Vec<ArchiveError>);
 
 impl ReadAttempts {

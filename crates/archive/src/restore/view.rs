@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::partition_manifest::{LogRange, PartitionManifest};
+use pindb_protocol::partition_manifest::{LogPosition, LogRange, PartitionManifest};
 use pindb_protocol::{Epoch, LogManifest, PartitionId, SegmentReference};
 
 use super::run::{EntityUpdates, LogRun, Run};
 use crate::Archive;
+use crate::disk_cache::CachedPart;
+use crate::dormant::DormantLayers;
 use crate::error::{ArchiveError, Result};
 use crate::store::manifests::Versioned;
 
@@ -19,6 +21,7 @@ pub(crate) struct View {
     pub manifest: Versioned<PartitionManifest>,
     /// The runs of `manifest.checkpoint.layers`.
     pub layers: Vec<Run>,
+    pub dormant: DormantLayers,
     /// The runs to replay over the layers, in log order.
     pub log_runs: Vec<LogRun>,
     pub ranges: BTreeMap<Epoch, LoadedRange>,
@@ -33,8 +36,10 @@ pub(crate) struct LoadedRange {
 /// The entities of the runs that a view has and its predecessor lacks.
 #[derive(Default)]
 pub(crate) struct ViewUpdates {
-    pub from_layers: EntityUpdates,
-    pub from_segments: EntityUpdates,
+    /// Each with the nonce of the layer.
+    pub from_layers: Vec<(u64, EntityUpdates)>,
+    /// Each with the last batch of the segment.
+    pub from_segments: Vec<(LogPosition, EntityUpdates)>,
 }
 
 /// Where log manifests come from.
@@ -50,7 +55,15 @@ pub(crate) enum LogSource<'a> {
 impl View {
     pub fn new(partition: PartitionId) -> Self {
         let manifest = Versioned { version: 0, body: PartitionManifest::new(partition) };
-        Self { manifest, layers: Vec::new(), log_runs: Vec::new(), ranges: BTreeMap::new() }
+        Self::without_runs(manifest, DormantLayers::default())
+    }
+
+    fn without_runs(manifest: Versioned<PartitionManifest>, dormant: DormantLayers) -> Self {
+        Self { manifest, layers: Vec::new(), dormant, log_runs: Vec::new(), ranges: BTreeMap::new() }
+    }
+
+    pub fn iterate_cached_parts(&self) -> impl Iterator<Item = &Arc<CachedPart>> {
+        self.iterate_runs().flat_map(Run::iterate_cached_parts).chain(self.dormant.iterate_cached_parts())
     }
 
     /// The layers, then the log runs.
@@ -86,6 +99,10 @@ impl View {
         manifest: Versioned<PartitionManifest>,
         source: LogSource<'_>,
     ) -> Result<(Self, ViewUpdates)> {
+        let dormant = self.dormant.create_successor(archive, &manifest.body.checkpoint);
+        if !matches!(source, LogSource::ObjectStore) {
+            dormant.start_loading(archive, &self.dormant);
+        }
         let layer_loads = manifest.body.checkpoint.layers.iter().map(|layer| async move {
             match self.manifest.body.checkpoint.layers.iter().position(|known| known == layer) {
                 Some(index) => Ok((self.layers[index].clone(), Vec::new())),
@@ -96,11 +113,11 @@ impl View {
             manifest.body.get_replay_ranges().map(|range| self.load_range(archive, range, source));
         let (layers, ranges) = try_join(try_join_all(layer_loads), try_join_all(range_loads)).await?;
 
-        let mut view = Self { manifest, layers: Vec::new(), log_runs: Vec::new(), ranges: BTreeMap::new() };
+        let mut view = Self::without_runs(manifest, dormant);
         let mut updates = ViewUpdates::default();
-        for (layer, entities) in layers {
+        for ((layer, entities), reference) in layers.into_iter().zip(&view.manifest.body.checkpoint.layers) {
             view.layers.push(layer);
-            updates.from_layers.extend(entities);
+            updates.from_layers.push((reference.id.nonce, entities));
         }
         for (epoch, range, entities) in ranges {
             view.log_runs.extend(range.segments.iter().flat_map(|(_, runs)| runs).cloned());
@@ -115,7 +132,7 @@ impl View {
         archive: &Archive,
         range: LogRange,
         source: LogSource<'_>,
-    ) -> Result<(Epoch, LoadedRange, EntityUpdates)> {
+    ) -> Result<(Epoch, LoadedRange, Vec<(LogPosition, EntityUpdates)>)> {
         let log = self.resolve_log(archive, &range, source).await?;
         let known_segments = self.ranges.get(&range.epoch).map_or(&[][..], |known| &known.segments);
         let select_runs = |runs: &[LogRun]| -> Vec<LogRun> {
@@ -141,8 +158,8 @@ impl View {
             .buffered(CONCURRENT_INDEX_READS);
         let mut all_updates = Vec::new();
         while let Some((segment, runs, updates)) = loads.try_next().await? {
+            all_updates.push((LogPosition { epoch: range.epoch, batch: segment.last_batch }, updates));
             segments.push((segment, runs));
-            all_updates.extend(updates);
         }
         Ok((range.epoch, LoadedRange { log, segments }, all_updates))
     }

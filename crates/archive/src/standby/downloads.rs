@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, Sequence};
 
 use crate::Archive;
 use crate::disk_cache::plan_downloads;
@@ -50,10 +50,12 @@ impl ReaderState {
                 }
             }
         }
-        LayerDownloads {
-            initial: plan_downloads(initial.into_iter()),
-            remaining: plan_downloads(remaining.into_iter()),
-        }
+        // Until their next checkpoint, these entities start from a dormant snapshot.
+        let awakened = self.entities.iter().filter(|(_, entity)| entity.layer_sequence == Sequence(0));
+        let snapshots = awakened.filter_map(|(key, _)| self.view.dormant.find_blocks(key)).flatten();
+        let mut initial = plan_downloads(initial.into_iter());
+        initial.extend(BTreeSet::from_iter(snapshots.filter(|block| !block.is_on_disk())));
+        LayerDownloads { initial, remaining: plan_downloads(remaining.into_iter()) }
     }
 }
 

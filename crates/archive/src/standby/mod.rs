@@ -1,6 +1,6 @@
 //! The copy of a partition that its likely successor keeps, so that a failover moves no data.
 //!
-//! A standby is only a cache, and writes no object (S1). It has the partition's index in memory, its blocks in the
+//! A standby is only a cache, and writes no object (S1). It has the index of the active entities in memory, their blocks in the
 //! disk cache, and the pages of its busy entities in files. All of that comes from recorded layers and segments (S2).
 
 mod downloads;
@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::{Mutex, RwLock};
 use pindb_protocol::partition_manifest::PartitionManifest;
-use pindb_protocol::{EntityKey, LogManifest, Mutation, PartitionId};
+use pindb_protocol::{EntityKey, LogManifest, Mutation, PartitionId, Sequence};
 
 use self::page_file::PageFile;
 use self::prepared_entity::PreparedEntity;
@@ -72,7 +72,13 @@ impl PartitionStandby {
         self.is_seeded.load(Relaxed)
     }
 
+    /// The active entities that have a database.
     pub fn count_entities(&self) -> usize {
+        self.index.read().database_count
+    }
+
+    /// The entities, deleted names and key stores in memory.
+    pub fn count_active_names(&self) -> usize {
         self.index.read().entities.len()
     }
 
@@ -123,6 +129,7 @@ impl PartitionStandby {
         if mode == CatchUpMode::Takeover {
             return self.advance_prepared_entities(archive, mode).await.map(|()| true);
         }
+        view.dormant.load_indexes(archive).await?;
         self.select_prepared_entities(archive, busy_keys).await?;
         self.advance_prepared_entities(archive, mode).await?;
         let prepared_keys = Vec::from_iter(self.prepared_entities.lock().keys().cloned());
@@ -162,6 +169,7 @@ impl PartitionStandby {
                 Box::pin(previous.load_successor(archive, manifest, LogSource::Followed(log))).await?;
             let mut index = self.index.write();
             if Arc::ptr_eq(&index.view, &previous) {
+                let updates = index.locate_updates(self.partition, updates);
                 index.replace_view(view, updates);
                 return Ok(());
             }
@@ -199,7 +207,10 @@ impl PartitionStandby {
         entities.retain(|entity| mode != CatchUpMode::Takeover || entity.is_seeded.load(Relaxed));
         for entity in entities {
             let (view, target) = self.index.read().get_view_and_entity(&entity.key);
-            let mut result = entity.catch_up(archive, &view, target).await;
+            if target.metadata.sequence == Sequence(0) && view.dormant.may_contain(&entity.key) {
+                continue;
+            }
+            let mut result = entity.catch_up(archive, &view, &target).await;
             if result.is_ok() && mode != CatchUpMode::Takeover {
                 result = entity.write_deltas(archive).await;
             }

@@ -97,11 +97,14 @@ impl PreparedEntity {
 
     /// Advances the pages to `target`, the entity's index entry in `view`, and checks that they match its sequence,
     /// page count and checksum (S3). The future may be dropped at any point, and a later call continues its work.
-    pub async fn catch_up(&self, archive: &Archive, view: &View, target: ArchivedEntity) -> Result<()> {
+    pub async fn catch_up(&self, archive: &Archive, view: &View, target: &ArchivedEntity) -> Result<()> {
         let mut progress = self.progress.lock().await;
         let mut predicted_runs = std::mem::take(&mut *self.predicted_runs.lock());
         if progress.metadata.sequence < target.layer_sequence {
             progress.metadata = self.apply_layers(archive, view, progress.metadata).await?;
+        }
+        if target.layer_sequence == Sequence(0) && progress.metadata.sequence < target.metadata.sequence {
+            self.apply_snapshot(archive, view, &mut progress).await?;
         }
         for run in &view.log_runs {
             if let Some(merge) = predicted_runs.remove(&run.header)
@@ -167,6 +170,16 @@ impl PreparedEntity {
             self.write_deltas(archive).await?;
         }
         Ok(metadata)
+    }
+
+    /// Applies the entity's dormant snapshot, if that is later than the pages.
+    async fn apply_snapshot(&self, archive: &Archive, view: &View, progress: &mut Progress) -> Result<()> {
+        let pieces = read_pieces(archive, view.dormant.create_query(archive, &self.key).await?).await?;
+        let (replay, deltas) =
+            merge_commits(archive, Replay::resume(&self.key, progress.metadata), pieces).await?;
+        self.pages.lock().add_deltas(deltas, replay.metadata.page_count).map_err(convert_disk_error)?;
+        progress.metadata = replay.metadata;
+        Ok(())
     }
 
     async fn apply_log_runs(&self, archive: &Archive, view: &View, progress: &mut Progress) -> Result<()> {

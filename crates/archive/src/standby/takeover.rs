@@ -32,8 +32,9 @@ impl PartitionStandby {
     /// then gives the same index as loading all of its runs.
     pub(crate) fn copy_index(&self, claimed: &PartitionManifest) -> Option<ReaderState> {
         let index = self.index.read();
-        (index.view.is_continued_by(claimed) || Mutation::S2ApplyPredictedTail.is_active())
-            .then(|| index.clone())
+        (index.view.is_continued_by(claimed) || Mutation::S2ApplyPredictedTail.is_active()).then(|| {
+            ReaderState { pins: Arc::default(), min_dormant_store_time_ms: Arc::default(), ..index.clone() }
+        })
     }
 
     /// Advances the seeded prepared entities to the index of `reader`, the new owner's, and gives them up.
@@ -43,7 +44,9 @@ impl PartitionStandby {
     ) -> BTreeMap<EntityKey, PreparedRestore> {
         let entities = std::mem::take(&mut *self.prepared_entities.lock()).into_iter();
         entities
-            .filter(|(_, (entity, _))| entity.is_seeded.load(Relaxed))
+            .filter(|(key, (entity, _))| {
+                entity.is_seeded.load(Relaxed) && reader.state.read().entities.contains_key(key)
+            })
             .map(|(key, (entity, _))| {
                 let restore = reader.archive.spawn_operation(restore_prepared_entity(reader.clone(), entity));
                 let restore =
@@ -62,7 +65,7 @@ async fn restore_prepared_entity(
     let (view, target) = reader.state.read().get_view_and_entity(&key);
     let start_time = archive.get_monotonic_time();
     if !Mutation::S3TrustPreparedPages.is_active() {
-        entity.catch_up(&archive, &view, target).await?;
+        entity.catch_up(&archive, &view, &target).await?;
     }
     let pages = if is_restored_completely(&target.metadata) {
         let image = archive.run_decoder(move || read_image(&file.lock())).await;

@@ -1,6 +1,7 @@
 //! A host without relays or SQLite, which drives the archive as replication and the cluster do.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,6 +54,15 @@ pub fn create_eager_config(retention_seconds: u64) -> ArchiveConfig {
     }
 }
 
+/// Makes all but `max_active_entities` dormant within seconds, in blocks of one or two entities.
+pub fn enable_eager_demotion(config: ArchiveConfig, max_active_entities: u64) -> ArchiveConfig {
+    ArchiveConfig { max_active_entities, min_demoted_names: 1, dormant_block_bytes: 60, ..config }
+}
+
+pub async fn collect_entities(batches: EntityBatches) -> Vec<(EntityKey, EntityMetadata)> {
+    batches.try_concat().await.unwrap()
+}
+
 pub async fn sleep_seconds(seconds: u64) {
     tokio::time::sleep(Duration::from_secs(seconds)).await;
 }
@@ -62,13 +72,19 @@ pub struct TestCluster {
     store: Arc<dyn ObjectStore>,
     config: ArchiveConfig,
     pub environment: Arc<TestEnvironment>,
+    pub version: Arc<Mutex<ProtocolVersion>>,
 }
 
 impl TestCluster {
     pub fn new(store: Arc<dyn ObjectStore>, config: ArchiveConfig, seed: u64) -> Self {
         let environment =
             TestEnvironment { start_time: Instant::now(), random: Mutex::new(StdRng::seed_from_u64(seed)) };
-        Self { store, config, environment: Arc::new(environment) }
+        Self {
+            store,
+            config,
+            environment: Arc::new(environment),
+            version: Arc::new(ProtocolVersion::CURRENT.into()),
+        }
     }
 
     pub fn create_archive(&self) -> Archive {
@@ -76,7 +92,10 @@ impl TestCluster {
     }
 
     pub fn create_archive_in(&self, tasks: TaskScope) -> Archive {
-        Archive::new(self.store.clone(), self.config.clone(), self.environment.clone(), tasks)
+        let archive = Archive::new(self.store.clone(), self.config.clone(), self.environment.clone(), tasks);
+        let version = self.version.clone();
+        archive.follow_cluster_version(move || *version.lock());
+        archive
     }
 
     pub async fn start_host(&self) -> Host {
@@ -253,8 +272,18 @@ impl Host {
     /// Checks that the host's partitions hold exactly the model's entities.
     pub async fn assert_contents(&self, model: &Model) {
         for (partition, (_, source)) in &self.partitions {
+            let keys = Vec::from_iter(model.entities.keys().filter(|key| partition.contains(key)));
+            let _pins = Vec::from_iter(keys.iter().map(|key| source.pin_entity(&key.to_entity())));
             let mut entities: Vec<_> =
                 source.prefetch_entities(Arc::new(|_| true)).try_collect().await.unwrap();
+            if !source.get_manifest().checkpoint.dormant_layers.is_empty() {
+                let active_keys = BTreeSet::from_iter(entities.iter().map(|entity| entity.key.clone()));
+                let restores = keys
+                    .iter()
+                    .filter(|key| !active_keys.contains(key))
+                    .map(|key| source.restore_entity(key));
+                entities.extend(futures::future::try_join_all(restores).await.unwrap());
+            }
             entities.sort_by(|left, right| left.key.cmp(&right.key));
             // A cleared key store may have been forgotten.
             let is_cleared = |key: &EntityKey| key.is_key_store() && model.entities[key].pages.is_empty();
@@ -266,6 +295,22 @@ impl Host {
                 assert_eq!(source.get_metadata(&entity.key), Some(entity.metadata));
                 model.assert_current(&entity).await;
             }
+            let commits = keys.iter().filter(|key| !key.is_key_store());
+            let mut expected = Vec::from_iter(
+                commits.map(|&key| (key.clone(), *model.entities[key].history.last().unwrap())),
+            );
+            let mut due = collect_entities(source.stream_due_entities(0..u64::MAX)).await;
+            due.sort_by(|left, right| left.0.cmp(&right.0));
+            due.dedup();
+            due.retain(|entity| entity.1.exists());
+            expected.retain(|entity| entity.1.exists());
+            assert!(
+                due.iter().eq(expected.iter().filter(|entity| entity.1.alarm_time_ms.is_some())),
+                "alarms of {partition}"
+            );
+            let mut listed = collect_entities(source.stream_key_range(Bound::Unbounded)).await;
+            listed.retain(|entity| entity.1.exists());
+            assert_eq!(listed, expected, "listing of {partition}");
         }
     }
 }

@@ -1,9 +1,8 @@
 //! The archive forgets a cleared key store, and accepts a later one of the same name.
 
-use std::ops::Bound;
 use std::time::Duration;
 
-use pindb_archive::{CatchUpMode, PartitionStandby};
+use pindb_archive::{ArchiveConfig, CatchUpMode, PartitionStandby};
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange};
 use pindb_protocol::{BatchIndex, EntityKey, PartitionSource};
 use rand::RngExt;
@@ -11,7 +10,9 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::changes::assert_retained_changes;
 use crate::faulty_store::FaultyStore;
-use crate::host::{Host, ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
+use crate::host::{
+    Host, ROOT_PARTITION, TestCluster, create_eager_config, enable_eager_demotion, sleep_seconds,
+};
 use crate::model::{Model, create_key};
 
 fn create_store_key(index: usize) -> EntityKey {
@@ -21,10 +22,7 @@ fn create_store_key(index: usize) -> EntityKey {
 fn list_keys(host: &Host) -> Vec<EntityKey> {
     let mut keys = Vec::new();
     for (_, source) in host.partitions.values() {
-        source.visit_key_range(Bound::Unbounded, &mut |key, _| {
-            keys.push(key.clone());
-            true
-        });
+        source.visit_active_entities(&mut |key, _| keys.push(key.clone()));
     }
     keys
 }
@@ -90,7 +88,7 @@ async fn a_standby_forgets_a_key_store_whose_clearing_it_has_missed() {
             standby.catch_up(&manifest, &log, &[], CatchUpMode::Takeover, &|| false).await.unwrap();
         }
     }
-    assert_eq!((list_keys(&host), standby.count_entities()), (vec![], 2));
+    assert_eq!((list_keys(&host), standby.count_active_names()), (vec![], 2));
     host.append_commit(&mut model, &create_store_key(1), 3);
     let released = host.release_partition(&mut model, ROOT_PARTITION, false).await.remove(0);
     assert_eq!(released.ownership, Ownership::Released);
@@ -109,14 +107,24 @@ async fn a_standby_forgets_a_key_store_whose_clearing_it_has_missed() {
     cluster.fail_over(successor).await.assert_contents(&model).await;
 }
 
-/// `PINDB_ARCHIVE_SEEDS` sets the number of seeds.
 #[tokio::test(start_paused = true)]
 async fn key_stores_that_are_cleared_and_written_again_survive_faults_and_maintenance() {
+    run_key_store_seeds(|config| config).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dormant_key_stores_survive_faults_and_maintenance() {
+    run_key_store_seeds(|config| enable_eager_demotion(config, 0)).await;
+}
+
+/// `PINDB_ARCHIVE_SEEDS` sets the number of seeds.
+async fn run_key_store_seeds(configure: fn(ArchiveConfig) -> ArchiveConfig) {
     for seed in 0..std::env::var("PINDB_ARCHIVE_SEEDS").map_or(12, |count| count.parse().unwrap()) {
         println!("seed {seed}");
         let store = FaultyStore::new(seed);
         (store.state.lock().max_latency_ms, store.state.lock().fault_fraction) = (400, 0.03);
-        let cluster = TestCluster::new(store, create_eager_config([0, 20, 600][seed as usize % 3]), seed);
+        let cluster =
+            TestCluster::new(store, configure(create_eager_config([0, 20, 600][seed as usize % 3])), seed);
         let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(seed));
         for _ in 0..200 {
             for _ in 0..model.random.random_range(0..5) {
@@ -152,5 +160,8 @@ async fn key_stores_that_are_cleared_and_written_again_survive_faults_and_mainte
         host.archive_tail().await;
         sleep_seconds(200 + 2 * host.archive.config().retention_seconds).await;
         assert_eq!(list_keys(&host), []);
+        assert!(
+            host.partitions.values().all(|owned| owned.1.get_manifest().checkpoint.dormant_layers.is_empty())
+        );
     }
 }

@@ -4,6 +4,7 @@ mod changes;
 mod concurrent_reads;
 mod copies;
 mod damage;
+mod dormant;
 mod faulty_store;
 mod fixtures;
 mod host;

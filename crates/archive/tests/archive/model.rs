@@ -42,7 +42,9 @@ pub struct Model {
     pub has_full_pages: bool,
     /// Whether some records hold several commits.
     pub has_ranges: bool,
-    has_events: bool,
+    /// Whether no commit needs a purge, so that each entity can become dormant.
+    pub is_purged: bool,
+    pub has_events: bool,
 }
 
 impl Model {
@@ -52,6 +54,7 @@ impl Model {
             entities: BTreeMap::new(),
             has_full_pages: false,
             has_ranges: false,
+            is_purged: false,
             has_events: false,
         }
     }
@@ -99,6 +102,7 @@ impl Model {
         }
         // The checksum chooses, so that segments and layers mix both formats.
         match metadata.checksum % 4 {
+            0 | 1 if self.is_purged => {}
             0 => metadata = metadata.convert_to_format_1(),
             1 => metadata.flags |= CommitFlags::NEEDS_PURGE,
             2 if self.has_ranges && page_count > 0 && !key.is_key_store() => {

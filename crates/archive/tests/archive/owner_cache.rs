@@ -97,12 +97,11 @@ async fn a_key_range_includes_entities_that_were_archived_after_the_previous_vis
         indexes.for_each(|index| host.append_commit(&mut model, &create_key(index), 1));
         host.archive_tail().await;
         sleep_seconds(1).await;
-        let (start, mut keys) = (create_key(10), Vec::new());
-        host.partitions[&ROOT_PARTITION].1.visit_key_range(Bound::Included(&start), &mut |key, _| {
-            keys.push(key.clone());
-            keys.len() < 8
-        });
-        assert!(keys.iter().eq(model.entities.range(start..).map(|(key, _)| key).take(8)), "{keys:?}");
+        let start = create_key(10);
+        let batches = host.partitions[&ROOT_PARTITION].1.stream_key_range(Bound::Included(start.clone()));
+        let keys =
+            Vec::from_iter(crate::host::collect_entities(batches).await.into_iter().map(|entity| entity.0));
+        assert!(keys.iter().eq(model.entities.range(start..).map(|(key, _)| key)), "{keys:?}");
     }
 }
 

@@ -10,7 +10,9 @@ use rand::seq::{IndexedRandom, IteratorRandom};
 
 use crate::changes::{ConsumerGroup, assert_retained_changes};
 use crate::faulty_store::FaultyStore;
-use crate::host::{Host, LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config};
+use crate::host::{
+    Host, LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config, enable_eager_demotion,
+};
 use crate::model::{Model, assert_commit, create_key};
 
 pub const ENTITY_COUNT: usize = 12;
@@ -158,8 +160,29 @@ fn the_change_feed_reports_exactly_the_archived_commits() {
     });
 }
 
-/// `PINDB_ARCHIVE_SEEDS` sets the number of seeds.
+#[test]
+fn every_commit_and_change_survives_demotions() {
+    let configure = |config, seed| enable_eager_demotion(config, seed / 3 % 2 * 4);
+    run_configured_seeds(configure, async |cluster, seed| {
+        let consumers = ConsumerGroup::start(cluster);
+        let update_routes = |host: &Host| consumers.update_routes(host);
+        let model = Model { has_ranges: true, ..Model::with_events(seed) };
+        // Long pauses leave entities without a commit in a segment, which a demotion needs.
+        let model = run_observed_workload(cluster, model, 250, 6000, update_routes).await;
+        consumers.assert_complete(&model).await;
+        assert_retained_changes(cluster, &model).await;
+    });
+}
+
 fn run_seeds(run_seed: impl AsyncFn(&TestCluster, u64)) {
+    run_configured_seeds(|config, _| config, run_seed);
+}
+
+/// `PINDB_ARCHIVE_SEEDS` sets the number of seeds.
+fn run_configured_seeds(
+    configure: fn(ArchiveConfig, u64) -> ArchiveConfig,
+    run_seed: impl AsyncFn(&TestCluster, u64),
+) {
     let seed_count = std::env::var("PINDB_ARCHIVE_SEEDS").map_or(12, |count| count.parse().unwrap());
     for seed in 0..seed_count {
         println!("seed {seed}");
@@ -173,7 +196,7 @@ fn run_seeds(run_seed: impl AsyncFn(&TestCluster, u64)) {
                 read_cache_mib: seed % 2 * 8,
                 ..create_eager_config([0, 100, 10_000][seed as usize % 3])
             };
-            run_seed(&TestCluster::new(store, config, seed), seed).await;
+            run_seed(&TestCluster::new(store, configure(config, seed), seed), seed).await;
         });
     }
 }

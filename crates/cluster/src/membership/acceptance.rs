@@ -82,9 +82,11 @@ pub async fn read_registered_boot_id(
 }
 
 /// The peers of the process with `own_boot_id`, whose bucket is that of `archive`.
+/// `archive` follows the cluster's version that the result knows.
 pub fn create_accepted_peers(archive: Archive, own_boot_id: BootId, tasks: TaskScope) -> Arc<AcceptedPeers> {
-    AcceptedPeers::new(own_boot_id, tasks, move |instance| {
-        let archive = archive.clone();
+    let lookup_archive = archive.clone();
+    let peers = AcceptedPeers::new(own_boot_id, tasks, move |instance| {
+        let archive = lookup_archive.clone();
         async move {
             let version = read_boot_version(&archive, &instance).await.map_err(|error| {
                 tracing::warn!(peer = %instance.node_id, %error, "cannot read the boot id of a peer");
@@ -92,7 +94,12 @@ pub fn create_accepted_peers(archive: Archive, own_boot_id: BootId, tasks: TaskS
             })?;
             version.ok_or(Refusal::UnknownBootId)
         }
-    })
+    });
+    let weak_peers = Arc::downgrade(&peers);
+    archive.follow_cluster_version(move || {
+        weak_peers.upgrade().map_or(ProtocolVersion::MINIMUM, |peers| peers.get_cluster_version())
+    });
+    peers
 }
 
 pub(crate) fn vouch_for_facts(membership: &Membership, facts: &[Fact]) -> Vec<Voucher> {

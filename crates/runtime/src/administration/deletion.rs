@@ -128,8 +128,17 @@ impl EntityState {
 
     /// Deletes an entity whose archived database is damaged. That leaves no deletion marker, so the name's activation looks
     /// for the keys in its history, and records their loss. The returned job then erases the results in the key store.
-    pub fn delete_unrestorable_entity(&mut self, slot: &Arc<Slot>, responder: Responder) -> Option<Job> {
-        let metadata = slot.load_archived_metadata();
+    pub fn delete_unrestorable_entity(
+        &mut self,
+        slot: &Arc<Slot>,
+        responder: Responder,
+        damage: &CallError,
+    ) -> Option<Job> {
+        // Without the last sequence, the deletion could repeat one.
+        let Some(metadata) = slot.load_archived_metadata() else {
+            responder.send(Err(damage.clone()));
+            return None;
+        };
         if let Err(error) = responder.claim().and_then(|()| self.delete_pages(slot, metadata)) {
             responder.send(Err(error));
             return None;

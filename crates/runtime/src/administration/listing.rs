@@ -1,13 +1,15 @@
-//! Lists of a host's entities, from memory.
+//! Lists of a host's entities.
 
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
-use pindb_protocol::{CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId, Sequence};
+use futures::{StreamExt, TryStreamExt};
+use pindb_protocol::{
+    CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId, RestoreError, Sequence,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 
@@ -66,6 +68,15 @@ impl ListQuery {
         self.class.as_ref().and_then(|class| EntityKey::new(class, first_name).ok()).max(self.after.clone())
     }
 
+    /// If `key` lacks the name prefix, returns the lowest later key that can have it.
+    fn skip_mismatches(&self, key: &EntityKey) -> Option<EntityKey> {
+        match key.name() {
+            name if name.starts_with(&self.name_prefix) => None,
+            name if name < self.name_prefix.as_str() => EntityKey::new(key.class(), &self.name_prefix).ok(),
+            _ => EntityKey::new(&format!("{}\u{1}", key.class()), "\0").ok(),
+        }
+    }
+
     /// Whether neither `key` nor any later key matches.
     fn is_past_end(&self, key: &EntityKey) -> bool {
         self.class.as_deref().is_some_and(|class| {
@@ -109,37 +120,79 @@ async fn confirm_log(log: Arc<dyn CommitLog>) -> Option<LogId> {
     matches!(tokio::time::timeout(QUORUM_TIMEOUT, receiver).await, Ok(Ok(Ok(())))).then(|| log.log_id())
 }
 
-/// Visits every cached entity of `owned_partitions`, so it blocks for milliseconds.
-fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> EntityListing {
-    let (mut entities, mut partitions, start_key) = (BTreeMap::new(), Vec::new(), query.get_start_key());
-    // Returns whether a later key can still be in the result.
-    let mut add_entity = |key: &EntityKey, metadata: EntityMetadata| {
-        if query.matches(key) && metadata.exists() && !key.is_key_store() {
-            entities.insert(key.clone(), metadata.into());
-            if entities.len() > query.limit {
-                return entities.pop_last().is_some_and(|(last_key, _)| last_key != *key);
-            }
-        }
-        !query.is_past_end(key)
+/// Returns the partition's first matching entities, or `None` if it has moved.
+async fn scan_partition(
+    partition: &Arc<Partition>,
+    query: &ListQuery,
+) -> Result<Option<BTreeMap<EntityKey, ListedCommit>>, RestoreError> {
+    // The table is read first, because an entity leaves it only once the archive has its latest commit.
+    let (scanned_partition, scanned_query) = (partition.clone(), query.clone());
+    let list_cached = move || {
+        let slots: Vec<_> = scanned_partition.table.lock().slots.values().cloned().collect();
+        let slots = slots.iter().filter(|slot| scanned_query.matches(&slot.key));
+        HashMap::<_, _>::from_iter(
+            slots.map(|slot| (slot.key.clone(), slot.gate.lock().get_confirmed_metadata())),
+        )
     };
-    for partition in owned_partitions {
-        // The table is read first, because an entity leaves it only once the archive has its latest commit.
-        let slots: Vec<_> = partition.table.lock().slots.values().cloned().collect();
-        let mut cached: HashMap<_, _> =
-            slots.iter().map(|slot| (&slot.key, slot.gate.lock().get_confirmed_metadata())).collect();
-        // A partition that has moved is closed, although its log still has a quorum.
-        if partition.is_closed() {
-            continue;
-        }
-        let start = start_key.as_ref().map_or(Bound::Unbounded, Bound::Included);
-        partition.owned.source.visit_key_range(start, &mut |key, archived| {
-            let newer = cached.remove(key).filter(|confirmed| confirmed.sequence > archived.sequence);
-            add_entity(key, newer.unwrap_or(*archived))
-        });
-        cached.into_iter().for_each(|(key, metadata)| _ = add_entity(key, metadata));
-        partitions.push(partition.owned.partition);
+    let mut cached = partition.host.tasks.run_blocking(list_cached).await;
+    // A partition that has moved is closed, although its log still has a quorum.
+    if partition.is_closed() {
+        return Ok(None);
     }
-    EntityListing { entities: entities.into_iter().collect(), partitions }
+    let (source, mut entities) = (&partition.owned.source, BTreeMap::new());
+    let mut batches =
+        source.stream_key_range(query.get_start_key().map_or(Bound::Unbounded, Bound::Included));
+    while let Some(batch) = batches.try_next().await? {
+        for (key, archived) in &batch {
+            let newer = cached.remove(key).filter(|confirmed| confirmed.sequence > archived.sequence);
+            add_entity(&mut entities, query, key, newer.unwrap_or(*archived));
+        }
+        let Some((last_key, _)) = batch.last() else { continue };
+        if entities.len() >= query.limit || query.is_past_end(last_key) {
+            break;
+        }
+        if let Some(next_key) = query.skip_mismatches(last_key) {
+            batches = source.stream_key_range(Bound::Included(next_key));
+        }
+    }
+    let query = query.clone();
+    let add_cached = move || {
+        cached.into_iter().for_each(|(key, metadata)| add_entity(&mut entities, &query, &key, metadata));
+        entities
+    };
+    Ok(Some(partition.host.tasks.run_blocking(add_cached).await))
+}
+
+fn add_entity(
+    entities: &mut BTreeMap<EntityKey, ListedCommit>,
+    query: &ListQuery,
+    key: &EntityKey,
+    metadata: EntityMetadata,
+) {
+    if query.matches(key) && metadata.exists() {
+        entities.insert(key.clone(), metadata.into());
+        if entities.len() > query.limit {
+            entities.pop_last();
+        }
+    }
+}
+
+async fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> EntityListing {
+    let scans = Vec::from_iter(owned_partitions.iter().map(|partition| scan_partition(partition, query)));
+    let (mut entities, mut partitions) = (BTreeMap::new(), Vec::new());
+    for (partition, result) in
+        owned_partitions.iter().map(|owned| owned.owned.partition).zip(join_all(scans).await)
+    {
+        match result {
+            Ok(None) => {}
+            Ok(Some(found)) => {
+                entities.extend(found);
+                partitions.push(partition);
+            }
+            Err(error) => tracing::warn!(%partition, %error, "cannot list the dormant entities"),
+        }
+    }
+    EntityListing { entities: entities.into_iter().take(query.limit).collect(), partitions }
 }
 
 impl Runtime {
@@ -163,9 +216,7 @@ impl Runtime {
         let confirmations = Vec::from_iter(logs.into_values().map(confirm_log));
         let confirmed_log_ids = join_all(confirmations).await;
         partitions.retain(|partition| confirmed_log_ids.contains(&Some(partition.owned.log.log_id())));
-        let scanned_partitions = partitions.clone();
-        let mut listing =
-            self.host.tasks.run_blocking(move || scan_partitions(&scanned_partitions, &query)).await;
+        let mut listing = scan_partitions(&partitions, &query).await;
         resolve_alarm_times(&partitions, &mut listing).await;
         listing
     }

@@ -17,7 +17,7 @@ use crate::store::StoredEntity;
 pub(crate) fn spawn_archived_page_cleanups(partition: &Arc<Partition>) {
     let (mut keys, mut key_stores) = (Vec::new(), Vec::new());
     let unstaged_checksums = std::mem::take(&mut *partition.unstaged_checksums.lock());
-    partition.owned.source.visit_entities(&mut |key, metadata| {
+    partition.owned.source.visit_cleanup_candidates(&mut |key, metadata| {
         let is_candidate = metadata.flags.contains(CommitFlags::HAS_STAGED_PAGES);
         if key.is_key_store() {
             key_stores.extend((metadata.page_count > 0).then(|| (key.clone(), *metadata)));

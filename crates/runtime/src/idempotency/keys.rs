@@ -183,9 +183,12 @@ pub(crate) fn clear_unneeded_key_stores(
         let state =
             slot.state.try_lock().filter(|state| !state.is_restoring && state.exclusive_work.is_none());
         let Some(state) = state else { continue };
+        // A dormant entity counts as absent, which only keeps its store until that expires.
         // The clearing follows the entity's latest commit in the log, so that commit decides, even if it is unconfirmed.
-        let entity =
-            state.stored.as_ref().map_or_else(|| slot.load_archived_metadata(), |stored| stored.metadata);
+        let entity = state
+            .stored
+            .as_ref()
+            .map_or_else(|| slot.load_archived_metadata().unwrap_or_default(), |stored| stored.metadata);
         let mut keys = slot.keys.lock();
         if source
             .get_metadata(&store_key)

@@ -3,6 +3,7 @@
 //! A key is in the entity's database, where it commits with its request, or in the name's key store. The log orders the
 //! commits of the two. So a key that is written to one before it leaves the other survives every failover.
 
+mod dormant_stores;
 mod erasure;
 mod expiry;
 mod fingerprint;
@@ -18,6 +19,7 @@ mod transaction;
 mod transfer;
 mod unknown_keys;
 
+pub(crate) use dormant_stores::clear_dormant_key_stores;
 pub(crate) use erasure::{begin_erasure, erase_database_results, finish_erasure};
 pub use fingerprint::Fingerprint;
 pub(crate) use fingerprint::check_key_length;

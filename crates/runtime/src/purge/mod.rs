@@ -75,7 +75,7 @@ pub(crate) async fn run_purges(partition: Arc<Partition>) {
     partition.tasks.spawn(schedule_deferred_purges(partition.clone(), takeover_delay));
     let scanned_partition = partition.clone();
     let schedule_archived_entities = move || {
-        scanned_partition.owned.source.visit_entities(&mut |key, metadata| {
+        scanned_partition.owned.source.visit_active_entities(&mut |key, metadata| {
             if metadata.flags.intersects(CommitFlags::PURGE) && metadata.exists() && !key.is_key_store() {
                 scanned_partition.purges.schedule(key, metadata.flags & CommitFlags::PURGE, takeover_delay);
             }

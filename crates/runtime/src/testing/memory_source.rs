@@ -1,8 +1,8 @@
 //! An archive that replays records into whole database images and verifies each of them.
 
-use std::collections::BTreeMap;
-use std::ops::Bound;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::{Bound, Range};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,8 +12,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pindb_protocol::page_delta::{apply_deltas, verify_image};
 use pindb_protocol::{
-    EntityFilter, EntityKey, EntityMetadata, LogRecord, PAGE_BYTES, PageSource, PartitionSource,
-    RestoreError, RestoredEntity, RestoredPages, Sequence,
+    EntityBatches, EntityFilter, EntityKey, EntityMetadata, EntityPin, LogRecord, PAGE_BYTES, PageSource,
+    PartitionSource, RestoreError, RestoredEntity, RestoredPages, Sequence,
 };
 
 #[derive(Default)]
@@ -23,6 +23,10 @@ struct SourceState {
     deleted_entities: BTreeMap<(EntityKey, Sequence), RestoredEntity>,
     /// The sequence of each key's latest record, even if `entities` has forgotten that key.
     sequences: BTreeMap<EntityKey, Sequence>,
+    /// The keys of `entities` whose metadata needs a read.
+    dormant_keys: BTreeSet<EntityKey>,
+    /// For each pinned entity, whether its metadata was loaded.
+    pins: BTreeMap<EntityKey, Weak<Mutex<bool>>>,
     error: Option<RestoreError>,
     restore_count: usize,
     has_disk_cache: bool,
@@ -49,6 +53,30 @@ impl PageSource for ImagePages {
 }
 
 impl SourceState {
+    fn is_unknown(&self, key: &EntityKey) -> bool {
+        let pin = self.pins.get(&key.to_entity()).and_then(Weak::upgrade);
+        self.dormant_keys.contains(key) && pin.is_none_or(|is_loaded| !*is_loaded.lock())
+    }
+
+    fn mark_loaded(&self, key: &EntityKey) {
+        if let Some(is_loaded) = self.pins.get(&key.to_entity()).and_then(Weak::upgrade) {
+            *is_loaded.lock() |= self.error.is_none();
+        }
+    }
+
+    /// Yields batches of two, and fails if one of the entities needs a read that does.
+    fn stream_entities(&self, is_selected: impl Fn(&EntityKey, &EntityMetadata) -> bool) -> EntityBatches {
+        let entities = self.entities.iter().map(|(key, (metadata, _))| (key.clone(), *metadata));
+        let entities = Vec::from_iter(entities.filter(|(key, metadata)| is_selected(key, metadata)));
+        let batches = entities.chunks(2).map(|batch| match &self.error {
+            Some(error) if batch.iter().any(|entity| self.dormant_keys.contains(&entity.0)) => {
+                Err(error.clone())
+            }
+            _ => Ok(batch.to_vec()),
+        });
+        stream::iter(Vec::from_iter(batches)).boxed()
+    }
+
     fn delay_result<T: Send + 'static>(&self, result: T) -> BoxFuture<'static, T> {
         match self.restore_delay {
             Some(delay) => tokio::time::sleep(delay).map(|()| result).boxed(),
@@ -82,6 +110,7 @@ impl MemorySource {
         let previous =
             state.sequences.insert(record.key.clone(), record.metadata.sequence).unwrap_or_default();
         assert!(record.metadata.can_follow(&record.key, previous), "{} has a gap in its records", record.key);
+        state.dormant_keys.remove(&record.key);
         let (metadata, image) = state.entities.entry(record.key.clone()).or_default();
         apply_deltas(image, &record.deltas, record.metadata.page_count).expect("the deltas must apply");
         *metadata = record.metadata;
@@ -90,6 +119,17 @@ impl MemorySource {
     /// Does what a full compaction of the real archive does.
     pub fn forget_cleared_key_stores(&self) {
         self.0.lock().entities.retain(|key, (metadata, _)| !metadata.clears_key_store(key));
+    }
+
+    /// Makes every entity and key store dormant.
+    pub fn demote_entities(&self) {
+        let state = &mut *self.0.lock();
+        for key in state.entities.keys() {
+            if !state.dormant_keys.contains(key) {
+                state.mark_loaded(key);
+            }
+        }
+        state.dormant_keys.extend(state.entities.keys().cloned());
     }
 
     /// Makes every restore fail with `error`.
@@ -138,23 +178,61 @@ impl MemorySource {
 }
 
 impl PartitionSource for MemorySource {
+    fn pin_entity(&self, key: &EntityKey) -> EntityPin {
+        let mut state = self.0.lock();
+        let pin = state.pins.get(key).and_then(Weak::upgrade).unwrap_or_default();
+        state.pins.insert(key.clone(), Arc::downgrade(&pin));
+        Box::new(pin)
+    }
+
+    fn is_dormant(&self, key: &EntityKey) -> bool {
+        let state = self.0.lock();
+        state.is_unknown(key) || state.is_unknown(&key.to_key_store())
+    }
+
+    fn load_metadata(&self, key: &EntityKey) -> BoxFuture<'static, Result<(), RestoreError>> {
+        let state = self.0.lock();
+        state.mark_loaded(key);
+        state.delay_result(state.error.clone().map_or(Ok(()), Err))
+    }
+
     fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata> {
-        self.0.lock().entities.get(key).map(|(metadata, _)| *metadata)
+        let state = self.0.lock();
+        state.entities.get(key).filter(|_| !state.is_unknown(key)).map(|(metadata, _)| *metadata)
     }
 
-    fn visit_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {
-        self.0.lock().entities.iter().for_each(|(key, (metadata, _))| visitor(key, metadata));
+    fn visit_active_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {
+        let state = self.0.lock();
+        let active = state.entities.iter().filter(|(key, _)| !state.dormant_keys.contains(key));
+        active.for_each(|(key, (metadata, _))| visitor(key, metadata));
     }
 
-    fn visit_key_range(
-        &self,
-        start: Bound<&EntityKey>,
-        visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata) -> bool,
-    ) {
-        let entities = &self.0.lock().entities;
-        _ = entities
-            .range::<EntityKey, _>((start, Bound::Unbounded))
-            .all(|(key, entity)| visitor(key, &entity.0));
+    fn visit_cleanup_candidates(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {
+        self.visit_active_entities(visitor);
+    }
+
+    fn stream_key_range(&self, start: Bound<EntityKey>) -> EntityBatches {
+        let keys = (start, Bound::Unbounded);
+        self.0
+            .lock()
+            .stream_entities(|key, _| !key.is_key_store() && std::ops::RangeBounds::contains(&keys, key))
+    }
+
+    fn stream_due_entities(&self, times_ms: Range<u64>) -> EntityBatches {
+        self.0.lock().stream_entities(|key, metadata| {
+            !key.is_key_store()
+                && metadata.get_due_time_ms().is_some_and(|time_ms| times_ms.contains(&time_ms))
+        })
+    }
+
+    fn stream_dormant_key_stores(&self, times_ms: Range<u64>) -> EntityBatches {
+        let state = self.0.lock();
+        state.stream_entities(|key, metadata| {
+            key.is_key_store()
+                && state.dormant_keys.contains(key)
+                && metadata.page_count > 0
+                && times_ms.contains(&metadata.commit_time_ms)
+        })
     }
 
     fn is_entity_on_disk(&self, _: &EntityKey, _: u64) -> bool {
@@ -164,6 +242,7 @@ impl PartitionSource for MemorySource {
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
         let mut state = self.0.lock();
         state.restore_count += 1;
+        state.mark_loaded(key);
         state.delay_result(state.restore(key))
     }
 
@@ -194,7 +273,8 @@ impl PartitionSource for MemorySource {
         &self,
         is_needed: EntityFilter,
     ) -> BoxStream<'static, Result<RestoredEntity, RestoreError>> {
-        let mut keys = Vec::from_iter(self.0.lock().entities.keys().cloned());
+        let mut keys = Vec::new();
+        self.visit_active_entities(&mut |key, _| keys.push(key.clone()));
         keys.retain(|key| is_needed(key));
         let state = self.0.lock();
         stream::iter(Vec::from_iter(keys.iter().map(|key| state.restore(key)))).boxed()

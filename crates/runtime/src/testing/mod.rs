@@ -137,6 +137,10 @@ impl TestHost {
         self.runtime.list_open_partitions().iter().map(|partition| partition.table.lock().slots.len()).sum()
     }
 
+    pub fn count_queued_alarms(&self) -> usize {
+        self.runtime.list_open_partitions().iter().map(|partition| partition.alarms.count_alarms()).sum()
+    }
+
     /// The value of `pindb_host_purge_lag_seconds`.
     pub fn measure_purge_lag(&self) -> std::time::Duration {
         crate::purge::measure_lag(&self.runtime.list_open_partitions())

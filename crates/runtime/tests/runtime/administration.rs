@@ -173,7 +173,7 @@ async fn a_failed_import_to_a_new_name_leaves_no_entity() {
     wait_until(async || {
         host.archive_log();
         let mut names = Vec::new();
-        host.source.visit_entities(&mut |key, metadata| {
+        host.source.visit_active_entities(&mut |key, metadata| {
             names.extend((metadata.page_count > 0).then(|| key.name().to_owned()));
         });
         names == ["import-false", "import-true", "source"]

@@ -4,6 +4,7 @@ mod administration;
 mod alarms;
 mod asynchronous_calls;
 mod deleted_keys;
+mod dormant_entities;
 mod first_format;
 mod fixtures;
 mod group_commit;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fastrand::Rng;
 use futures::future::join_all;
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, Sequence};
 use pindb_runtime::{CallError, ErrorCode, NativeClass, Operation, Request, Response};
 use tokio::time::{sleep, timeout};
 
@@ -17,6 +17,7 @@ use crate::{Simulator, World};
 
 const CLASS: &str = "Deleted";
 const NAME_COUNT: usize = 3;
+const IDLE_NAME_COUNT: usize = 12;
 /// Longer than a deletion waits under backpressure.
 const TIMEOUT_MS: u64 = 6000;
 
@@ -123,6 +124,34 @@ async fn use_name(simulator: &Simulator, key: EntityKey, mut random: Rng) {
     }
 }
 
+/// Creates and deletes a name, with pauses in which it becomes dormant. Does not end by itself.
+async fn recreate_name(simulator: &Simulator, key: EntityKey, mut random: Rng) {
+    let (mut last_sequence, mut requests) = (Sequence(0), Vec::new());
+    loop {
+        let write = Operation::Call { method: "write".into(), arguments: "[16]".into() };
+        let mut request = Request::new(key.clone(), write);
+        request.idempotency_key = random.bool().then(|| requests.len().to_string());
+        if let Ok(response) = send_request(simulator, request.clone()).await {
+            let previous = std::mem::replace(&mut last_sequence, response.sequence);
+            let describe = || format!("sequences: {key} has sequence {last_sequence} after {previous}");
+            simulator.report_result(ensure(last_sequence > previous, describe));
+            let first_response = request.idempotency_key.is_some().then_some(response);
+            requests.push(KeyedRequest { request, first_response, is_erased: false });
+        } else {
+            requests.push(KeyedRequest { request, first_response: None, is_erased: false });
+        }
+        if random.bool()
+            && send_request(simulator, Request::new(key.clone(), Operation::Delete)).await.is_ok()
+        {
+            requests.iter_mut().for_each(|request| request.is_erased = true);
+        }
+        sleep(Duration::from_millis(random.u64(..5000))).await;
+        if let Some(request) = requests.iter_mut().rfind(|request| request.first_response.is_some()) {
+            simulator.report_result(request.send_and_check(simulator).await);
+        }
+    }
+}
+
 /// Runs until the future is dropped.
 pub(crate) async fn run_deletion_clients(world: Arc<World>) {
     let simulator = &*world.simulator;
@@ -130,5 +159,10 @@ pub(crate) async fn run_deletion_clients(world: Arc<World>) {
         let key = EntityKey::new(CLASS, &index.to_string()).expect("the name is valid");
         use_name(simulator, key, simulator.fork_random())
     });
-    join_all(clients).await;
+    let idle_name_count = if world.settings.has_dormancy() { IDLE_NAME_COUNT } else { 0 };
+    let idle_clients = (0..idle_name_count).map(|index| {
+        let key = EntityKey::new(CLASS, &format!("idle-{index}")).expect("the name is valid");
+        recreate_name(simulator, key, simulator.fork_random())
+    });
+    futures::join!(join_all(clients), join_all(idle_clients));
 }

@@ -78,7 +78,9 @@ impl HostObserver {
     pub fn observe_partition(self: &Arc<Self>, owned: OwnedPartition) -> OwnedPartition {
         self.appended_sequences.lock().retain(|key, _| !owned.partition.contains(key));
         let mut calls = self.simulator.calls.lock();
-        owned.source.visit_entities(&mut |key, metadata| calls.record_durable_commit(key, metadata.sequence));
+        owned
+            .source
+            .visit_active_entities(&mut |key, metadata| calls.record_durable_commit(key, metadata.sequence));
         calls.record_source(&owned.source);
         OwnedPartition { log: Arc::new(ObservedLog { log: owned.log, observer: self.clone() }), ..owned }
     }

@@ -5,6 +5,7 @@ mod backpressure;
 mod bucket_copies;
 mod bucket_outages;
 mod clocks;
+mod dormancy;
 mod failovers;
 mod known_bugs;
 #[cfg(feature = "mutations")]

@@ -1,0 +1,269 @@
+//! Reads dormant layers, which hold the entities and deleted names that a host does not keep in memory.
+//!
+//! An entity that the other layers have is *active*, and those layers define it completely. Any other entity starts from
+//! its dormant snapshot with the highest sequence, so dormant layers have no order (journal/dormant-layers.md).
+
+pub mod cursor;
+mod listing;
+pub mod pins;
+mod sequences;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use pindb_protocol::partition_manifest::{Checkpoint, LayerKind, LayerReference};
+use pindb_protocol::{EntityKey, EntityMetadata, Mutation};
+use tokio::sync::OnceCell;
+
+pub(crate) use self::sequences::SequenceChanges;
+use crate::Archive;
+use crate::disk_cache::CachedPart;
+use crate::error::{ArchiveError, Result};
+use crate::format::block::Piece;
+use crate::format::dormant::{DormantIndex, IndexBuilder, Table};
+use crate::format::name_filter::FilterHash;
+use crate::format::paths::format_layer_path;
+use crate::restore::pieces::{PieceQuery, collect_addresses};
+use crate::restore::run::BlockAddress;
+use crate::store::read_cache::{ReadMode, Region};
+
+/// The keys of one round of reads in `find_metadata`.
+const LOOKUP_BATCH_SIZE: usize = 256;
+
+/// The kind of layer for the snapshot of `key`, unless that is a deletion which replaces no other snapshot.
+pub(crate) fn get_snapshot_kind(key: &EntityKey) -> LayerKind {
+    if key.is_key_store() { LayerKind::DormantKeys } else { LayerKind::Dormant }
+}
+
+pub(crate) struct DormantLayer {
+    pub reference: LayerReference,
+    index_part: Arc<CachedPart>,
+    /// A partition opens without it, since active entities do not need it.
+    loaded: OnceCell<Arc<LoadedLayer>>,
+}
+
+pub(crate) struct LoadedLayer {
+    pub reference: LayerReference,
+    pub index: DormantIndex,
+    /// Why the index had to be rebuilt from the blocks.
+    pub index_damage: Option<ArchiveError>,
+    parts: Vec<(Region, Arc<CachedPart>)>,
+}
+
+impl DormantLayer {
+    pub async fn load(&self, archive: &Archive) -> Result<&Arc<LoadedLayer>> {
+        // A call may come to wait for this read.
+        let archive = Archive { is_background: false, ..archive.clone() };
+        self.loaded.get_or_try_init(|| Box::pin(self.read_index(archive))).await
+    }
+
+    async fn read_index(&self, archive: Archive) -> Result<Arc<LoadedLayer>> {
+        let reference = self.reference;
+        let frame = archive.read_layer_index(&reference, &self.index_part).await?;
+        let (index, index_damage) = match archive.run_decoder(move || DormantIndex::decode(&frame)).await {
+            Ok(index) => (index, None),
+            Err(error) => {
+                let add_part = |builder: &mut IndexBuilder, _, blocks: &[u8]| builder.add_part(blocks);
+                let (builder, damage) = archive.rebuild_layer_index(&reference, error, add_part).await?;
+                // These values make a merge due at once, which replaces the layer.
+                let index = archive.run_decoder(move || DormantIndex::decode(&builder.finish(0, true))).await;
+                (index.map_err(|_| damage.clone())?, Some(damage))
+            }
+        };
+        let parts = (0..).zip(index.list_part_sizes()).map(|(part_index, end)| {
+            let path: Arc<str> = format_layer_path(&reference.id, part_index).into();
+            let part = archive.get_cached_part(&path);
+            (Region { path, start: 0, end }, part)
+        });
+        let layer = LoadedLayer { reference, parts: parts.collect(), index, index_damage };
+        layer.add_to_gauges(1.0);
+        Ok(Arc::new(layer))
+    }
+}
+
+impl Drop for LoadedLayer {
+    fn drop(&mut self) {
+        self.add_to_gauges(-1.0);
+    }
+}
+
+impl LoadedLayer {
+    fn add_to_gauges(&self, factor: f64) {
+        metrics::gauge!("pindb_archive_dormant_names").increment(factor * self.index.name_count as f64);
+        metrics::gauge!("pindb_archive_dormant_index_bytes")
+            .increment(factor * self.index.compute_memory_bytes() as f64);
+    }
+
+    pub fn get_kind(&self) -> LayerKind {
+        self.reference.id.kind
+    }
+
+    /// False only if the layer has no snapshot of `key`.
+    pub fn may_contain(&self, key: &EntityKey) -> bool {
+        can_hold_key(self.get_kind(), key) && self.index.may_contain(key.into())
+    }
+
+    pub fn locate_block(&self, block_index: usize) -> BlockAddress {
+        let location = self.index.locate_block(block_index);
+        let (region, part) = self.parts[location.part_index].clone();
+        let (start, end, content_bytes) = (location.range.start, location.range.end, location.content_bytes);
+        BlockAddress { region, start, end, content_bytes, part, offset_in_part: start }
+    }
+}
+
+fn can_hold_key(kind: LayerKind, key: &EntityKey) -> bool {
+    match kind {
+        LayerKind::DormantKeys => key.is_key_store(),
+        LayerKind::Deleted if Mutation::ForgetDeletedNames.is_active() => false,
+        _ => !key.is_key_store(),
+    }
+}
+
+/// Makes `blocks`, which are consecutive in one part, a region of their own. A shared read then fetches nothing else.
+pub(crate) fn isolate_blocks(blocks: &mut [BlockAddress]) {
+    let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else { return };
+    let region = Region { path: first.region.path.clone(), start: first.start, end: last.end };
+    blocks.iter_mut().for_each(|block| block.region = region.clone());
+}
+
+/// The dormant layers of one checkpoint. Cheap to clone.
+#[derive(Clone, Default)]
+pub(crate) struct DormantLayers(Arc<[Arc<DormantLayer>]>);
+
+impl PartialEq for DormantLayers {
+    fn eq(&self, other: &Self) -> bool {
+        self.iterate_layers()
+            .map(|layer| layer.reference)
+            .eq(other.iterate_layers().map(|layer| layer.reference))
+    }
+}
+
+impl DormantLayers {
+    pub fn new(archive: &Archive, checkpoint: &Checkpoint) -> Self {
+        Self::default().create_successor(archive, checkpoint)
+    }
+
+    /// The layers of `checkpoint`, with the indexes that `self` has of them.
+    pub fn create_successor(&self, archive: &Archive, checkpoint: &Checkpoint) -> Self {
+        let layers = checkpoint.dormant_layers.iter().map(|&reference| {
+            self.iterate_layers().find(|known| known.reference == reference).cloned().unwrap_or_else(|| {
+                let index_part = archive.get_layer_index_part(&reference);
+                Arc::new(DormantLayer { reference, index_part, loaded: OnceCell::new() })
+            })
+        });
+        Self(layers.collect())
+    }
+
+    pub fn iterate_layers(&self) -> impl Iterator<Item = &Arc<DormantLayer>> {
+        self.0.iter()
+    }
+
+    pub fn select_layers(&self, is_selected: impl Fn(&LayerReference) -> bool) -> Self {
+        Self(self.iterate_layers().filter(|layer| is_selected(&layer.reference)).cloned().collect())
+    }
+
+    pub fn select_kind(&self, kind: LayerKind) -> Self {
+        self.select_layers(|layer| layer.id.kind == kind)
+    }
+
+    /// The layers that can have `key`, whatever their filters say.
+    pub fn select_for_key(&self, key: &EntityKey) -> Self {
+        self.select_layers(|layer| can_hold_key(layer.id.kind, key))
+    }
+
+    pub fn iterate_cached_parts(&self) -> impl Iterator<Item = &Arc<CachedPart>> {
+        self.iterate_layers().flat_map(|layer| {
+            let parts = layer.loaded.get().into_iter().flat_map(|loaded| &loaded.parts);
+            parts.map(|(_, part)| part).chain([&layer.index_part])
+        })
+    }
+
+    pub async fn load_indexes(&self, archive: &Archive) -> Result<Vec<Arc<LoadedLayer>>> {
+        try_join_all(self.0.iter().map(async |layer| layer.load(archive).await.cloned())).await
+    }
+
+    /// Starts to load the indexes that `previous` lacks. After a failure, the first read that needs one repeats that.
+    pub fn start_loading(&self, archive: &Archive, previous: &Self) {
+        if self != previous {
+            let (layers, task_archive) = (self.clone(), archive.clone());
+            archive.shared.tasks.spawn(async move { _ = layers.load_indexes(&task_archive).await });
+        }
+    }
+
+    /// The blocks that can have a snapshot of `key`. Returns `None` if that needs an index which is not loaded.
+    pub fn find_blocks(&self, key: &EntityKey) -> Option<Vec<BlockAddress>> {
+        let (mut blocks, hash) = (Vec::new(), std::cell::LazyCell::new(|| FilterHash::from(key)));
+        for layer in self.iterate_layers().filter(|layer| can_hold_key(layer.reference.id.kind, key)) {
+            let layer = layer.loaded.get()?;
+            if layer.index.may_contain(*hash) {
+                blocks.push(layer.locate_block(layer.index.find_hash_block(key.partition_hash())));
+            }
+        }
+        Some(blocks)
+    }
+
+    /// False only if no layer has a snapshot of `key`.
+    pub fn may_contain(&self, key: &EntityKey) -> bool {
+        self.find_blocks(key).is_none_or(|blocks| !blocks.is_empty())
+    }
+
+    /// The query for all snapshots of `key`.
+    pub async fn create_query(&self, archive: &Archive, key: &EntityKey) -> Result<PieceQuery> {
+        loop {
+            match self.find_blocks(key) {
+                Some(blocks) => return Ok(PieceQuery { key: key.clone(), chunks: 0..=0, blocks }),
+                None => drop(self.select_for_key(key).load_indexes(archive).await?),
+            }
+        }
+    }
+
+    /// Returns the latest snapshot of each of `keys`, which must be distinct, after one round of reads.
+    pub async fn find_snapshots(&self, archive: &Archive, keys: &[EntityKey]) -> Result<Vec<Option<Piece>>> {
+        let mut queries = Vec::new();
+        for key in keys {
+            queries.push(self.create_query(archive, key).await?);
+        }
+        let addresses: BTreeSet<_> = collect_addresses(&queries);
+        if addresses.is_empty() {
+            return Ok(vec![None; keys.len()]);
+        }
+        let mut blocks = archive.fetch_blocks(addresses, ReadMode::Direct).await?;
+        let find_latest = move |query: PieceQuery| {
+            Ok(blocks.take_pieces(&query)?.into_iter().max_by_key(|piece| piece.metadata.sequence))
+        };
+        archive.run_decoder(move || queries.into_iter().map(find_latest).collect()).await
+    }
+
+    /// Like `find_snapshots`, for any number of keys. It is fastest if they are in `get_sort_key` order.
+    pub async fn find_metadata(&self, archive: &Archive, keys: &[EntityKey]) -> Result<Vec<EntityMetadata>> {
+        let mut metadata = Vec::with_capacity(keys.len());
+        for batch in keys.chunks(LOOKUP_BATCH_SIZE) {
+            let snapshots = self.find_snapshots(archive, batch).await?.into_iter();
+            metadata.extend(snapshots.map(|piece| piece.map(|piece| piece.metadata).unwrap_or_default()));
+        }
+        Ok(metadata)
+    }
+
+    /// Like `find_metadata` for an entity, but from `Table::Names` where a layer has that. A forced deletion can thus
+    /// continue the sequence of an entity whose snapshot is damaged.
+    pub async fn find_listed_metadata(&self, archive: &Archive, key: &EntityKey) -> Result<EntityMetadata> {
+        let deleted_names = self.select_kind(LayerKind::Deleted);
+        let mut latest = deleted_names.find_metadata(archive, std::slice::from_ref(key)).await?[0];
+        for layer in self.select_kind(LayerKind::Dormant).load_indexes(archive).await? {
+            let block_index = layer.index.find_name_block(key);
+            if layer.may_contain(key) && layer.index.get_blocks(Table::Names).contains(&block_index) {
+                let query = PieceQuery {
+                    key: key.clone(),
+                    chunks: 0..=0,
+                    blocks: vec![layer.locate_block(block_index)],
+                };
+                let mut blocks = archive.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?;
+                for piece in blocks.take_pieces(&query)? {
+                    latest = std::cmp::max_by_key(latest, piece.metadata, |metadata| metadata.sequence);
+                }
+            }
+        }
+        Ok(latest)
+    }
+}

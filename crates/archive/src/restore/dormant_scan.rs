@@ -1,0 +1,111 @@
+//! Restores all dormant entities of a snapshot of a partition, also while its owner replaces their layers.
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use pindb_protocol::{EntityKey, EntityMetadata, RestoredEntity, RestoredPages, Sequence};
+
+use super::reader::PartitionReader;
+use super::replay::Replay;
+use super::snapshot::SharedSelector;
+use super::stale_reads::ReadAttempts;
+use crate::Archive;
+use crate::dormant::cursor::TableCursor;
+use crate::error::{ArchiveError, Result};
+use crate::format::block::Piece;
+use crate::format::run::get_sort_key;
+
+type Entities<'a> = BoxStream<'a, Result<RestoredEntity>>;
+
+struct DormantScan<'a> {
+    archive: &'a Archive,
+    reader: Arc<PartitionReader>,
+    /// Rejects the entities that an earlier snapshot of the partition has yielded.
+    is_selected: SharedSelector<'a>,
+    cursor: Option<TableCursor>,
+    last_key: Option<EntityKey>,
+    attempts: ReadAttempts,
+}
+
+fn restore_piece(piece: Piece) -> Result<RestoredEntity> {
+    let (key, metadata) = (piece.key.clone(), piece.metadata);
+    let mut replay = Replay::new(&key, Sequence(0));
+    replay.add_pieces([piece])?;
+    Ok(RestoredEntity { key, metadata, pages: RestoredPages::Complete(replay.build_image()?) })
+}
+
+impl Archive {
+    pub(super) fn restore_dormant_entities<'a>(
+        &'a self,
+        reader: Arc<PartitionReader>,
+        is_selected: SharedSelector<'a>,
+    ) -> Entities<'a> {
+        DormantScan::start(self, reader, is_selected, ReadAttempts::default())
+    }
+}
+
+impl<'a> DormantScan<'a> {
+    fn start(
+        archive: &'a Archive,
+        reader: Arc<PartitionReader>,
+        is_selected: SharedSelector<'a>,
+        attempts: ReadAttempts,
+    ) -> Entities<'a> {
+        let scan = Self { archive, reader, is_selected, cursor: None, last_key: None, attempts };
+        stream::unfold(Some(scan), |scan| async move { scan?.advance().await }).flatten().boxed()
+    }
+
+    async fn read_batch(&mut self) -> Result<Option<Vec<Piece>>> {
+        let cursor = match &mut self.cursor {
+            Some(cursor) => cursor,
+            None => {
+                let layers = self.reader.get_view().dormant.load_indexes(self.archive).await?;
+                self.cursor.insert(TableCursor::scan_snapshots(self.archive, &layers, self.reader.partition))
+            }
+        };
+        cursor.read_batch().await
+    }
+
+    /// Returns the next entities, and the scan unless those are its last.
+    async fn advance(mut self) -> Option<(Entities<'a>, Option<Self>)> {
+        let (error, can_continue) = match self.read_batch().await {
+            Ok(pieces) => {
+                let mut pieces = pieces?;
+                self.last_key = pieces.last().map(|piece| piece.key.clone()).or(self.last_key);
+                pieces.retain(|Piece { key, metadata, .. }| {
+                    self.reader.partition.contains(key)
+                        && !self.reader.state.read().entities.contains_key(key)
+                        && (self.is_selected)(key, metadata)
+                });
+                return Some((stream::iter(pieces).map(restore_piece).boxed(), Some(self)));
+            }
+            Err(error @ ArchiveError::NotFound(_)) => match self.attempts.record_result::<()>(Err(error)) {
+                Some(result) => (result.err()?, false),
+                None => return Some((self.restart().await, None)),
+            },
+            Err(error) => (error, self.cursor.as_ref().is_some_and(TableCursor::has_skipped_block)),
+        };
+        Some((stream::iter([Err(error)]).boxed(), can_continue.then_some(self)))
+    }
+
+    /// Continues from new manifests, since garbage collection may have deleted a layer. The entities that are still to be
+    /// restored may have become active meanwhile.
+    async fn restart(self) -> Entities<'a> {
+        let Self { archive, reader, is_selected, last_key, attempts, .. } = self;
+        let readers = match archive.open_snapshots(reader.partition).await {
+            Ok(readers) => readers,
+            Err(error) => return stream::iter([Err(error)]).boxed(),
+        };
+        let is_remaining: SharedSelector<'a> = Arc::new(move |key: &EntityKey, metadata: &EntityMetadata| {
+            last_key.as_ref().map(get_sort_key) < Some(get_sort_key(key))
+                && !reader.state.read().entities.contains_key(key)
+                && is_selected(key, metadata)
+        });
+        let restore_remaining = move |reader: Arc<PartitionReader>| {
+            let active = archive.restore_active_entities(reader.clone(), &*is_remaining);
+            active.chain(Self::start(archive, reader, is_remaining.clone(), attempts.clone()))
+        };
+        stream::iter(readers).flat_map(restore_remaining).boxed()
+    }
+}

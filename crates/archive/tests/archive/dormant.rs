@@ -1,0 +1,277 @@
+//! What dormant entities and deleted names cost, and that their data is erased and their damage reported.
+
+use std::collections::BTreeSet;
+use std::ops::{Bound, Range};
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt};
+use object_store::ObjectStoreExt;
+use pindb_archive::{ArchiveConfig, CatchUpMode, LocalCacheDisk, PartitionArchive, PartitionStandby};
+use pindb_protocol::partition_manifest::{LayerKind, LayerReference};
+use pindb_protocol::{PartitionSource, ProtocolVersion, RestoreError};
+
+use crate::faulty_store::FaultyStore;
+use crate::host::{
+    Host, ROOT_PARTITION, TestCluster, collect_entities, create_eager_config, enable_eager_demotion,
+    sleep_seconds,
+};
+use crate::model::{Model, create_key};
+
+struct Fixture {
+    store: Arc<FaultyStore>,
+    cluster: TestCluster,
+    host: Host,
+    model: Model,
+}
+
+fn create_config(retention_seconds: u64) -> ArchiveConfig {
+    enable_eager_demotion(create_eager_config(retention_seconds), 0)
+}
+
+impl Fixture {
+    async fn new(config: ArchiveConfig) -> Self {
+        let store = FaultyStore::new(1);
+        let cluster = TestCluster::new(store.clone(), config, 1);
+        let model = Model { is_purged: true, ..Model::new(1) };
+        Self { store, host: cluster.start_first_host(1).await, cluster, model }
+    }
+
+    fn get_source(&self) -> Arc<PartitionArchive> {
+        self.host.partitions[&ROOT_PARTITION].1.clone()
+    }
+
+    async fn archive_commits(&mut self, indexes: Range<usize>, page_count: usize) {
+        indexes.for_each(|index| self.host.append_commit(&mut self.model, &create_key(index), page_count));
+        self.host.archive_tail().await;
+    }
+
+    /// Also waits for the checkpoint, and for the demotion if one follows.
+    async fn write_entities(&mut self, indexes: Range<usize>, page_count: usize) {
+        self.archive_commits(indexes, page_count).await;
+        sleep_seconds(30).await;
+    }
+
+    fn count_active_names(&self) -> usize {
+        let mut count = 0;
+        self.get_source().visit_active_entities(&mut |_, _| count += 1);
+        count
+    }
+
+    fn list_layers(&self, kind: LayerKind) -> Vec<LayerReference> {
+        let layers = self.get_source().get_manifest().checkpoint.dormant_layers;
+        layers.into_iter().filter(|layer| layer.id.kind == kind).collect()
+    }
+
+    async fn count_reads<T>(&self, operation: impl Future<Output = T>) -> (T, u64) {
+        let initial_count = self.store.state.lock().get_count;
+        (operation.await, self.store.state.lock().get_count - initial_count)
+    }
+
+    /// Flips a bit of the only layer of kind `Dormant`.
+    async fn damage_layer(&self, get_offset: impl Fn(&LayerReference) -> u64) -> String {
+        let [layer] = self.list_layers(LayerKind::Dormant)[..] else { panic!("expected one layer") };
+        let objects = self.store.list_objects("layers").await;
+        let name = format!("{:016x}", layer.id.nonce);
+        let path = &objects.iter().find(|object| object.location.as_ref().contains(&name)).unwrap().location;
+        let mut content = self.store.read_object(path).await.to_vec();
+        content[get_offset(&layer) as usize] ^= 1;
+        self.store.objects.put(path, content.into()).await.unwrap();
+        path.to_string()
+    }
+
+    async fn list_problems(&self) -> String {
+        self.cluster.create_archive().verify_contents(|_, _| {}).await.unwrap().problems.concat()
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dormant_entity_takes_one_read_and_a_new_name_none() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    fixture.write_entities(0..300, 3).await;
+    fixture.write_entities(300..600, 0).await;
+    assert_eq!(fixture.count_active_names(), 0);
+    fixture.host = fixture.cluster.fail_over(fixture.host).await;
+    sleep_seconds(30).await;
+    let source = fixture.get_source();
+    source.stop();
+    for key in [7, 407].map(create_key) {
+        let pin = source.pin_entity(&key);
+        assert!(source.is_dormant(&key));
+        let (restored, read_count) = fixture.count_reads(source.restore_entity(&key)).await;
+        fixture.model.assert_current(&restored.unwrap()).await;
+        assert_eq!((read_count, source.is_dormant(&key)), (1, false));
+        assert_eq!(source.get_metadata(&key).as_ref(), fixture.model.entities[&key].history.last());
+        drop(pin);
+        assert_eq!(source.get_metadata(&key), None);
+    }
+    assert!((600..1600).map(create_key).all(|key| !source.is_dormant(&key)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_entity_becomes_dormant_before_protocol_version_4() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    *fixture.cluster.version.lock() = ProtocolVersion::V3;
+    fixture.write_entities(0..20, 3).await;
+    assert_eq!((fixture.count_active_names(), fixture.list_layers(LayerKind::Dormant).len()), (20, 0));
+    *fixture.cluster.version.lock() = ProtocolVersion::V4;
+    sleep_seconds(30).await;
+    assert_eq!(fixture.count_active_names(), 0);
+    fixture.host.assert_contents(&fixture.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entity_stays_active_while_it_is_pinned_or_recently_used() {
+    let config =
+        ArchiveConfig { dormant_after_seconds: 100, max_active_entities: 1000, ..create_config(10_000) };
+    let mut fixture = Fixture::new(config).await;
+    fixture.write_entities(0..10, 3).await;
+    let source = fixture.get_source();
+    let _pin = source.pin_entity(&create_key(0));
+    sleep_seconds(50).await;
+    assert!(!source.is_dormant(&create_key(1)));
+    assert_eq!(fixture.count_active_names(), 10);
+    sleep_seconds(50).await;
+    assert_eq!(fixture.count_active_names(), 2);
+    sleep_seconds(100).await;
+    assert_eq!(fixture.count_active_names(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_and_deleted_names_rewrite_no_dormant_entity_and_slow_no_listing() {
+    let mut fixture = Fixture::new(ArchiveConfig { max_active_entities: 100, ..create_config(100) }).await;
+    fixture.write_entities(0..400, 2).await;
+    let layers = fixture.list_layers(LayerKind::Dormant);
+    let list_entities =
+        |source: Arc<PartitionArchive>| collect_entities(source.stream_key_range(Bound::Unbounded));
+    for round in 0..32 {
+        let indexes = 1000 + round * 50..1050 + round * 50;
+        fixture.archive_commits(indexes.clone(), 2).await;
+        fixture.write_entities(indexes, 0).await;
+        assert!(fixture.count_active_names() <= 100);
+    }
+    assert!(layers.iter().all(|layer| fixture.list_layers(LayerKind::Dormant).contains(layer)));
+    assert!(fixture.list_layers(LayerKind::Deleted).len() <= 8);
+    assert_eq!(list_entities(fixture.get_source()).await.len(), 400);
+    fixture.host.assert_contents(&fixture.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn replaced_and_deleted_snapshots_leave_the_object_store() {
+    // The entities become active with one page, become dormant again with one page, or are deleted.
+    for (page_count, max_active_entities) in [(1, 1000), (1, 0), (0, 0)] {
+        let config = ArchiveConfig { dormant_after_seconds: 20, max_active_entities, ..create_config(100) };
+        let mut fixture = Fixture::new(config).await;
+        fixture.model.has_full_pages = true;
+        fixture.write_entities(0..40, 20).await;
+        sleep_seconds(300).await;
+        assert_eq!(fixture.count_active_names(), 0);
+        let source = fixture.get_source();
+        let _pins = Vec::from_iter((0..39).map(|index| source.pin_entity(&create_key(index))));
+        fixture.archive_commits(0..39, page_count).await;
+        sleep_seconds(220).await;
+        let stored_bytes: u64 =
+            fixture.store.list_objects("layers").await.iter().map(|object| object.size).sum();
+        assert!(stored_bytes < (20 + 39 * page_count as u64 + 8) * 4096, "{stored_bytes} bytes remain");
+        assert_eq!(fixture.list_layers(LayerKind::Deleted).len(), usize::from(page_count == 0));
+        fixture.host.assert_contents(&fixture.model).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn pages_on_demand_outlast_the_demotion_of_their_entity() {
+    let mut fixture = Fixture::new(create_config(0)).await;
+    let directory = tempfile::tempdir().unwrap();
+    fixture.host.archive.attach_disk_cache(LocalCacheDisk::open(directory.path()).unwrap()).unwrap();
+    *fixture.cluster.version.lock() = ProtocolVersion::V3;
+    fixture.write_entities(0..1, 300).await;
+    let restored = fixture.host.restore_entity(&create_key(0)).await.unwrap();
+    assert!(matches!(restored.pages, pindb_protocol::RestoredPages::OnDemand(_)));
+    *fixture.cluster.version.lock() = ProtocolVersion::V4;
+    sleep_seconds(60).await;
+    assert_eq!(fixture.count_active_names(), 0);
+    fixture.model.assert_current(&restored).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_has_the_snapshots_of_awakened_entities_and_no_others() {
+    let mut fixture = Fixture::new(create_config(0)).await;
+    let (successor, directory) = (fixture.cluster.start_host().await, tempfile::tempdir().unwrap());
+    successor.archive.attach_disk_cache(LocalCacheDisk::open(directory.path()).unwrap()).unwrap();
+    let standby = PartitionStandby::new(&successor.archive, ROOT_PARTITION);
+    let catch_up = async |fixture: &Fixture| {
+        let log = fixture.host.archive.get_known_log_manifest(fixture.host.log_id).unwrap();
+        let (manifest, busy_keys) = (fixture.get_source().get_manifest(), [0, 50].map(create_key));
+        standby.catch_up(&manifest, &log, &busy_keys, CatchUpMode::Background, &|| false).await.unwrap();
+        (manifest, log)
+    };
+    fixture.archive_commits(0..100, 3).await;
+    catch_up(&fixture).await;
+    // The standby misses these commits, and sees only their demotion.
+    fixture.write_entities(0..100, 4).await;
+    fixture.get_source().stop();
+    fixture.archive_commits(0..5, 5).await;
+    let (manifest, log) = catch_up(&fixture).await;
+    assert_eq!((standby.count_active_names(), standby.count_prepared_entities() > 0), (5, true));
+    let source = successor
+        .archive
+        .open_partition_with_standby(&manifest, std::slice::from_ref(&*log), Some(&standby))
+        .await
+        .unwrap();
+    source.stop();
+    for (index, expected_read_count) in [(0, 0), (3, 0), (50, 1), (70, 1)] {
+        let (restored, read_count) = fixture.count_reads(source.restore_entity(&create_key(index))).await;
+        fixture.model.assert_current(&restored.unwrap()).await;
+        assert_eq!(read_count, expected_read_count, "entity {index}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_export_continues_after_a_merge_has_deleted_its_layers() {
+    let mut fixture = Fixture::new(create_config(0)).await;
+    fixture.write_entities(0..200, 2).await;
+    let archive = fixture.cluster.create_archive();
+    let mut entities = archive.restore_partition(ROOT_PARTITION, &|_, _| true).await.unwrap();
+    let mut keys = vec![entities.next().await.unwrap().unwrap().key];
+    fixture.write_entities(0..100, 3).await;
+    fixture.archive_commits(100..150, 3).await;
+    keys.extend(entities.map_ok(|entity| entity.key).try_collect::<Vec<_>>().await.unwrap());
+    keys.sort();
+    assert!(keys.iter().eq(fixture.model.entities.keys()));
+    assert_eq!(archive.list_entities(ROOT_PARTITION).await.unwrap().len(), 200);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_fails_only_its_entity_which_can_be_deleted() {
+    let mut fixture = Fixture::new(create_config(0)).await;
+    fixture.write_entities(0..20, 2).await;
+    let path = fixture.damage_layer(|_| 20).await;
+    assert!(fixture.list_problems().await.contains(&path));
+    let (source, mut damaged_indexes) = (fixture.get_source(), BTreeSet::new());
+    for index in 0..20 {
+        let key = create_key(index);
+        let _pin = source.pin_entity(&key);
+        match source.restore_entity(&key).await {
+            Err(RestoreError::Corrupt(_)) => _ = damaged_indexes.insert(index),
+            result => fixture.model.assert_current(&result.unwrap()).await,
+        }
+        assert_eq!(source.get_metadata(&key).as_ref(), fixture.model.entities[&key].history.last());
+    }
+    assert_eq!(damaged_indexes.len(), 1);
+    let index = damaged_indexes.pop_first().unwrap();
+    fixture.write_entities(index..index + 1, 0).await;
+    sleep_seconds(100).await;
+    fixture.host.assert_contents(&fixture.model).await;
+    assert_eq!(fixture.list_problems().await, "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_index_is_rebuilt_and_its_layer_replaced() {
+    let mut fixture = Fixture::new(create_config(0)).await;
+    fixture.write_entities(0..20, 2).await;
+    let path = fixture.damage_layer(|layer| layer.index_offset + 20).await;
+    assert!(fixture.list_problems().await.contains(&path));
+    fixture.host = fixture.cluster.fail_over(fixture.host).await;
+    fixture.host.assert_contents(&fixture.model).await;
+    sleep_seconds(60).await;
+    assert_eq!(fixture.list_problems().await, "");
+}

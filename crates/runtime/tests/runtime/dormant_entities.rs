@@ -1,0 +1,107 @@
+//! Entities whose metadata the archive has to read.
+
+use std::time::Duration;
+
+use pindb_protocol::{PartitionSource, RestoreError};
+
+use crate::fixtures::*;
+
+const HOUR_MS: i64 = 3_600_000;
+
+/// Leaves the host without a slot, and the archive without an active entity.
+async fn demote_entities(host: &mut TestHost) {
+    host.archive_log();
+    host.source.demote_entities();
+    host.fail_over();
+    tokio::time::sleep(Duration::from_secs(2)).await;
+}
+
+async fn list_names(host: &TestHost, query: ListQuery) -> Vec<String> {
+    let listing = host.runtime.list_entities(query).await;
+    assert_eq!(listing.partitions.len(), 1);
+    listing.entities.iter().map(|(key, _)| key.to_string()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dormant_name_continues_its_sequence_and_is_never_taken_for_new() {
+    let mut host = start_simulated_host(HostConfig::default());
+    let add = async |host: &TestHost| host.runtime.execute(create_call("add", json!([5]))).await;
+    let first_sequence = add(&host).await.unwrap().sequence;
+    demote_entities(&mut host).await;
+    assert_eq!(add(&host).await.unwrap().sequence, first_sequence.next());
+    let deletion = host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+    demote_entities(&mut host).await;
+    host.source.set_error(Some(RestoreError::Corrupt("injected".into())));
+    add(&host).await.unwrap_err();
+    host.runtime.execute(Request::new(create_key("a"), Operation::DeleteDamaged)).await.unwrap_err();
+    host.source.set_error(None);
+    assert!(add(&host).await.unwrap().sequence > deletion.sequence);
+    assert_eq!(get_value(&host, "Counter", "a").await, 5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_distant_alarm_fires_after_it_has_left_the_queue() {
+    for is_demoted in [false, true] {
+        let host = start_simulated_host(HostConfig {
+            small_database_percent: 0,
+            max_cached_instances: 0,
+            ..Default::default()
+        });
+        host.source.enable_disk_cache();
+        call_counter(&host, "setAlarm", json!([100 * HOUR_MS])).await.unwrap();
+        host.archive_log();
+        if is_demoted {
+            host.source.demote_entities();
+        }
+        for hours in [1, 2, 98] {
+            host.environment.set_wall_clock_offset_ms(hours * HOUR_MS);
+            tokio::time::sleep(Duration::from_secs(20)).await;
+        }
+        assert_eq!((host.count_cached_entities(), host.count_queued_alarms()), (0, 0));
+        host.source.set_error(Some(RestoreError::Unavailable("injected".into())));
+        host.environment.set_wall_clock_offset_ms(100 * HOUR_MS);
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        host.source.set_error(None);
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        host.environment.set_wall_clock_offset_ms(101 * HOUR_MS);
+        tokio::time::sleep(Duration::from_secs(20)).await;
+        assert_eq!(get_value(&host, "Counter", "a").await, 100);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_dormant_key_store_answers_retries_until_it_expires() {
+    let mut host = start_simulated_host(HostConfig::default());
+    let request =
+        with_key(create_sql_request("Counter", "a", &json!([{ "sql": "SELECT random()" }])), "read");
+    let expected = host.runtime.execute(request.clone()).await.unwrap();
+    demote_entities(&mut host).await;
+    assert_eq!(host.runtime.execute(request).await.unwrap().body, expected.body);
+    host.fail_over();
+    for (hours, is_cleared) in [(23, false), (25, true)] {
+        host.environment.set_wall_clock_offset_ms(hours * HOUR_MS);
+        tokio::time::sleep(Duration::from_secs(700)).await;
+        host.archive_log();
+        let store = host.source.restore_entity(&create_key("a").to_key_store()).await.unwrap();
+        assert_eq!(store.metadata.page_count == 0, is_cleared);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_listing_merges_dormant_and_cached_entities_or_omits_the_partition() {
+    let mut host = start_simulated_host(HostConfig::default());
+    for name in ["a1", "a2", "a3", "b1", "b2", "b3", "c1", "c2"] {
+        host.call_method("Counter", name, "add", json!([1])).await.unwrap();
+    }
+    demote_entities(&mut host).await;
+    host.runtime.execute(Request::new(create_key("b1"), Operation::Delete)).await.unwrap();
+    host.call_method("Counter", "b25", "add", json!([1])).await.unwrap();
+    let query = ListQuery { name_prefix: "b".into(), limit: 2, ..Default::default() };
+    assert_eq!(list_names(&host, query.clone()).await, ["Counter/b2", "Counter/b25"]);
+    assert_eq!(
+        list_names(&host, ListQuery { after: Some(create_key("b25")), ..query.clone() }).await,
+        ["Counter/b3"]
+    );
+    host.source.set_error(Some(RestoreError::Unavailable("injected".into())));
+    assert_eq!(host.runtime.list_entities(query).await.partitions, []);
+}
