@@ -20,7 +20,7 @@ use crate::store::read_cache::ReadMode;
 
 /// A layer's first read takes one block, which usually fills a page of a listing. The next ones double up to this size.
 const MAX_READ_BYTES: u64 = 2 << 20;
-const MAX_BATCH_PIECES: usize = 4096;
+pub(crate) const MAX_BATCH_PIECES: usize = 4096;
 const MAX_BATCH_BYTES: usize = 4 << 20;
 
 struct LayerCursor {

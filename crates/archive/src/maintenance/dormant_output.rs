@@ -4,19 +4,51 @@ use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
-use pindb_protocol::partition_manifest::{LayerId, LayerKind, LayerReference};
+use pindb_protocol::partition_manifest::{
+    LayerId, LayerKind, LayerReference, PartitionChange, PartitionManifest,
+};
+use pindb_protocol::{EntityKey, EntityMetadata};
 
-use super::layer_writer::PART_BYTES;
+use super::layer_writer::{MaintenanceResult, PART_BYTES};
 use crate::Archive;
+use crate::dormant::cursor::MAX_BATCH_PIECES;
 use crate::dormant::{DormantLayers, get_snapshot_kind};
 use crate::error::Result;
-use crate::format::block::Piece;
-use crate::format::dormant::DormantWriter;
+use crate::format::block::{Piece, PieceKind};
+use crate::format::dormant::{DormantWriter, Table};
 use crate::format::paths::format_layer_path;
 
 /// Bounds the memory of a writer, which is about 150 bytes for each name that it sorts and 8 for a deleted name.
 pub(super) fn get_max_name_count(kind: LayerKind) -> u64 {
     if kind == LayerKind::Deleted { 1 << 24 } else { 1 << 20 }
+}
+
+impl Archive {
+    /// Writes `entities` straight into dormant layers of the partition of `manifest`, for a benchmark. Each has its metadata and
+    /// the deltas of all its pages. They must be new names in order of partition hash, and the owner must be restarted afterwards.
+    pub async fn add_dormant_entities(
+        &self,
+        manifest: &PartitionManifest,
+        mut entities: impl Iterator<Item = (EntityKey, EntityMetadata, Bytes)>,
+    ) -> MaintenanceResult {
+        let id = manifest.create_layer_id(LayerKind::Dormant, 0);
+        let mut output = DormantOutput::new(self, id, DormantLayers::default());
+        let create_piece =
+            |(key, metadata, data)| Piece { key, metadata, kind: PieceKind::Dormant(Table::Snapshots), data };
+        while let pieces = Vec::from_iter(entities.by_ref().take(MAX_BATCH_PIECES).map(create_piece))
+            && !pieces.is_empty()
+        {
+            output.write_snapshots(pieces).await?;
+        }
+        let change = PartitionChange::CompactDormant {
+            epoch: manifest.epoch,
+            number: id.number,
+            replaced: Vec::new(),
+            layer: None,
+            dormant_layers: output.finish_layers().await?,
+        };
+        self.change_partition_manifest(manifest.partition, change).await.map(drop)
+    }
 }
 
 struct OpenLayer {
