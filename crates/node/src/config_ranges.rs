@@ -13,7 +13,7 @@ const MAX_THREAD_COUNT: i64 = 4096;
 const MAX_INITIAL_COUNT: i64 = 1 << 20;
 
 /// The settings with which a node cannot work if they are 0.
-const POSITIVE_KEYS: [&str; 26] = [
+const POSITIVE_KEYS: [&str; 27] = [
     "http.max_connections",
     "http.read_timeout_ms",
     "http.idle_timeout_ms",
