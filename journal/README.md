@@ -39,6 +39,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
 | | [page-cache](page-cache.md) | One memory budget for all pages |
 | | [blocking-threads](blocking-threads.md) | A pool whose threads exit after a burst |
+| | [sparse-pages](sparse-pages.md) | Pages without their zeros, and what a call to an uncached entity costs |
 | | [density](density.md) | 600,000 entities on one host, served from the disk cache |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [sql-semantics](sql-semantics.md) | Connection state, table rebuilds, batons and dumps |
@@ -47,6 +48,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [entity-existence](entity-existence.md) | Linearizable listings, and failed imports that leave no entity |
 | | [key-stores](key-stores.md) | Durable idempotency keys for a name that has no database |
 | | [key-order](key-order.md) | Storing keys and erasing results before a deletion |
+| | [key-cost](key-cost.md) | The time and the log bytes of an idempotency key, and why its index is not append-only |
 | | [key-lifetime](key-lifetime.md) | Timed keys, and why an expired opaque key cannot be recognized |
 | Archive | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
 | | [archive-interference](archive-interference.md) | Uploads, checkpoints and compactions beside calls on a 2-core host, and their bytes |
