@@ -19,6 +19,7 @@ struct LogState {
     reserved_bytes: u64,
     accepts_reservations: Option<bool>,
     is_paused: bool,
+    is_throughput_unknown: bool,
     is_lease_expired: bool,
     is_sealed: bool,
 }
@@ -84,6 +85,10 @@ impl MemoryLog {
         self.state.lock().is_lease_expired = is_expired;
     }
 
+    pub fn set_throughput_unknown(&self, is_unknown: bool) {
+        self.state.lock().is_throughput_unknown = is_unknown;
+    }
+
     pub fn set_throttle_delay(&self, delay: Duration) {
         self.state.lock().throttle_delay = delay;
     }
@@ -137,6 +142,10 @@ impl CommitLog for MemoryLog {
             state.unconfirmed.push_back((Some(record), on_confirmed));
             Ok(state.throttle_delay)
         })
+    }
+
+    fn must_wait_for_throughput(&self, _: &LogRecord) -> bool {
+        self.state.lock().is_throughput_unknown
     }
 
     fn try_reserve(&self, _: &EntityKey, byte_count: u64) -> bool {

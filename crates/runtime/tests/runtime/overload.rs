@@ -172,3 +172,13 @@ async fn first_calls_are_refused_by_an_event_loop_that_only_admits_requests() {
     let errors = last_batch.as_mut().take_output().unwrap();
     assert!(!errors.contains(&ErrorCode::DeadlineExceeded), "calls expired instead of being refused");
 }
+
+#[tokio::test]
+async fn a_commit_that_the_log_cannot_judge_is_refused_without_effect() {
+    let host = start_host();
+    host.log.set_accepts_reservations(false);
+    host.log.set_throughput_unknown(true);
+    assert_refused(call_counter(&host, "add", json!([1])).await, ErrorCode::ArchiveBacklog);
+    host.log.set_throughput_unknown(false);
+    assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);
+}
