@@ -82,3 +82,16 @@ keeps one. It passed when it was written, and was not run on the earlier design.
 
 The loaded machine could not hold real hosts at 70%. `site-death` on eight nodes of two threads each, with 10,000 slow holds a second, failed no call when a quarter of them died. But its p99 was 4 s before the
 fault and 14 s after it, and the generator's lag had a p99 of 64 ms. At 17,345 a second the hosts were overloaded before the fault, and the only failures were the 36,443 calls that the generator did not send.
+
+## On an idle machine
+
+One run each on 32 idle cores, with six local nodes and the plain hold, whose capacity was 28,300/s. `peak` had a p99 of 13.9 ms.
+
+| Load | Result |
+|---|---|
+| `retry-storm` at 90,000/s, four event loops for calls | No timely hold after the first second, normal after 8.5 s; cold p99 159 ms |
+| The same with twelve | 3,000, 1,000, 2,000, 8,000 and 10,000 in its five seconds, normal after 1.3 s; cold p99 55 ms |
+| 150,000 polls a second, four loops | Hot holds had a p99 of 539 ms, and cold ones 50 |
+| `broadcast`, `fan-out`, `alarm-burst` | Cold p99 14.8, 17.4 and 28.4 ms |
+
+So the default is now up to 16 loops. Each refusal also took the entity's inbox and queue locks four times, in competition with its turns. A thread now reuses its refusal of an entity's handler for 1 ms.

@@ -16,7 +16,8 @@ use crate::data_directory::lock_data_directory;
 use crate::startup::{RELAY_DIRECTORY, start_node};
 use crate::supersession::record_supersession;
 
-const MAX_DEFAULT_CALL_LOOPS: usize = 4;
+/// A retry storm brings ten or more requests for each call that its entity can run, and a loop must read them all.
+const MAX_DEFAULT_CALL_LOOPS: usize = 16;
 const EXIT_TIMEOUT_SECONDS: u32 = 5;
 
 /// Runs a node until SIGTERM or SIGINT, then hands its partitions off. Call it once per process, outside of

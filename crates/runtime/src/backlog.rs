@@ -1,8 +1,9 @@
 //! Counts each request in the queue that it waits for, from its arrival until the end of its first turn.
 
-use std::sync::Arc;
+use std::cell::RefCell;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -13,6 +14,14 @@ use tokio::time::Instant;
 
 use crate::handlers::Handler;
 use crate::slot::Slot;
+
+/// A full share stays full for this long, which is a small part of its work.
+const REFUSAL_LIFETIME: Duration = Duration::from_millis(1);
+
+thread_local! {
+    /// The entity, the handler id and the end time of this thread's latest refusal in an entity's overload.
+    static LATEST_REFUSAL: RefCell<Option<(Weak<Slot>, u64, Instant)>> = const { RefCell::new(None) };
+}
 
 /// The requests of one entity, whose flows are handlers, or of one handler, whose flows are clients.
 pub(crate) struct Backlog {
@@ -28,6 +37,15 @@ impl Backlog {
 }
 
 impl Slot {
+    /// Lets many event loops refuse a storm without the locks that the entity's turns need.
+    pub fn has_full_share(&self, handler_id: u64, now: Instant) -> bool {
+        LATEST_REFUSAL.with_borrow(|refusal| {
+            refusal.as_ref().is_some_and(|(slot, refused_handler_id, end_time)| {
+                std::ptr::eq(slot.as_ptr(), self) && *refused_handler_id == handler_id && now < *end_time
+            })
+        })
+    }
+
     fn get_backlog(&self) -> &Arc<Backlog> {
         self.backlog
             .get_or_init(|| Backlog::new(Duration::from_millis(self.get_host().config.max_queue_ms), true))
@@ -58,7 +76,11 @@ pub(crate) struct BacklogEntry {
 
 impl BacklogEntry {
     /// Returns `None` if the request is refused. `request.flow_id` is its client's id, and `byte_count` its charge.
-    pub fn admit_request(slot: &Slot, mut request: QueuedRequest, byte_count: usize) -> Option<Admission> {
+    pub fn admit_request(
+        slot: &Arc<Slot>,
+        mut request: QueuedRequest,
+        byte_count: usize,
+    ) -> Option<Admission> {
         let (now, handler) = (request.arrival_time, slot.get_host().handlers.get_handler(request.handler_id));
         let has_run = slot.has_run();
         let has_own_backlog = has_run && slot.has_own_backlog(now.into(), byte_count);
@@ -81,6 +103,11 @@ impl BacklogEntry {
         drop(queue);
         if is_overloaded && !was_overloaded {
             backlog.overload_started.notify_waiters();
+        }
+        // A shorter timeout has a smaller share than other requests.
+        let has_usual_share = request.timeout.as_millis() >= slot.get_host().config.max_queue_ms.into();
+        if is_refused && is_overloaded && has_own_backlog && has_usual_share {
+            LATEST_REFUSAL.set(Some((Arc::downgrade(slot), handler.id, (now + REFUSAL_LIFETIME).into())));
         }
         let ticket = ticket?;
         handler.request_count.fetch_add(1, Relaxed);

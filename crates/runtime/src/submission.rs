@@ -92,10 +92,14 @@ impl Slot {
         submission: Submission,
         create_job: impl FnOnce(Responder) -> Job,
     ) -> CallResult {
+        let (host, arrival_time) = (self.get_host(), Instant::now());
+        let delay_factor = submission.late_policy.get_delay_factor();
+        if delay_factor.is_some() && self.has_full_share(submission.handler_id, arrival_time) {
+            return Err(self.refuse_request());
+        }
         if self.recent_request_count.fetch_add(1, Relaxed) == 0 {
             self.partition.table.lock().called_slots.push(Arc::downgrade(self));
         }
-        let (host, arrival_time) = (self.get_host(), Instant::now());
         let timeout_ms = submission.timeout_ms.unwrap_or(host.config.default_timeout_ms);
         let deadline = arrival_time + Duration::from_millis(timeout_ms.min(host.config.max_timeout_ms));
         let memory = self.charge_memory(&submission, deadline).await?;
@@ -104,7 +108,7 @@ impl Slot {
             timeout: deadline - arrival_time,
             handler_id: submission.handler_id,
             flow_id: submission.client_id,
-            delay_factor: submission.late_policy.get_delay_factor(),
+            delay_factor,
         };
         let Some(admission) = BacklogEntry::admit_request(self, request, memory.charge.get_byte_count())
         else {
