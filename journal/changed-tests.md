@@ -303,3 +303,7 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | The five tests of reads from a former owner in stalled_moves.rs, and the four in tests/end_to_end/handover.rs | A former owner answers nothing. `former_owner_answers_nothing_*`, `children_of_a_recorded_split_*` and `reads_wait_and_writes_keep_their_order_*` assert that, with the same faults. | Not checked yet |
 | The cases `slow_store_drain_stops_writes` and `backup_fails_after_sequential_shutdown` | Fixed, and replaced by `drain_stops_writes_for_four_round_trips_of_a_slow_store` and `last_node_closes_its_log_at_its_shutdown`. | Not checked yet |
 | The cases `failover_waits_for_object_store`, `archive_lag_exceeds_age_limit`, `revoked_key_blocks_restarted_node`, `store_outage_during_move_stops_writes`, `shutdown_ends_long_call`, `planned_move_fails_large_transfer` and `first_attempt_is_overtaken_in_failover` | Expected failures, deleted. Each is now a [limit by design](../docs/limits.md#by-design). | Not checked yet |
+| The unit tests of the overload detector and the refusal pacer | Deleted with that code. Old rules: only a growing backlog is an overload, and refusals are delayed. New rules: a large level one is too, and they are immediate. admission_queue/tests.rs has seeded properties for overloads, bursts and a few callers. | Not checked yet |
+| `a_busy_entity_leaves_credits_for_the_others` | Owners grant no credits, so it halves the 64 that follow timeouts instead of a grant of 100. | Not checked yet |
+| `first_calls_are_refused_by_an_event_loop_that_only_admits_requests` | It passes, and is no longer expected to fail. | Not checked yet |
+| `a_slow_log_refuses_a_burst_that_precedes_its_first_confirmation` | It was expected to fail. Its commits now wait for `must_wait_for_throughput` as the runtime's do, and it asserts that they are not confirmed in time without that wait. | Not checked yet |

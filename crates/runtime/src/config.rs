@@ -45,7 +45,7 @@ pub struct HostConfig {
     pub max_call_depth: u32,
     /// Unfinished entity calls, timers and tasks of one instance.
     pub max_operations_per_entity: usize,
-    /// In a lasting overload, a call that has waited this long to start, or a quarter of its timeout, gets 429.
+    /// A large queue whose calls keep waiting this long is shortened to half of it, and the excess gets 429.
     pub max_queue_ms: u64,
     /// How long an idempotency key is kept, unless its entity passes `idempotency_max_commits`.
     pub idempotency_lifetime_seconds: u64,
