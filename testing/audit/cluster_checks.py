@@ -4,7 +4,7 @@ from blob_workload import SECRET_VALUE
 from history import Assertions, History
 from ledger_checks import WRITES
 from lifecycle_workload import LARGE_PADDING_COUNTS
-from record import NOT_APPLIED, OK, UNKNOWN, Event
+from record import NOT_APPLIED, OK, UNKNOWN, Event, parse_merged_commit
 
 DEPLOY_DRAIN_TIMEOUT_SECONDS = 20
 # The permitted difference between cluster time and the client's clock.
@@ -55,6 +55,7 @@ def check_availability(history: History) -> Assertions:
     for event in history.events:
         if event.code:
             is_expected = event.code == "sql_error" and event.kind == "failing_sql"
+            is_expected |= parse_merged_commit(event) is not None
             if event.kind == "expiring_token_create" and event.end > event.arguments - CLOCK_TOLERANCE_SECONDS:
                 is_expected = event.message.startswith("expiry_time_ms must be")
             yield (

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from history import Assertions, History, group_events, pair_with_earlier_maximum
-from record import NOT_APPLIED, OK, UNKNOWN, Event
+from record import NOT_APPLIED, OK, UNKNOWN, Event, parse_merged_commit
 
 REPLACEMENTS = ("delete", "import", "restore", "fork")
 DOCUMENT_READS = ("document_read", "export")
@@ -90,6 +90,18 @@ def check_replacement_retries(history: History) -> Assertions:
             yield event.result == first.result, event, f"the first result was {first.result}"
 
 
+def has_concurrent_append(history: History, entity: str, sequence: int) -> bool:
+    """Whether another append can have committed before the one with `sequence` was confirmed."""
+    appends = [event for event in history.select_events("document_append") if event.entity == entity]
+    return any(
+        other is not append and other.start < append.end and (other.outcome == UNKNOWN or other.end > append.start)
+        for append in appends
+        if append.outcome == OK and append.sequence == sequence
+        for other in appends
+        if other.outcome == UNKNOWN or (other.outcome == OK and (other.sequence or 0) > sequence)
+    )
+
+
 def check_data_tools(history: History) -> Assertions:
     for events in group_events(
         history.select_events(*REPLACEMENTS, *DOCUMENT_READS, "document_append"), lambda event: event.entity
@@ -99,6 +111,9 @@ def check_data_tools(history: History) -> Assertions:
     for event in history.select_successes("export"):
         yield not event.result["damage"], event, f"the export is damaged: {event.result['damage'][:3]}"
     for event in history.select_events("restore", "fork"):
+        if commit := parse_merged_commit(event):
+            yield has_concurrent_append(history, *commit), event, "a commit shares a record with no concurrent one"
+            continue
         yield (
             event.code not in ("not_found", "bad_request", "already_exists"),
             event,

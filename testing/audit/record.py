@@ -2,6 +2,7 @@
 
 import itertools
 import json
+import re
 import threading
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -36,6 +37,13 @@ class Event:
     arguments: Any = None
     result: Any = None
     rows: list[list[Any]] = field(default_factory=list)
+
+
+def parse_merged_commit(event: Event) -> tuple[str, int] | None:
+    """Returns the entity and the sequence if a restore or fork was refused because that commit shares a record."""
+    match = re.search(r"sequence (\d+) of (\S+) was committed together with later ones", event.message)
+    is_refusal = event.kind in ("restore", "fork") and (event.code, event.outcome) == ("bad_request", NOT_APPLIED)
+    return (match[2], int(match[1])) if match and is_refusal else None
 
 
 class Recorder:

@@ -17,7 +17,7 @@ from blob_workload import SECRET_VALUE, run_blob_exchanges, run_secret_reads
 from client import Client, Target
 from feed_workload import FeedConsumer
 from python_client_workload import PYTHON_CLIENT_KINDS, run_python_client_calls
-from record import OK, Event, Recorder
+from record import OK, Event, Recorder, parse_merged_commit
 from turn_workload import run_after_upgrade, run_durable_calls, run_shared_turns
 
 RECOVERY_TIMEOUT_SECONDS = 30
@@ -28,7 +28,7 @@ FINAL_FORK_COUNT = 48
 
 def retry_until_ok(send: Callable[[], Event]) -> Event:
     deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
-    while (event := send()).outcome != OK and time.monotonic() < deadline:
+    while (event := send()).outcome != OK and not parse_merged_commit(event) and time.monotonic() < deadline:
         time.sleep(0.2)
     return event
 
@@ -147,7 +147,9 @@ def fork_earlier_states(target: Target, recorder: Recorder) -> None:
     def fork_state(state: Event) -> None:
         key, body = recorder.create_id(), {"from": state.entity.split("/")[1], "sequence": state.sequence}
         arguments = (Client(target, recorder), "fork", f"Document/fork-{key}", state.result, body, key)
-        record_availability(recorder, retry_until_ok(lambda: lifecycle.replace_document(*arguments)))
+        event = retry_until_ok(lambda: lifecycle.replace_document(*arguments))
+        if not parse_merged_commit(event):
+            record_availability(recorder, event)
 
     appends = [event for event in recorder.events if event.kind == "document_append" and event.outcome == OK]
     states = [event for event in appends if event.entity in lifecycle.DOCUMENTS]
