@@ -87,6 +87,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [paths-and-proxies](paths-and-proxies.md) | Names in base64url, outcomes through a proxy, and what a node cannot know |
 | | [reserved-json-keys](reserved-json-keys.md) | An error instead of a misread in the Rust client |
 | | [client-routing](client-routing.md) | Routes by partition, coalesced writes, pings and the retry budget |
+| | [client-copies](client-copies.md) | One rule for copies, further connections instead of a queue, and one conformance suite |
+| | [batches](batches.md) | Many calls in one request, and HTTP/2 libraries in the clients |
 | Tools | [console](console.md) | The source of the console's charts, its behaviour in faults, and a test of the alerts |
 | | [call-timings](call-timings.md) | Timing every call without an allocation |
 | | [token-checks](token-checks.md) | The cost of checking a token, and restrictions during an upgrade |
