@@ -67,7 +67,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [call-cost](call-cost.md) | The CPU time of a call by layer, direct calls, the order of functions, and the designs that were removed |
 | | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
 | | [quarantine](quarantine.md) | Attributing a crash to an entity, and stopping the cascade |
-| Overload | [flow-control](flow-control.md) | One fair queue, refusals by queue delay, credits and the memory budget |
+| Overload | [admission-queue](admission-queue.md) | Refusals on arrival, shares of a queue, and broadcasts in steps |
+| | [flow-control](flow-control.md) | One fair queue and the memory budget |
 | | [admission](admission.md) | The earlier design: telling a burst from an overload, and what refusals cost |
 | | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
 | | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
