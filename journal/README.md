@@ -15,6 +15,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [relay-disk-log](relay-disk-log.md) | How a relay writes on one thread, and tells a torn write from corruption |
 | | [one-sync](one-sync.md) | A mirror of each frame instead of a second sync |
 | | [append-rounds](append-rounds.md) | Appends as heartbeats and quorum rounds |
+| | [light-load-pacing](light-load-pacing.md) | The last milliseconds above the floor, and where a hold's CPU time goes |
 | | [backpressure-policy](backpressure-policy.md) | Which writers a full log refuses |
 | Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
 | | [restarted-relays](restarted-relays.md) | When a restarted relay's disk may be trusted |

@@ -27,5 +27,5 @@ The plan was to send none while appends flow. Four things need them:
 
 ## What it costs
 
-A read that shares a batch waits for a sync, which is at most the interval between batches. When three disks stall at once, the reads that have just joined a batch wait
+A read that shares a batch waits for a sync, which is at most a twelfth of the round trip on idle machines. When three disks stall at once, the reads that have just joined a batch wait
 up to 100 ms for the next heartbeat.

@@ -80,7 +80,7 @@ impl<T> LogWriter<T> {
 
     /// Whether a quorum's syncs delay a read by no more than the pacing of rounds does.
     pub(super) fn can_reads_wait_for_appends(&self) -> bool {
-        let max_delay = self.get_round_interval();
+        let max_delay = self.pacer.get_round_interval();
         self.membership.get_quorum_value(|member| {
             member.append_delay <= max_delay && self.round.send_time < self.get_covered_time(member)
         })

@@ -46,7 +46,7 @@ impl<T> LogWriter<T> {
         }
     }
 
-    /// When an extra heartbeat is due for waiting reads. Rounds are paced like batches.
+    /// When an extra heartbeat is due for waiting reads. Rounds are paced too.
     pub fn get_quorum_round_time(&self) -> Option<Duration> {
         let &(required_number, _) = self.quorum_waiters.back()?;
         let relies_on_appends = self.can_reads_wait_for_appends();
@@ -55,15 +55,11 @@ impl<T> LogWriter<T> {
             return None;
         }
         let is_idle = self.get_confirmed_round() >= last_round;
-        let interval = self.get_round_interval();
+        let interval = self.pacer.get_round_interval();
         let time = last_round.send_time + if is_idle { Duration::ZERO } else { interval };
         let batch_time =
             self.get_batch_time().filter(|&batch_time| relies_on_appends && batch_time <= time + interval);
         Some(time.max(batch_time.unwrap_or_default()))
-    }
-
-    pub(super) fn get_round_interval(&self) -> Duration {
-        self.pacer.get_interval(Duration::ZERO).max(Duration::from_micros(self.config.batch_interval_us))
     }
 
     pub(super) fn start_round(&mut self, now: Duration) -> HeartbeatRound {

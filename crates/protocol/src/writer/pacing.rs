@@ -3,7 +3,8 @@
 //! A batch costs five messages, five syncs and five acknowledgements, whatever its size. Batches are therefore spaced
 //! by a fraction of the latency that their commits have anyway: the quorum's round trip, and the time for which their
 //! calls were queued. The fraction grows as the idle share of the CPU falls, because the CPU time of a batch then delays
-//! other work more. See journal/log-batching.md.
+//! other work more. On mostly idle machines that time delays nothing, so the round trip counts for less. See
+//! journal/log-batching.md.
 
 use std::time::Duration;
 
@@ -13,6 +14,8 @@ use super::LogWriterConfig;
 const LATENCY_DIVISOR: u32 = 12;
 /// Without any idle CPU time, waiting for a batch adds at most half to a commit's latency.
 const MAX_LOAD_FACTOR: f64 = LATENCY_DIVISOR as f64 / 2.0;
+/// Below this busy share of the CPU, the round trip counts only in proportion to the busy share.
+const LIGHT_LOAD_SHARE: f64 = 1.0 / 3.0;
 /// Full batches at a shorter interval would fill `max_in_flight_kib`, and small commits would wait for it.
 const MIN_FULL_BATCH_INTERVAL: Duration = Duration::from_micros(500);
 /// The estimate of the round trip rises by a sample's excess divided by this, so that one stall hardly moves it.
@@ -30,6 +33,8 @@ pub(super) struct Pacer {
     last_batch_time: Option<Duration>,
     /// Multiplies every interval. It is 1 on idle machines.
     load_factor: f64,
+    /// The share of `round_trip` that counts for the interval between batches.
+    round_trip_weight: f64,
 }
 
 impl Pacer {
@@ -38,6 +43,7 @@ impl Pacer {
             min_interval: Duration::from_micros(config.batch_interval_us),
             max_interval: Duration::from_micros(config.max_batch_interval_us),
             load_factor: 1.0,
+            round_trip_weight: 1.0,
             ..Self::default()
         }
     }
@@ -46,6 +52,8 @@ impl Pacer {
     /// inversely proportional to the square of that share.
     pub fn set_idle_cpu_percent(&mut self, idle_cpu_percent: u8) {
         self.load_factor = (100.0 / f64::from(idle_cpu_percent)).powi(2).clamp(1.0, MAX_LOAD_FACTOR);
+        let busy_share = 1.0 - f64::from(idle_cpu_percent) / 100.0;
+        self.round_trip_weight = (busy_share / LIGHT_LOAD_SHARE).clamp(0.0, 1.0);
     }
 
     pub fn get_load_factor(&self) -> f64 {
@@ -70,9 +78,13 @@ impl Pacer {
         self.round_trip -= self.round_trip.saturating_sub(round_trip) / ROUND_TRIP_FALL_DIVISOR;
     }
 
-    /// The time between two batches that are not full, or between two quorum rounds.
-    pub fn get_interval(&self, queue_time: Duration) -> Duration {
-        ((self.round_trip + queue_time) / LATENCY_DIVISOR).mul_f64(self.load_factor).min(self.max_interval)
+    fn compute_interval(&self, latency: Duration) -> Duration {
+        (latency / LATENCY_DIVISOR).mul_f64(self.load_factor).min(self.max_interval)
+    }
+
+    /// The time between two heartbeats for reads.
+    pub fn get_round_interval(&self) -> Duration {
+        self.compute_interval(self.round_trip).max(self.min_interval)
     }
 
     /// `is_idle` means that every earlier batch is confirmed.
@@ -80,7 +92,9 @@ impl Pacer {
         let interval = match (is_full, is_idle) {
             (true, true) => Duration::ZERO,
             (true, false) => MIN_FULL_BATCH_INTERVAL.mul_f64(self.load_factor),
-            (false, _) => self.get_interval(self.min_queue_time.unwrap_or_default()),
+            (false, _) => self.compute_interval(
+                self.round_trip.mul_f64(self.round_trip_weight) + self.min_queue_time.unwrap_or_default(),
+            ),
         };
         let min_interval = if is_idle { Duration::ZERO } else { self.min_interval };
         self.last_batch_time.map_or(Duration::ZERO, |time| time + interval.max(min_interval))
@@ -106,6 +120,19 @@ mod tests {
                 "{pacer:?}"
             );
         }
+    }
+
+    #[test]
+    fn light_load_shortens_the_interval_but_not_for_queued_calls() {
+        let mut pacer = Pacer::new(&LogWriterConfig::default());
+        for (idle_percent, expected_us) in [(100, 250), (90, 370), (80, 937), (60, 2777), (0, 6000)] {
+            pacer.set_idle_cpu_percent(idle_percent);
+            assert!(measure_interval_us(&mut pacer, 12, 1).abs_diff(expected_us) <= 1, "{pacer:?}");
+        }
+        pacer.set_idle_cpu_percent(100);
+        pacer.count_commit(Duration::from_millis(48));
+        assert_eq!(pacer.get_batch_time(false, false), Duration::from_millis(4));
+        assert_eq!(pacer.get_round_interval(), Duration::from_millis(1));
     }
 
     #[test]

@@ -237,7 +237,7 @@ fn batches_without_fragments_are_compressed_and_a_mixed_tail_is_recovered() {
 fn batch_rate_follows_the_idle_cpu_of_host_and_relays_and_an_idle_log_sends_at_once() {
     for (host_percent, relay_percents, expected_batch_count) in [
         (100, [100; 5], 1000),
-        (70, [100; 5], 571),
+        (70, [100; 5], 634),
         (100, [10, 30, 50, 70, 90], 292),
         (60, [80; 5], 420),
         (0, [0; 5], 195),
