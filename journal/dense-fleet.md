@@ -63,6 +63,43 @@ The target allows 32.4 ms. These are observations from run 9, and none was teste
 - **The fleet had not settled at the end.** It made 715 moves in the three minutes after the site was cut off, against 420 in the seven minutes before. The p99 was still 46 ms, from 35.
   Uploads per hold also rose by half during the run, so not all of that is due to the fault.
 
+## One host at 8,400 holds/s
+
+One process had four cores of a 32-core machine, 600,000 flights and a cache of 3 GiB, with its data in RAM. The build was ec04deb9, with [sparse pages](sparse-pages.md) and without batches.
+The machine's load average was 35, so other programs shared those cores. This is one run of 150 s.
+
+| Part, during 20 s with 15 checkpoints | µs for each hold |
+|---|---|
+| The turn | 122 |
+| HTTP, the log and the network | 61 |
+| Restoring and dropping flights, for nearly half of the calls | 65 |
+| Segments and checkpoints | 48 |
+| The rest | 27 |
+
+Over the whole run the host took 274 µs, or 2.3 cores, and 3.5 GiB. **The tail came with the checkpoints.** For 90 s the p99 of most half seconds was 18 to 24 ms, and after that 20 to 100.
+The profiler ran during a part of that time too. It showed these uninterrupted bursts of CPU time at the normal priority:
+
+| Longest burst, ms | ec04deb9 | With planning in the background, at a quarter of the size |
+|---|---|---|
+| Building a checkpoint's queries | 32 and 25 | 5.5 |
+| Selecting layers and entities, under the index's read lock | 26 and 16 | None |
+| Decoding a layer's index | 12 | 6 |
+| Replacing the view, under the lock that every activation reads | 10 | 1 |
+| A pass of the eviction clock | 5 | 6.5 |
+
+The clock's interval has since been made to follow its rate of removals, for passes of about 1 ms by calculation.
+
+A host's partitions fill at the same rate, so their checkpoints come in a wave, three at a time. Running them one at a time until they are behind gave a p99 of 87 ms against 99, in one pair
+at 3,000 holds/s. The load average was then over 100, and both timelines followed it, so that shows nothing, and the change was not kept.
+
+Only separate machines can answer these questions:
+
+1. Is the p99 within 15 ms of an idle hold's, through two waves of checkpoints and a compaction? If it is not, does one checkpoint at a time help?
+2. Do four cores suffice when the host is also a relay and a standby at that rate, and pays for a real network?
+3. Does the disk cache's traffic delay the relay's syncs on a real disk?
+4. What does a restore cost after an hour, when a flight is in more layers?
+5. A site's loss adds a fifth or more to each host. Do calls then fail?
+
 ## Left open
 
 - A fast machine accepts partitions until it is as busy as the others, and then has no margin. One had 8,400 commits/s on 2.7 cores. Within 10 s the same load took

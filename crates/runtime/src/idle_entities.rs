@@ -15,9 +15,10 @@ use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::StoredEntity;
 
-const PASS_INTERVAL: Duration = Duration::from_millis(250);
-/// Applies after a pass that dropped many databases, so that each pass takes a core from calls only briefly.
-const SHORT_PASS_INTERVAL: Duration = Duration::from_millis(40);
+const MIN_PASS_INTERVAL: Duration = Duration::from_millis(10);
+const MAX_PASS_INTERVAL: Duration = Duration::from_millis(250);
+/// The interval adapts so that a pass removes about this many slots, and so takes a core from calls only briefly.
+const REMOVALS_PER_PASS: u32 = 64;
 /// Without pressure, a pass visits this many slots, to find deleted entities.
 const MIN_VISITS_PER_PASS: usize = 64;
 /// Bounds a pass that can drop nothing, as during an outage of the object store.
@@ -66,14 +67,20 @@ enum VisitReason {
     SpillPressure,
 }
 
+fn compute_next_interval(interval: Duration, removal_count: u32) -> Duration {
+    let next_interval =
+        (interval * REMOVALS_PER_PASS).checked_div(removal_count).unwrap_or(MAX_PASS_INTERVAL);
+    next_interval.clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL)
+}
+
 pub(crate) async fn drop_idle_entities(runtime: Weak<Runtime>) {
-    let (mut clock, mut is_busy) = (EvictionClock::default(), false);
+    let (mut clock, mut interval) = (EvictionClock::default(), MAX_PASS_INTERVAL);
     loop {
-        tokio::time::sleep(if is_busy { SHORT_PASS_INTERVAL } else { PASS_INTERVAL }).await;
+        tokio::time::sleep(interval).await;
         let Some(runtime) = runtime.upgrade() else { return };
         let tasks = runtime.host.tasks.clone();
-        (is_busy, clock) =
-            tasks.run_blocking(move || (clock.run_pass(&runtime) > MIN_VISITS_PER_PASS, clock)).await;
+        let run_pass = move || (compute_next_interval(interval, clock.run_pass(&runtime) as u32), clock);
+        (interval, clock) = tasks.run_blocking(run_pass).await;
     }
 }
 
@@ -219,5 +226,21 @@ impl EntityState {
         slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));
         (self.instance, self.stored, *slot.keys.lock()) = Default::default();
         true
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn passes_stay_short_at_a_steady_rate_of_removals() {
+        for (removals_per_ms, expected_ms) in [(0, 250), (1, 64), (4, 16), (100, 10)] {
+            let mut interval = MAX_PASS_INTERVAL;
+            for _ in 0..3 {
+                interval = compute_next_interval(interval, removals_per_ms * interval.as_millis() as u32);
+                assert_eq!(interval, Duration::from_millis(expected_ms));
+            }
+        }
     }
 }
