@@ -1,10 +1,48 @@
 //! Validation of a call's JSON arguments.
 
+use std::ops::Range;
+
 use serde::de::IgnoredAny;
 
-use crate::CallError;
+use crate::{CallError, Fingerprint, Operation};
 
 const MAX_NESTING_DEPTH: usize = 128;
+/// Checking more would delay the other requests of the submitting event loop.
+const MAX_EARLY_CHECK_BYTES: usize = 64 << 10;
+
+/// The work on a call's arguments that needs no entity, and so need not take the time of a busy one.
+pub(crate) struct CheckedArguments {
+    /// The part of the arguments that is valid JSON.
+    text_range: Range<u32>,
+    pub fingerprint: Option<Fingerprint>,
+}
+
+impl CheckedArguments {
+    /// Returns `None` unless `operation` is a call with valid arguments that are neither empty nor large.
+    pub fn check_operation(operation: &Operation, idempotency_key: Option<&str>) -> Option<Self> {
+        let (method, arguments, key) = match operation {
+            Operation::Call { method, arguments } | Operation::OrderedCall { method, arguments, .. } => {
+                (method, arguments, idempotency_key)
+            }
+            Operation::ReadOnlyCall { method, arguments, .. } => (method, arguments, None),
+            _ => return None,
+        };
+        let text = (arguments.len() <= MAX_EARLY_CHECK_BYTES).then(|| parse_arguments(arguments))?.ok()?;
+        // The text of empty arguments is a constant.
+        let start = arguments
+            .as_ptr_range()
+            .contains(&text.as_ptr())
+            .then(|| text.as_ptr().addr() - arguments.as_ptr().addr())?;
+        let fingerprint = key.map(|key| Fingerprint::from_call(key, method, text));
+        Some(Self { text_range: start as u32..(start + text.len()) as u32, fingerprint })
+    }
+
+    /// `arguments` are those that were checked.
+    pub fn get_text<'a>(&self, arguments: &'a [u8]) -> &'a str {
+        str::from_utf8(&arguments[self.text_range.start as usize..self.text_range.end as usize])
+            .expect("the text was checked")
+    }
+}
 
 /// `json` must be valid.
 fn is_nested_too_deeply(json: &str) -> bool {

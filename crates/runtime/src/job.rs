@@ -6,6 +6,7 @@ use pindb_flow_control::Flow;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::activation::Restore;
+use crate::arguments::CheckedArguments;
 use crate::handlers::compute_handler_id;
 use crate::interrupt::Interruption;
 use crate::responder::Responder;
@@ -17,6 +18,7 @@ use crate::{CallError, CallOrder, Operation, OperationId, OperationOutput, WebSo
 pub(crate) struct RequestJob {
     pub operation: Operation,
     pub idempotency_key: Option<String>,
+    pub checked_arguments: Option<CheckedArguments>,
     pub call_depth: u32,
     /// Whether an outdated instance may be waiting for this call, or for a later one from the same entity.
     pub may_be_awaited: bool,

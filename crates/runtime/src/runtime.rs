@@ -19,6 +19,7 @@ use pindb_storage::{Storage, StorageConfig};
 use pindb_transport::NodeContext;
 
 use crate::application::{Deployment, MigrationEdits};
+use crate::arguments::CheckedArguments;
 use crate::gate::ReadPolicy;
 use crate::handlers::HandlerTable;
 use crate::host::Host;
@@ -194,6 +195,10 @@ impl Runtime {
             let slot = self.get_slot(&key)?;
             let create_job = move |responder| {
                 Job::Request(RequestJob {
+                    checked_arguments: CheckedArguments::check_operation(
+                        &operation,
+                        idempotency_key.as_deref(),
+                    ),
                     operation,
                     idempotency_key,
                     call_depth,
