@@ -6,7 +6,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use pindb_archive::{Archive, ArchiveError};
 use pindb_executor::Environment;
 use pindb_protocol::{
@@ -18,6 +18,7 @@ use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::action_queue::ActionQueue;
 use crate::archive_requests::{change_manifest, upload_segment};
+use crate::deferred_appends::{DeferredAppend, take_unused_bytes};
 use crate::log_monitor::{monitor_request, sample_log};
 use crate::messaging::{register_service, send_to_relays};
 use crate::read_lease::ReadLease;
@@ -49,7 +50,9 @@ pub struct HostLog {
     pub(crate) context: NodeContext,
     pub(crate) archive: Archive,
     selector: Arc<dyn RelaySelector>,
+    /// Input that must follow earlier appends needs [`Self::lock_writer`].
     pub(crate) writer: Mutex<Writer>,
+    deferred_appends: Mutex<Vec<DeferredAppend<ConfirmCallback>>>,
     /// `log.fragment_kib`, so that a small record needs no lock of `writer` to learn that it is small.
     fragment_bytes: usize,
     /// Apart from `other_actions`, so that a callback never waits for a system call on another thread.
@@ -94,6 +97,7 @@ impl HostLog {
             selector,
             fragment_bytes: (config.fragment_kib << 10) as usize,
             writer: Mutex::new(Writer::new(config, &manifest, context.environment.get_monotonic_time())),
+            deferred_appends: Mutex::default(),
             completions: ActionQueue::new(),
             other_actions: ActionQueue::new(),
             link_encoder: Mutex::default(),
@@ -136,11 +140,11 @@ impl HostLog {
 
     /// A record that is appended after this call has a higher index.
     pub fn get_committed_index(&self) -> BatchIndex {
-        self.writer.lock().get_status().commit_index
+        self.lock_writer().get_status().commit_index
     }
 
     pub fn get_archived_index(&self) -> BatchIndex {
-        self.writer.lock().get_archived_index()
+        self.lock_writer().get_archived_index()
     }
 
     /// Waits until every confirmed record is in a recorded segment, and returns the archived index.
@@ -172,12 +176,28 @@ impl HostLog {
         receiver.await.unwrap_or(Err(LogEnded))
     }
 
+    /// Locks the writer, and passes it the deferred records. They precede any later input, and the log's task is due.
+    fn lock_writer(&self) -> MutexGuard<'_, Writer> {
+        let mut writer = self.writer.lock();
+        let appends = std::mem::take(&mut *self.deferred_appends.lock());
+        for DeferredAppend { record, reserved_bytes, queue_time, token } in appends {
+            writer.append_reserved(
+                self.context.environment.get_monotonic_time(),
+                record,
+                reserved_bytes,
+                queue_time,
+                token,
+            );
+        }
+        writer
+    }
+
     /// Applies `append`, which returns a throttle delay, and leaves the next batch to the log's task.
     fn run_append<E>(
         &self,
         append: impl FnOnce(&mut Writer, Duration) -> Result<Duration, E>,
     ) -> Result<Duration, E> {
-        let mut writer = self.writer.lock();
+        let mut writer = self.lock_writer();
         let result = append(&mut writer, self.context.environment.get_monotonic_time());
         let batch_time = writer.get_batch_time();
         drop(writer);
@@ -190,7 +210,7 @@ impl HostLog {
 
     /// Applies `input` and leaves the resulting actions to the log's task, so no callback runs in the caller.
     fn defer_update(&self, input: impl FnOnce(&mut Writer)) {
-        let mut writer = self.writer.lock();
+        let mut writer = self.lock_writer();
         input(&mut writer);
         self.lease.set_end(writer.get_lease_end());
         drop(writer);
@@ -199,7 +219,7 @@ impl HostLog {
 
     /// Applies `input` at the current time, then executes the resulting actions.
     pub(crate) fn update_writer(self: &Arc<Self>, input: impl FnOnce(&mut Writer, Duration)) {
-        let mut writer = self.writer.lock();
+        let mut writer = self.lock_writer();
         let now = self.context.environment.get_monotonic_time();
         input(&mut writer, now);
         let (completions, other_actions): (Vec<_>, Vec<_>) = std::iter::from_fn(|| writer.poll_action(now))
@@ -320,9 +340,14 @@ impl CommitLog for HostLog {
                 .must_wait_for_throughput(self.context.environment.get_monotonic_time(), record)
     }
 
-    fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool {
+    fn try_reserve(&self, key: &EntityKey, max_bytes: u64) -> Option<u64> {
+        if self.writer.is_locked()
+            && let Some(byte_count) = take_unused_bytes(&mut self.deferred_appends.lock(), key, max_bytes / 2)
+        {
+            return Some(byte_count);
+        }
         let now = self.context.environment.get_monotonic_time();
-        self.writer.lock().try_reserve(now, key, byte_count)
+        self.lock_writer().try_reserve(now, key, max_bytes).then_some(max_bytes)
     }
 
     fn append_reserved(
@@ -330,21 +355,29 @@ impl CommitLog for HostLog {
         record: LogRecord,
         reserved_bytes: u64,
         queue_time: Duration,
-        on_confirmed: ConfirmCallback,
-    ) -> Result<Duration, LogEnded> {
-        self.run_append(|writer, now| {
-            writer.append_reserved(now, record, reserved_bytes, queue_time, on_confirmed)
-        })
+        token: ConfirmCallback,
+    ) -> Result<Option<Duration>, LogEnded> {
+        if self.writer.is_locked() {
+            self.deferred_appends.lock().push(DeferredAppend { record, reserved_bytes, queue_time, token });
+            self.wakeup.schedule_now();
+            return Ok(None);
+        }
+        let result = self.run_append(|writer, now| {
+            let throttle_delay = writer.append_reserved(now, record, reserved_bytes, queue_time, token);
+            writer.is_open().then_some(throttle_delay).ok_or(LogEnded)
+        });
+        // The log's task completes `token`.
+        Ok(result.inspect_err(|_| self.wakeup.schedule_now()).ok())
     }
 
     fn check_admission(&self, key: &EntityKey) -> Result<(), AppendRefusal> {
         let now = self.context.environment.get_monotonic_time();
-        let result = self.writer.lock().check_admission(now, key);
+        let result = self.lock_writer().check_admission(now, key);
         result.inspect_err(count_refusal)
     }
 
     fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
-        self.writer.lock().get_unconfirmed_bytes(key)
+        self.lock_writer().get_unconfirmed_bytes(key)
     }
 
     fn has_lease(&self, sender_time_ms: Option<u64>) -> bool {
@@ -356,7 +389,7 @@ impl CommitLog for HostLog {
     }
 
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {
-        let mut writer = self.writer.lock();
+        let mut writer = self.lock_writer();
         writer.request_quorum(on_confirmed);
         // Without a round, the log has ended and the request fails at once.
         let round_time = writer.get_quorum_round_time().unwrap_or_default();

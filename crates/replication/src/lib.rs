@@ -3,6 +3,7 @@
 mod action_queue;
 mod archive_requests;
 mod blocked_recoveries;
+mod deferred_appends;
 mod final_close;
 mod floor_probe;
 mod host_log;

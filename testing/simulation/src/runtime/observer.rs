@@ -134,12 +134,12 @@ impl CommitLog for ObservedLog {
         result
     }
 
-    fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool {
-        let is_admitted = self.log.try_reserve(key, byte_count);
-        if is_admitted {
+    fn try_reserve(&self, key: &EntityKey, max_bytes: u64) -> Option<u64> {
+        let reserved_bytes = self.log.try_reserve(key, max_bytes);
+        if reserved_bytes.is_some() {
             self.observer.simulator.calls.lock().begin_group();
         }
-        is_admitted
+        reserved_bytes
     }
 
     fn append_reserved(
@@ -148,7 +148,7 @@ impl CommitLog for ObservedLog {
         reserved_bytes: u64,
         queue_time: Duration,
         on_confirmed: ConfirmCallback,
-    ) -> Result<Duration, LogEnded> {
+    ) -> Result<Option<Duration>, LogEnded> {
         let (key, sequence) = (record.key.clone(), record.metadata.sequence);
         if record.metadata.merged_count > 0 {
             self.observer.simulator.increment_counter("commit_groups");
