@@ -131,10 +131,12 @@ impl EndedCommit<'_> {
 }
 
 impl StoredEntity {
-    /// Whether the next commit of application code should try to join a group: one is open, or another job is queued.
+    /// Whether the next commit of application code should try to join a group: one is open, or another job is queued
+    /// and two commits are expected to fit.
     pub fn should_group_commit(&self, slot: &Slot) -> bool {
         slot.has_open_group()
             || ((self.has_deferred_jobs || slot.has_queued_job(|_| true))
+                && 2 * self.database.estimate_group_bytes() <= TARGET_GROUP_BYTES
                 && !IS_SLICE_PREEMPTIBLE.get()
                 && (slot.get_host().get_cluster_version)() >= ProtocolVersion::V4)
     }

@@ -70,7 +70,7 @@ pub(crate) struct DatabaseState {
     pub group: Option<Box<PageGroup>>,
     /// See [`Self::get_content_version`].
     pub grouped_version: Option<u64>,
-    /// The size of the latest group's deltas, divided by its number of commits.
+    /// The size of the latest deltas, divided by their number of commits.
     pub delta_bytes_per_commit: u32,
     pub counters: ChangeCounters,
     pub snapshots: Vec<Weak<PreservedPages>>,
@@ -183,8 +183,9 @@ impl Database {
     }
 
     /// A commit that is then discarded costs a purge only a little needless work.
-    pub(crate) fn record_prepared_commit(&self, commit: &PreparedCommit) {
+    pub(crate) fn record_prepared_commit(&self, commit: &PreparedCommit, commit_count: usize) {
         let mut state = self.lock_state();
+        state.delta_bytes_per_commit = (commit.deltas.len() / commit_count) as u32;
         state.purge_flags |= commit.flags & CommitFlags::PURGE;
         if let Some(changed_pages) = state.changed_pages.upgrade() {
             drop(state);

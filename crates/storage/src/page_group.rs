@@ -60,7 +60,7 @@ impl Database {
         self.lock_state().group.as_ref().map_or(0, |group| group.pages.len())
     }
 
-    /// The size of the open group's deltas after one more commit, if its commits are as large as the previous group's.
+    /// The size of the open group's deltas after one more commit, if its commits are as large as the previous ones.
     pub fn estimate_group_bytes(&self) -> usize {
         let state = self.lock_state();
         (state.group.as_ref().map_or(0, |group| group.commit_count) + 1)
@@ -144,9 +144,8 @@ impl Database {
         (commit.deltas, commit.page_count, commit.flags) = (builder.finish(), layout.get_file_end(), flags);
         let mut state = self.lock_state();
         (state.page_count, state.checksum, state.layout) = (commit.page_count, commit.checksum, Some(layout));
-        state.delta_bytes_per_commit = (commit.deltas.len() / commit_count) as u32;
         drop(state);
-        self.record_prepared_commit(&commit);
+        self.record_prepared_commit(&commit, commit_count);
         commit
     }
 }

@@ -452,7 +452,7 @@ impl Session {
 
     fn hold_commit(&self, commit: Option<(PreparedCommit, StagedCommit)>) -> Option<PreparedCommit> {
         let (prepared, staged) = commit?;
-        self.database.record_prepared_commit(&prepared);
+        self.database.record_prepared_commit(&prepared, 1);
         self.staged_commit.replace(Some(staged));
         Some(prepared)
     }

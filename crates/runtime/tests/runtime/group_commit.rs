@@ -68,7 +68,7 @@ fn create_program_application() -> Arc<dyn Application> {
 
 fn generate_step(random: &mut StdRng) -> String {
     let (id, other_id) = (random.random_range(0..60), random.random_range(0..60));
-    let size = *[10, 10, 100, 3000, 9000, 60_000, 300_000].choose(random).unwrap();
+    let size = *[10, 10, 100, 3000, 9000, 60_000, 200_000, 300_000].choose(random).unwrap();
     let row = format!(
         "INTO items VALUES ({id}, 'name-{other_id}', printf('%.*c', {size}, char({})))",
         65 + other_id
