@@ -1,7 +1,7 @@
 //! Breaks each rule, and expects a scenario or a random seed to report a violation.
 
 use pindb_protocol::Mutation;
-use pindb_simulation::{run_bucket_seed, run_deletion_seed, run_runtime_seed, run_seed};
+use pindb_simulation::{run_bucket_seed, run_deletion_seed, run_dormancy_seed, run_runtime_seed, run_seed};
 
 use crate::failovers::*;
 use crate::known_bugs::*;
@@ -168,4 +168,15 @@ fn each_rule_has_a_mutation_that_random_seeds_catch() {
         }
     }
     assert_eq!(caught_rules.len(), 15, "only the rules {caught_rules:?} are caught");
+}
+
+#[test]
+fn each_broken_rule_of_dormant_layers_is_caught_by_a_random_seed() {
+    for (mutation, has_runtime, expected) in
+        [(Mutation::BuildOnDemotedLayers, false, "P4: "), (Mutation::ForgetDeletedNames, true, "sequences: ")]
+    {
+        Mutation::set_active(Some(mutation));
+        let mut violations = (0..60).filter_map(|seed| run_dormancy_seed(seed, has_runtime).violation);
+        assert!(violations.any(|violation| violation.contains(expected)), "no seed catches {mutation:?}");
+    }
 }
