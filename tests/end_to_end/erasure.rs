@@ -33,7 +33,7 @@ async fn execute_sql(cluster: &TestCluster, node_id: &str, sql: &str) -> Value {
 }
 
 /// Whether a segment or a layer has `term`, as it is or in a zstd frame.
-async fn has_term(store: &dyn ObjectStore, term: &str) -> bool {
+pub async fn has_term(store: &dyn ObjectStore, term: &str) -> bool {
     let pattern = regex::bytes::Regex::new(term).unwrap();
     let frame_start = regex::bytes::Regex::new(r"(?-u)\x28\xb5\x2f\xfd").unwrap();
     for prefix in ["segments", "layers"] {

@@ -11,6 +11,7 @@ mod clocks;
 mod data_tools;
 mod deadlines;
 mod deployments;
+mod dormant_entities;
 mod entity_runtime;
 mod erasure;
 mod handover;

@@ -13,7 +13,7 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use crate::faulty_store::{FaultyStore, PutFault};
-use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
+use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, enable_eager_demotion, sleep_seconds};
 use crate::model::{Model, assert_commit, create_key};
 use crate::randomized::{ENTITY_COUNT, run_workload};
 
@@ -70,14 +70,16 @@ async fn has_no_problems(copy: &Archive, order: CopyOrder) -> bool {
 }
 
 /// Returns whether the copy was usable.
-async fn check_copy(seed: u64, order: CopyOrder) -> bool {
+async fn check_copy(seed: u64, order: CopyOrder, has_demotions: bool) -> bool {
     let config = create_eager_config([30, 10_000][seed as usize % 2]);
+    let (config, max_pause_ms) =
+        if has_demotions { (enable_eager_demotion(config, 0), 6000) } else { (config, 1000) };
     let (store, copy_store) = (FaultyStore::new(seed), FaultyStore::new(seed));
     store.state.lock().max_latency_ms = 150;
     let cluster = TestCluster::new(store.clone(), config.clone(), seed);
     let copy = TestCluster::new(copy_store.clone(), config.clone(), !seed);
     let take_copy = async {
-        sleep_seconds(20 + seed % 30).await;
+        sleep_seconds((20 + seed % 30) * max_pause_ms / 1000).await;
         let snapshot = TestCluster::new(std::sync::Arc::new(store.objects.fork()), config, !seed);
         let (source, target) = (cluster.create_archive(), copy.create_archive());
         for _ in 0..if order == CopyOrder::Backup { 4 } else { 1 } {
@@ -91,7 +93,7 @@ async fn check_copy(seed: u64, order: CopyOrder) -> bool {
         }
         None
     };
-    let (model, states) = tokio::join!(biased; run_workload(&cluster, seed, 100, 1000), take_copy);
+    let (model, states) = tokio::join!(biased; run_workload(&cluster, seed, 100, max_pause_ms), take_copy);
     let Some((initial_entities, copied_entities)) = states else { return false };
     for (key, metadata) in copied_entities {
         assert!(
@@ -107,11 +109,11 @@ async fn check_copy(seed: u64, order: CopyOrder) -> bool {
 }
 
 /// `PINDB_ARCHIVE_SEEDS` sets the number of seeds. Returns the fraction of the copies that were usable.
-fn check_copies(order: CopyOrder) -> f64 {
+fn check_copies(order: CopyOrder, has_demotions: bool) -> f64 {
     let seed_count = std::env::var("PINDB_ARCHIVE_SEEDS").map_or(10, |count| count.parse().unwrap());
     let is_usable = |&seed: &u64| {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-        runtime.unwrap().block_on(check_copy(seed, order))
+        runtime.unwrap().block_on(check_copy(seed, order, has_demotions))
     };
     let usable_count = (0..seed_count).filter(is_usable).count();
     println!("{order:?}: {usable_count} of {seed_count} copies were usable");
@@ -120,17 +122,23 @@ fn check_copies(order: CopyOrder) -> f64 {
 
 #[test]
 fn a_backup_holds_every_commit_that_was_archived_at_its_start() {
-    assert_eq!(check_copies(CopyOrder::Backup), 1.0);
+    assert_eq!(check_copies(CopyOrder::Backup, false), 1.0);
 }
 
 #[test]
 fn a_copy_in_ascending_order_is_complete_or_has_a_reported_problem() {
-    assert!(check_copies(CopyOrder::Ascending) > 0.0);
+    assert!(check_copies(CopyOrder::Ascending, false) > 0.0);
+}
+
+#[test]
+fn a_copy_with_dormant_layers_is_complete_or_has_a_reported_problem() {
+    assert_eq!(check_copies(CopyOrder::Backup, true), 1.0);
+    assert!(check_copies(CopyOrder::Ascending, true) > 0.0);
 }
 
 #[test]
 fn a_copy_in_random_order_is_complete_or_has_a_reported_problem() {
-    assert!(check_copies(CopyOrder::Random) > 0.0);
+    assert!(check_copies(CopyOrder::Random, false) > 0.0);
 }
 
 #[tokio::test(start_paused = true)]

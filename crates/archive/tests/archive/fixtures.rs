@@ -15,8 +15,8 @@ use pindb_protocol::partition_manifest::Ownership;
 use pindb_protocol::{EntityKey, EntityMetadata, PartitionSource};
 
 use crate::faulty_store::FaultyStore;
-use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
-use crate::model::{Model, assert_commit, create_key};
+use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, enable_eager_demotion, sleep_seconds};
+use crate::model::{Model, ModelEntity, assert_commit, create_key, read_image};
 
 /// The metadata of every commit, by entity name.
 type Histories = BTreeMap<String, Vec<EntityMetadata>>;
@@ -81,6 +81,36 @@ async fn every_commit_of_every_fixture_is_restored() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn the_entities_of_every_fixture_become_dormant_after_their_purge() {
+    for fixture in get_fixtures_directory().read_dir().unwrap().map(|entry| entry.unwrap().path()) {
+        let config = enable_eager_demotion(create_eager_config(1000), 0);
+        let cluster = TestCluster::new(load_bucket(&fixture.join("bucket")).await, config, 2);
+        cluster.create_archive().close_copied_logs().await.unwrap();
+        let (mut host, mut model) = (cluster.start_host().await, Model { is_purged: true, ..Model::new(2) });
+        for manifest in host.archive.list_partition_manifests().await.unwrap() {
+            if let Ownership::Owned { log_id, .. } = manifest.ownership {
+                let log = host.archive.read_log_manifest(log_id).await.unwrap().unwrap();
+                host.claim_partition(manifest.partition, manifest.epoch, log.end_index).await;
+            }
+        }
+        for (name, history) in read_histories(&fixture) {
+            let key = EntityKey::new("Flight", &name).unwrap();
+            let pages = read_image(&host.restore_entity(&key).await.unwrap()).await.as_chunks().0.to_vec();
+            let page_count = pages.len();
+            model.entities.insert(key.clone(), ModelEntity { pages, history });
+            if page_count > 0 {
+                host.append_commit(&mut model, &key, page_count);
+            }
+        }
+        host.archive_tail().await;
+        sleep_seconds(100).await;
+        assert!(host.partitions.values().all(|(_, source)| source.count_entities() == 0), "{fixture:?}");
+        host.assert_contents(&model).await;
+        assert_eq!(host.archive.verify_contents(|_, _| {}).await.unwrap().problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_version_record_and_an_upgrade_time_of_version_0_4_0_are_read() {
     let store = load_bucket(&get_fixtures_directory().join("format-1-with-epoch-records/bucket")).await;
     let archive = TestCluster::new(store, Default::default(), 1).create_archive();
@@ -141,7 +171,7 @@ async fn the_epoch_records_of_version_0_4_0_are_read() {
     assert!(archive.raise_epoch_record(&manifest).await.unwrap_err().is_damage());
 }
 
-/// The bucket has fragments, deletions, merged and pruned segments, compactions, a closed log and a split.
+/// The bucket has fragments, deletions, merged and pruned segments, compactions, each kind of dormant layer, a closed log and a split.
 #[tokio::test(start_paused = true)]
 #[ignore = "writes a new fixture"]
 async fn write_fixture() {
@@ -149,8 +179,13 @@ async fn write_fixture() {
     std::fs::create_dir(&directory).unwrap();
     std::fs::create_dir(directory.join("bucket")).unwrap();
     let store = FaultyStore::new(1);
-    let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);
-    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    let cluster = TestCluster::new(store.clone(), enable_eager_demotion(create_eager_config(1000), 0), 1);
+    let (mut host, mut model) =
+        (cluster.start_first_host(1).await, Model { is_purged: true, ..Model::new(1) });
+    for index in 5..13 {
+        host.append_commit(&mut model, &create_key(index), index % 3);
+        host.append_commit(&mut model, &create_key(index).to_key_store(), 1);
+    }
     for step in 0..36 {
         let key = create_key(step % 5);
         host.start_commit(&mut model, &key, if step % 5 == 0 { 70 } else { step % 4 });
@@ -171,6 +206,7 @@ async fn write_fixture() {
         sleep_seconds(3).await;
     }
     drop(host);
+    model.entities.retain(|key, _| !key.is_key_store());
     for object in store.list_objects("").await {
         let file = directory.join("bucket").join(object.location.as_ref().replace('/', "+"));
         std::fs::write(file, store.read_object(&object.location).await).unwrap();
