@@ -25,6 +25,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [slow-store-failover](slow-store-failover.md) | A failover in three round trips, and manifests without replicas |
 | | [move-deadline](move-deadline.md) | One deadline for a move, and no reads from a former owner |
 | | [site-loss](site-loss.md) | Successors by spare capacity, and the loss of a site |
+| | [dormant-layers](dormant-layers.md) | Entities and deleted names outside of memory |
 | | [standbys](standbys.md) | Copies on the likely successors: failover and move times, and their cost |
 | | [takeover](takeover.md) | The CPU time and the waits between a fault and normal latency |
 | | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |

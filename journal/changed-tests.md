@@ -310,3 +310,5 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | `batches_without_fragments_are_compressed_and_a_mixed_tail_is_recovered`, `compressed_batches_round_trip_and_damage_cannot_enlarge_them` | Old rule: relays store a small batch in format 2. The first now expects formats 3 and 4. The second keeps format 2 through metadata of format 1, and tests/batches fuzzes the new formats. | Not checked yet |
 | The simulation's point-in-time restores; the audit's restores and forks | Old rule: every commit can be restored. They now accept the refusal inside a [merged record](merged-records.md): the simulation only between two mergeable commits, and the audit only beside a concurrent append. | Not checked yet |
 | `batch_rate_follows_the_idle_cpu_of_host_and_relays_*` | At an idle share of 70% it expects 634 batches instead of 571, by the [new rule](light-load-pacing.md). | Not checked yet |
+| key_stores.rs and `a_key_range_includes_*` in the archive's tests | `visit_key_range` is gone. They count the active names, and compare a whole listing instead of its first 8 keys. | Not checked yet |
+| `Host::assert_contents` in the archive's tests | A prefetch had to yield every entity. With dormant layers, it restores the others one by one. It also checks the listing and the alarms. | Not checked yet |

@@ -15,7 +15,7 @@ use crate::error::Result;
 use crate::format::block::{Piece, PieceKind};
 use crate::format::dormant::Table;
 use crate::format::run::get_sort_key;
-use crate::restore::entities::is_restored_completely;
+use crate::restore::entities::{is_restored_completely, is_small_database};
 use crate::restore::pieces::{BlockSet, PieceQuery};
 use crate::restore::reader::{ArchivedEntity, PartitionReader, ReaderState};
 use crate::restore::replay::Replay;
@@ -70,6 +70,8 @@ impl DemotionCandidates {
             let ArchivedEntity { metadata, layer_sequence, .. } = entity;
             metadata.sequence == *layer_sequence
                 && is_restored_completely(metadata)
+                // Each page fault of a cached database would read its whole snapshot.
+                && (is_small_database(metadata) || !state.pins.is_pinned(key))
                 && (key.is_key_store() || !metadata.flags.intersects(PENDING_WORK))
         };
         let (mut selected, mut databases): (Vec<_>, Vec<_>) = (state.entities.iter().filter(can_demote))

@@ -29,7 +29,7 @@ pub(crate) fn is_restored_completely(metadata: &EntityMetadata) -> bool {
     metadata.page_count <= MAX_COMPLETE_PAGES
 }
 
-fn is_small_database(metadata: &EntityMetadata) -> bool {
+pub(crate) fn is_small_database(metadata: &EntityMetadata) -> bool {
     u64::from(metadata.page_count) * PAGE_BYTES as u64 <= MAX_SYNCHRONOUS_BYTES
 }
 

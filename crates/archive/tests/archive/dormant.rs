@@ -178,6 +178,18 @@ async fn replaced_and_deleted_snapshots_leave_the_object_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_database_that_may_be_paged_in_stays_active_while_it_is_pinned() {
+    let mut fixture = Fixture::new(create_config(0)).await;
+    let pins = [0, 1].map(|index| fixture.get_source().pin_entity(&create_key(index)));
+    fixture.archive_commits(0..1, 3).await;
+    fixture.write_entities(1..2, 300).await;
+    assert_eq!(fixture.count_active_names(), 1);
+    drop(pins);
+    sleep_seconds(30).await;
+    assert_eq!(fixture.count_active_names(), 0);
+}
+
+#[tokio::test(start_paused = true)]
 async fn pages_on_demand_outlast_the_demotion_of_their_entity() {
     let mut fixture = Fixture::new(create_config(0)).await;
     let directory = tempfile::tempdir().unwrap();

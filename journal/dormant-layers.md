@@ -1,0 +1,63 @@
+# Dormant layers
+
+## The problem
+
+An owner and its standby kept every name of a partition in memory, deleted ones for ever, at 330 to 490 bytes each. Each full compaction rewrote all of them, a scan
+visited all every 8 s, and a layer's index was one frame, which panics at about 17 million names. The target is 8 million stored entities on a host, and 16 bytes for a
+dormant or deleted name.
+
+A restarted host also held far more than those bytes after deletions: 280 MiB each, on two hosts, after 100,000. A standby allocates 64 KiB of page cache in advance for each entity, and the count
+included deleted names and key stores. It now counts the active databases. The prefetch also created a slot for each deleted name.
+
+## Options
+
+Only the chosen one was built, so the others' figures are estimates.
+
+| Option | For | Against |
+|---|---|---|
+| A block index in every layer | One format | Each restore, checkpoint, eviction and listing of an active entity would become a lookup in up to 48 layers. A failover without a standby gains a serial read. |
+| Dormant layers with an index in key order, and an address in each entry | One table serves lookups and listings | Two reads per call. Compactions read in hash order, so each needs an external sort or random reads. |
+| **Dormant layers beside the existing ones: snapshots in hash order with fence pointers, and a table of names** | Nothing changes for active entities or for stored layers. One read per call. | The names are stored twice, and a writer sorts up to a million in memory. |
+| Forget deleted names, and start new ones above a partition's highest sequence | No cost at all per name | A new entity would not start at sequence 1, and the history's check for gaps depends on that. |
+
+## Rules that keep it small
+
+- **The layers define each of their entities completely.** A checkpoint copies a dormant entity's snapshot back. So dormant layers need no order, any of them can be merged, and a merge may drop every name that the
+  other layers have. Databases over 8 MiB stay active, since that copy would be too large.
+- **A checkpoint writes an entity whole while a demotion of it can still be recorded.** Otherwise its deltas would lose their base. Aborting the demotion instead would starve it in a large partition.
+- **A slot pins its entity's metadata.** The runtime asks for it several times per activation without waiting. Without pins, it cannot tell a commit that is not archived yet from one that is demoted already.
+- **A deletion stays with the snapshots only while it hides one.** Listings then never read the deleted names, and the merge for erasure never rewrites them.
+- **Which entities a view has lost follows from the nonce of their layer.** The fingerprints have 32 bits, and would collide for about one entity in 100,000.
+
+## Wrong guesses
+
+- Key stores were to stay active. But a deletion with keys leaves one for a day, so churn would still have filled memory. They have their own kind of layer, so that their expiry rewrites no entity.
+- Large key stores were demoted while in use. Their pages are read on demand, and each fault then read the whole snapshot from the store. Three of 150 simulated seeds hung, since a simulated turn cannot block.
+  A pinned database that may be paged in now stays active.
+- Filters alone were to decide whether a layer holds replaced data. With 50,000 active names, a false positive is then almost certain, and every layer would be rewritten daily. A lookup confirms the first hit.
+
+## What remains
+
+Erasure still rewrites all of a partition's dormant entities once per retention window, if one of them was written. The awakened entities are spread over all parts, so rewriting single parts would gain little.
+Names stay in memory until their checkpoint, which is up to 48 MiB of log or 30 minutes for each partition. A listing visits the deleted ones among them.
+
+## Measurements
+
+`scripts/measure-dormancy`, one run, on one machine whose load average was 60 to 105 on 32 cores. So the times show only that nothing grows with the names; they fell as the other load did. Two hosts each own half of the
+names and are the standby of the rest. The entities are copies of one small flight, written directly as layers, and a fifth have an alarm in a year. The object store is local.
+
+| | 4,000 active flights | And 8 million dormant | And 20 million deleted |
+|---|---|---|---|
+| Resident memory of the two hosts | 274, 240 MiB | 290, 325 MiB | 378, 391 MiB |
+| Dormant indexes per host | 0 | 27 MB: 3.4 B per name | 78 MB: 2.5 B per deleted name |
+| Cluster start to the first listing | 3.1 s | 3.7 s | 2.8 s |
+| Kill of a host to 32 written flights | 358 ms | 311 ms | 303 ms |
+| Page of 100 names, median | 10 ms | 54 ms | 32 ms |
+| First call to a new name; to a dormant one, median | 2.3 ms | 3.8; 2.5 ms | 1.9; 2.1 ms |
+| Latest of 500 dormant alarms | 520 ms | 349 ms | 193 ms |
+| p99 of cold holds | 36 ms | 24 ms | 16 ms |
+| Uploads of compactions and merges in a minute | 0 | 0 | 0.2 MB |
+
+A page of a listing costs about 130 reads here, one for each layer of 32 partitions. It took 92 ms with 50,000 dormant names.
+
+With `--churn 100000`, each host had 59 MiB before and 340 MiB after with the earlier code, and 63 and 130 MiB with this. Most of those names had not reached a checkpoint.
