@@ -40,7 +40,7 @@ batch. A 32-bit checksum of the payload keeps it from acknowledging anything els
 | Rows of 4 KB, 200 entities at 340/s | 10,550 | 10,193 | Not used | 10,546 | 10,171 |
 | Rows of 4 KB, one entity at 1,100/s | 9,993 | 9,700 | Not used | 9,779 | 9,517 |
 
-All but the first row ran on six local nodes, with `log.max_batch_interval_us=1700`, on a machine whose load average was 50 to 170. Those after the second include group commit, as does the next table.
+All but the first row ran on six local nodes, with `log.max_batch_interval_us=1700`, on a machine whose load average was 50 to 170. They include group commit, as do the next tables.
 
 | Three simultaneous pairs | CPU per write before, µs | After |
 |---|---|---|
@@ -70,5 +70,5 @@ T8's 750 B are missed by 11% and 7%. These runs preceded the limit of 2 KiB per 
 
 ## What remains
 
-About 70 of a hold's 150 B are random: its key and fingerprint, id, name and checksums. Page splits are 54 B of the 750 at peak. Each append also names five boot ids, about 48 B that
+About 60 of a hold's 150 B are random: its key and fingerprint, id, name and checksums. Page splits are 54 B of the 750 at peak. Each append also names five boot ids, about 48 B that
 `pindb_log_sent_bytes_total` does not count, of which its recipient needs one. At 208/s, the merges of segments upload a commit up to three times in order to save PUTs.
