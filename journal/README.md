@@ -9,6 +9,9 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 |---|---|---|
 | Replication | [log-batching](log-batching.md) | When the log forms a batch, pacing by idle CPU time, and sending to fewer relays |
 | | [batch-compression](batch-compression.md) | lz4, zstd and context from earlier batches |
+| | [link-compression](link-compression.md) | A stream between writer and relays, instead of a dictionary |
+| | [short-page-checksums](short-page-checksums.md) | 16 bits for each changed page, and what keeps 64 |
+| | [merged-records](merged-records.md) | Commits of one entity that share a batch share their deltas |
 | | [replication-latency](replication-latency.md) | Latency and CPU time of replication and HTTP |
 | | [peak-latency](peak-latency.md) | The stalls and wake-ups behind the p99 at peak |
 | | [cost-of-fixes](cost-of-fixes.md) | An earlier comparison of 0.4.0 with 0.3.0, with CPU contention |
