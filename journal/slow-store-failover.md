@@ -1,21 +1,64 @@
 # A failover on a slow object store
 
-A failover makes ten requests one after another, by a reading of the code: read the log manifest, upload the tail, put a replica, close the log, read the
-partition manifest, read its epoch record, put a replica, claim, read the epoch record again, and put it. The target is three. **The attempt below reached five, and is
-not in the product.** It is commit 1af19214. Commit 291337ea, a limit of 100 repeated warnings a second, was removed with it, because its test had not run.
+A failover made ten requests one after another: read the log manifest, upload the tail, put a replica, close the log, read the partition manifest, read its
+epoch record, put a replica, claim, read the epoch record again, and put it. It now makes three: upload the tail, close the log, claim.
 
-| Slowest write after a crash, one run each on a loaded machine | Store at 40 ms | Store at 2 s |
+| Slowest write to 40 entities, local cluster | 0.4.0 | Now, development profile |
 |---|---|---|
-| 0.4.0 | 0.7 s | 23.9 s |
-| The attempt, development profile | 0.5 s | 13.5 s |
+| Crash, store at 40 ms | 0.68 s | 0.73 s |
+| Silent death, store at 40 ms | 1.26 s | 1.09 s |
+| Crash, store at 2 s | 14.4 s (23.9 s in an earlier run) | 6.4, 6.4, 8.4, 8.5, 8.5 and 10.4 s |
+| Silent death, store at 2 s | 14.8 s | 8.7 s |
 
-- A guard keeps prepared manifests and plans from expiring while a failover is pending.
-- A *reservation* is an unparseable object among the replicas of the next version, stored during the previous round trip. The repair of 0.4.0 also refuses
-  to run while one exists, so a put need not wait for its replica. It costs one PUT and one batched delete for each close and claim.
-- Rejected: a replica beside the put without a reservation. A crash between the two lets a node repair to an earlier version.
+Each figure is one run on a loaded machine. In the simulation, a crash and a silent death both take 6.4 to 6.6 s at 2 s, 12.4 to 12.5 s
+at 4 s, and 24.4 to 24.6 s at 8 s. With three buckets that are all slow, each conditional put takes two round trips: 10.6 s at 2 s, 20.7 s at 4 s and 43.6 s at 8 s.
 
-The gain of each change alone was not measured. In the simulation, a crash took 10.3 s at a latency of 2 s, and 20.3 s at 4 s. A silent death took 31.5 s at 4 s,
-because one claim took 20 s and its siblings 8 s. The cause is not traced; a stale prepared manifest may have made its put lose.
+**Four of the six local crashes missed three round trips.** In the three of them whose logs were read, the recovery did not use the early upload, and uploaded the tail after
+its read. That is expected if the writer dies after it has recorded a segment and before its relays know that, since the early upload then starts at the wrong batch.
+The runs kill at a fixed time near a segment's put, but this cause is not confirmed, and neither is that of the fifth round trip. A fix for it needs the writer to announce
+the boundaries of its segments in flight.
 
-Two round trips remain above the target. The first read of the log manifest could overlap the upload, which needs a change of the failure detector. The epoch
-record is stored before the partition is served, because it detects a rolled-back manifest. The reservation has not run beside a node of 0.4.0 or on three buckets.
+## The changes
+
+The gains are counts of requests in a row. Only the last two were timed alone, in the simulation.
+
+| Change | Gain |
+|---|---|
+| No replicas | 2 |
+| The epoch record is read beside the claim's put, and raised beside the start of serving | 2 |
+| Cached and warmed-up manifests, plans and prepared tails do not expire. A cached range lasts four times its read's duration longer. | 2 |
+| The tail is uploaded beside the read of the manifest, from the relay's own archived index | 1 |
+| Later relays' turns begin after their reads, and a repeated warm-up keeps its manifest | 16.5 s to 12.4 s at 4 s |
+| A claim for a route lookup takes no lock while the owner's log is being closed | Over 60 s to 24.4 s at 8 s |
+
+The last two came from a trace of requests. All relays' turns had passed during their reads, so the second one announced a tail of its own, whose
+warm-up discarded the standby's manifest. And a waiting caller's lookup sent a claim to a random host, which could be the standby, where it held the
+partition's lock through several reads.
+
+A manifest that never expires could be the very version to which another program has rolled back, and the claim's put would then succeed. The read of the record beside
+the put detects that before the partition is served.
+
+## Replicas
+
+| Option | Result |
+|---|---|
+| Keep them, and store an unparseable *reservation* one round trip earlier (1af19214, reverted) | Five round trips, one more mechanism, and 31.5 s for a silent death at 4 s. |
+| Put the replica beside the manifest | Rejected. A crash between the two lets a node repair to an earlier version. |
+| One generic record instead of epoch, progress and version records | Not built. Data of 0.4.0 and its nodes need the three kinds anyway. |
+| **Delete them, and repair by command** | Chosen. Damage now stops a partition until an operator acts. |
+
+Beside 0.4.0, the first change of a manifest that has a replica stores one unreadable replica with the highest version, so that 0.4.0 refuses to repair from a stale one.
+
+## PUTs at 208 writes/s
+
+The figures are per 1,000 writes, in the first and the second virtual hour. They include the relay's put of each minute. 0.4.0 sent 2.96 without that put.
+
+| Option | PUTs | Cost |
+|---|---|---|
+| No replicas | 2.12, 2.22 | |
+| Also merge 8 segments instead of 6, without standbys | 2.02, 2.11 | |
+| Also merge 10, without standbys | 1.97, 2.04 | |
+| **Merge 10, and checkpoint at 32 segments instead of 24** | 1.91, 1.97 | A restore without a standby made 851 GETs of 823 MiB, instead of 795 of 715 MiB. |
+| Also checkpoint after 2,700 s instead of 1,800 s | 1.84, 1.90 | 908 GETs, and a later erasure with a short retention |
+| A segment every 12 s instead of 10 s | Not measured | The archive and the change feed would lag by more than the promised 10 s. |
+| A progress record for every second segment | Not built | After a crash of all nodes, a rollback by one segment could go undetected. |

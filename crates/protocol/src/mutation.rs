@@ -36,6 +36,7 @@ pub enum Mutation {
     Q4TrustOneNotFound,
     Q5TrustEmptiedBucket,
     IgnorePeerLatency,
+    KeepStalledSlowHost,
     MergeEveryCommit,
     TrustLinkBlocks,
     ForgetDeletedNames,

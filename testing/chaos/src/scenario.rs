@@ -198,7 +198,7 @@ pub const SCENARIOS: &[Scenario] = &[
             &[DelayObjectStore, KillOwner],
             &[DelayObjectStore, PauseOwner],
             &[DelayObjectStore, DrainOwner],
-            &[FailObjectStore, MoveLedger],
+            &[TerminateOwner, FailObjectStore],
             &[FailObjectStore, DelayOwner],
         ],
     ),

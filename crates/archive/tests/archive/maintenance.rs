@@ -44,16 +44,26 @@ async fn small_segments_are_merged_unless_they_hold_thousands_of_commits() {
     }
 }
 
-/// A host with 30,000 entities at 208 writes/s and default thresholds, for `PINDB_ARCHIVE_HOURS` virtual hours.
 #[tokio::test(start_paused = true)]
 async fn costs_stay_bounded_after_hours_of_segments() {
-    let hour_count: u64 = std::env::var("PINDB_ARCHIVE_HOURS").map_or(1, |count| count.parse().unwrap());
-    let store = FaultyStore::new(1);
     let config = ArchiveConfig {
         retention_seconds: 1800,
         garbage_collection_interval_seconds: 1800,
         ..ArchiveConfig::default()
     };
+    check_costs(config, false).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_host_with_default_settings_sends_at_most_two_puts_per_1000_writes() {
+    check_costs(ArchiveConfig::default(), true).await;
+}
+
+/// A host with 30,000 entities at 208 writes/s, for `PINDB_ARCHIVE_HOURS` virtual hours. A default host has standbys,
+/// and its limit also covers its progress records and its relay's put of each minute.
+async fn check_costs(config: ArchiveConfig, is_default_host: bool) {
+    let hour_count: u64 = std::env::var("PINDB_ARCHIVE_HOURS").map_or(1, |count| count.parse().unwrap());
+    let store = FaultyStore::new(1);
     let cluster = TestCluster::new(store.clone(), config, 1);
     let (mut host, mut model) = (cluster.start_first_host(32).await, Model::new(1));
     let keys: Vec<_> = (0..30_000).map(create_key).collect();
@@ -67,6 +77,9 @@ async fn costs_stay_bounded_after_hours_of_segments() {
             write_count += host.tail.len();
             log_bytes += host.tail.iter().map(|batch| batch.payload.len()).sum::<usize>();
             host.archive_tail().await;
+            if is_default_host {
+                host.partitions.values().for_each(|(_, partition)| partition.record_ready_standby());
+            }
             sleep_seconds(10).await;
         }
         let StoreState { put_count, put_bytes, progress_record_put_count, .. } =
@@ -76,14 +89,15 @@ async fn costs_stay_bounded_after_hours_of_segments() {
             if hour == 1 { 361 } else { 360 },
             "the log's creation and each segment raise the progress record once"
         );
-        let puts_per_1000_writes =
-            (put_count - progress_record_put_count) as f64 * 1000.0 / write_count as f64;
+        let counted_put_count =
+            if is_default_host { put_count + 60 } else { put_count - progress_record_put_count };
+        let puts_per_1000_writes = counted_put_count as f64 * 1000.0 / write_count as f64;
         let write_amplification = put_bytes as f64 / log_bytes as f64;
         let manifests = [store.list_objects("logs").await, store.list_objects("partitions").await].concat();
         let manifest_bytes = manifests.iter().map(|object| object.size).max().unwrap();
         let stored_mib = store.get_stored_bytes().await >> 20;
         println!(
-            "hour {hour}: {puts_per_1000_writes:.2} PUTs per 1,000 writes without progress records, write amplification {write_amplification:.1}, largest manifest {manifest_bytes} B, {stored_mib} MiB stored"
+            "hour {hour}: {puts_per_1000_writes:.2} PUTs per 1,000 writes, write amplification {write_amplification:.1}, largest manifest {manifest_bytes} B, {stored_mib} MiB stored"
         );
         assert!(puts_per_1000_writes <= 2.0 && write_amplification <= 7.0 && manifest_bytes <= 16_384);
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::NodeId;
+use pindb_protocol::{Mutation, NodeId};
 use pindb_replication::monitor_request;
 
 use super::Symptom;
@@ -37,7 +37,7 @@ pub(crate) async fn end_log_if_hand_over_stalls(cluster: Arc<Cluster>, owned: Ar
     let mut start_time = membership.get_time();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
-        if !is_hand_over_pending(&cluster, &owned) {
+        if !is_hand_over_pending(&cluster, &owned) || Mutation::KeepStalledSlowHost.is_active() {
             start_time = membership.get_time();
         }
         if membership.get_time() <= start_time + timeout {

@@ -123,3 +123,11 @@ fn detector_that_ignores_its_peers_is_caught() {
     pindb_protocol::Mutation::set_active(Some(pindb_protocol::Mutation::IgnorePeerLatency));
     uniformly_slow_cluster_has_no_slow_node();
 }
+
+#[cfg(feature = "mutations")]
+#[test]
+#[should_panic(expected = "the slow host stays")]
+fn slow_host_that_keeps_its_log_is_caught() {
+    pindb_protocol::Mutation::set_active(Some(pindb_protocol::Mutation::KeepStalledSlowHost));
+    slow_owner_that_cannot_hand_over_is_replaced_unless_the_object_store_is_down();
+}
