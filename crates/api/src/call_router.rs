@@ -143,27 +143,43 @@ impl CallRouter {
         Instant::now() + Duration::from_millis(timeout_ms.unwrap_or(self.default_timeout_ms))
     }
 
-    /// An attempt is repeated only if it had no effect, or if an idempotency key makes a second one harmless.
-    /// `request` is boxed so that the future of each waiting call has one copy of it, and not one in each caller.
-    pub fn route_request(
-        self: &Arc<Self>,
-        request: Box<Request>,
-        forwarding: Forwarding,
-    ) -> impl Future<Output = CallResult> + use<> {
-        run_ordered_call(self.clone().deliver_request(request, forwarding))
+    /// Most requests end with one attempt on this node, which needs none of the allocations of an ordered call.
+    pub async fn route_request(self: &Arc<Self>, mut request: Request, forwarding: Forwarding) -> CallResult {
+        let (arrival_time, route) = (Instant::now(), self.cluster.get_route(&request.key));
+        request.timeout_ms.get_or_insert(self.default_timeout_ms);
+        let mut first_error = None;
+        if matches!(route, Route::Local { .. }) && self.find_due_route(&request).is_none() {
+            match self.execute_locally(&request).await {
+                Err(error) if needs_other_route(&error) => first_error = Some(error),
+                result => {
+                    return result.map_err(|error| combine_outcomes(&request, Outcome::NotApplied, error));
+                }
+            }
+        }
+        let request = Box::new(request);
+        run_ordered_call(self.clone().deliver_request(request, forwarding, arrival_time, route, first_error))
+            .await
     }
 
+    /// Returns the stale route of earlier calls that have yet to resume, and that a client's `request` must follow.
+    fn find_due_route(&self, request: &Request) -> Option<Route> {
+        (request.call_depth == 0).then(|| self.cluster.find_due_route(&request.key)).flatten()
+    }
+
+    /// An attempt is repeated only if it had no effect, or if an idempotency key makes a second one harmless.
+    /// `first_error` is the result of an attempt on `route`, if there has been one.
     async fn deliver_request(
         self: Arc<Self>,
         mut request: Box<Request>,
         forwarding: Forwarding,
+        arrival_time: Instant,
+        mut route: Route,
+        mut first_error: Option<CallError>,
     ) -> CallResult {
-        let arrival_time = Instant::now();
         let deadline =
             arrival_time + Duration::from_millis(request.timeout_ms.unwrap_or(self.default_timeout_ms));
-        let mut route = self.cluster.get_route(&request.key);
-        if request.call_depth == 0
-            && let Some(stale_route) = self.cluster.find_due_route(&request.key)
+        if first_error.is_none()
+            && let Some(stale_route) = self.find_due_route(&request)
             && let Some(_charge) =
                 self.memory.try_charge_waiting_request(request.operation.get_payload_bytes())
         {
@@ -174,13 +190,16 @@ impl CallRouter {
             request.timeout_ms = Some((deadline - Instant::now()).as_micros().div_ceil(1000) as u64);
             let is_redirect = forwarding == Forwarding::Disabled && matches!(route, Route::Remote { .. });
             let result = match &route {
-                Route::Local { .. } => self.execute_locally(&request).await,
+                Route::Local { .. } => match first_error.take() {
+                    Some(error) => Err(error),
+                    None => self.execute_locally(&request).await,
+                },
                 Route::Remote { node_id, .. } if needs_probe => {
                     let mut probe = Box::new(create_probe(request.key.clone(), request.timeout_ms));
                     match Box::pin(self.forward_request(node_id, &route, &mut probe, arrival_time..deadline))
                         .await
                     {
-                        Err(error) if matches!(error.code, ErrorCode::NotOwner | ErrorCode::NoOwner) => {
+                        Err(error) if needs_other_route(&error) => {
                             Err(CallError { outcome: Outcome::NotApplied, ..error })
                         }
                         _ => {
@@ -195,21 +214,13 @@ impl CallRouter {
                 }
                 Route::Unknown | Route::Remote { .. } => Err(create_not_owner_error(&request.key)),
             };
-            let mut error = match result {
+            let error = match result {
                 Ok(response) => return Ok(response),
-                Err(error) => error,
+                Err(error) => combine_outcomes(&request, earlier_outcome, error),
             };
-            if request.operation.is_read_only() {
-                error.outcome = Outcome::NotApplied;
-            } else if earlier_outcome == Outcome::Unknown {
-                error = error.with_unknown_outcome();
-            }
             earlier_outcome = error.outcome;
             let is_repeatable = error.outcome == Outcome::NotApplied || request.idempotency_key.is_some();
-            if is_redirect
-                || !is_repeatable
-                || !matches!(error.code, ErrorCode::NotOwner | ErrorCode::NoOwner)
-            {
+            if is_redirect || !is_repeatable || !needs_other_route(&error) {
                 return Err(error);
             }
             let Some(_charge) = self.memory.try_charge_waiting_request(request.operation.get_payload_bytes())
@@ -459,6 +470,19 @@ pub fn refuse_forwarded_requests(context: &NodeContext) {
     context.network.register_handler(Service::Forwarding, Arc::new(handler));
 }
 
+fn needs_other_route(error: &CallError) -> bool {
+    matches!(error.code, ErrorCode::NotOwner | ErrorCode::NoOwner)
+}
+
+/// Returns an attempt's `error` with the outcome of all of the attempts of `request`.
+fn combine_outcomes(request: &Request, earlier_outcome: Outcome, error: CallError) -> CallError {
+    match earlier_outcome {
+        _ if request.operation.is_read_only() => CallError { outcome: Outcome::NotApplied, ..error },
+        Outcome::Unknown => error.with_unknown_outcome(),
+        Outcome::NotApplied => error,
+    }
+}
+
 /// Whether `request` may be sent to the next owner while an earlier attempt is in flight.
 fn can_abandon_attempt(request: &Request) -> bool {
     request.idempotency_key.is_some() || request.operation.is_read_only()
@@ -506,7 +530,8 @@ struct EntityCallRouter(Arc<CallRouter>);
 
 impl Router for EntityCallRouter {
     fn route_request(&self, request: Request) -> BoxFuture<'static, CallResult> {
-        Box::pin(self.0.route_request(Box::new(request), Forwarding::Enabled))
+        let router = self.0.clone();
+        Box::pin(async move { router.route_request(request, Forwarding::Enabled).await })
     }
 }
 

@@ -38,8 +38,9 @@ use crate::request_log::{RequestIdentity, RequestTimings};
 mod parser;
 
 pub(crate) const BATCH_PATH: &str = "/v1/batch";
-/// The initial capacity of a frame, which holds a few lines.
-const FRAME_BYTES: usize = 512;
+/// A frame starts with this much capacity for each waiting call, which a typical line fits.
+const LINE_BYTES: usize = 128;
+const MAX_INITIAL_FRAME_BYTES: usize = 4 << 10;
 
 pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new().route("/v1/batch", post(call_batch_through_router))
@@ -206,7 +207,9 @@ impl<Call: Future<Output = Answer>> AnswerStream<Call> {
         let mut frame = Vec::new();
         // An exhausted tokio budget could postpone a call that precedes another one.
         while let Poll::Ready(Some(answer)) = unconstrained(self.calls.next()).poll_unpin(context) {
-            frame.reserve(FRAME_BYTES);
+            if frame.is_empty() {
+                frame.reserve(MAX_INITIAL_FRAME_BYTES.min((self.calls.len() + 1) * LINE_BYTES));
+            }
             self.batch.write_line(&mut frame, &answer).expect("writing to a Vec cannot fail");
             self.batch.log_call(&answer);
         }

@@ -209,8 +209,7 @@ pub(super) async fn execute_operation(
     operation: Operation,
 ) -> (ApiResult<pindb_runtime::Response>, RequestTimings) {
     let start_time = Instant::now();
-    let routing =
-        pin!(node.router.route_request(Box::new(target.create_request(operation)), target.forwarding));
+    let routing = pin!(node.router.route_request(target.create_request(operation), target.forwarding));
     let (result, report) = TimingReport::collect_from(routing).await;
     let end_time = Instant::now();
     let owner_timings = report.map(|report| report.compute_timings(end_time));
