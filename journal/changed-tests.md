@@ -312,3 +312,7 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | `batch_rate_follows_the_idle_cpu_of_host_and_relays_*` | At an idle share of 70% it expects 634 batches instead of 571, by the [new rule](light-load-pacing.md). | Not checked yet |
 | key_stores.rs and `a_key_range_includes_*` in the archive's tests | `visit_key_range` is gone. They count the active names, and compare a whole listing instead of its first 8 keys. | Not checked yet |
 | `Host::assert_contents` in the archive's tests | A prefetch had to yield every entity. With dormant layers, it restores the others one by one. It also checks the listing and the alarms. | Not checked yet |
+| Each client's tests of keys, outcomes, retries, routes, paths, the feed and failovers | One test of each in clients/conformance runs against all three. Tests of one language's features stay in its directory. The two routing tests that counted the calls before a repair now wait for the repair, and Python's padded frames are left to `h2`. | Not checked yet |
+| Each client's tests of upload times, queued or overtaken responses, large responses and pings inside bodies | Old rule: no copy while a bandwidth estimate explains the delay. [New rule](client-copies.md): a timeout that grows with the body. copies.test.ts asserts that it is not earlier, that silence does not copy a large body, and that calls on a slow link succeed. The three expected failures behind proxies assert the right value there. | Not checked yet |
+| Each client's tests of the stream queue, its windows and its order of late calls | Deleted with the queue. `calls without an owner hold up no other call`, `entities take turns at the retry budget` and the outbox's property test replace them. | Not checked yet |
+| The TypeScript and Python tests of `max_concurrent_attempts` | Calls would share a batch. So the first sends SQL, and the second waits for its stalled call's arrival instead of 1 ms. | Not checked yet |
