@@ -24,7 +24,7 @@ pub struct ArchiveConfig {
     pub min_demoted_names: u64,
     /// The uncompressed size at which a block of a dormant layer ends. Each block takes 13 bytes of memory.
     pub dormant_block_bytes: u64,
-    /// This many consecutive segments of a log are merged into one, unless one holds 4 MiB of commits or more. A value below 2 turns merging off.
+    /// This many consecutive segments of a log are merged into one, unless one holds at least 4 MiB or 4,096 commits. A value below 2 turns merging off.
     pub merge_segment_count: usize,
     /// The memory for compressed data that restores share. It is freed when they end.
     pub read_cache_mib: u64,
