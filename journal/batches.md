@@ -34,6 +34,10 @@ so rates and latencies are noise. Cells are µs of CPU time per hold, in three r
 The guess that batches would remove nearly all of HTTP's cost was wrong. The connection's task still had 20% of a saturated host: about 8 in the router and admission,
 3 in parsing and writing lines, and 7 in HTTP/2, since answers that arrive apart make a closed loop send small batches. Below saturation there is nothing to batch.
 
+A local call then lost three allocations and a lock, which only a call that waits for a route needs. In three simultaneous pairs on a later build, the host took
+60, 68 and 75 µs instead of 61, 69 and 77, and the calls' futures 10.5 to 11.8% of it instead of 12.2 to 13.3%. Each call still has a timer, about 1% of the host, and
+allocations for its future, key, method and response channel.
+
 ## TypeScript and Python
 
 Six local nodes without delay, on the same loaded machine. Cells are the client's µs of CPU time per hold, in two alternating runs.

@@ -36,6 +36,8 @@ Six local nodes were 10 ms apart, on a machine with a load average of 60 to 100.
 | Python, before | 0.69; 0.65; 0.89 | 0.33; 0.45; 0.45 |
 | Python | 0.72; 0.64; 1.04 | 0.32; 0.48; 0.48 |
 
+At peak, with 500 unpadded flights, `pindb bench host-pause` had a slowest hold of 0.84, 0.83 and 0.83 s, and no failure.
+
 ## Streams
 
 | Option | Result |
