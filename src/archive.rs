@@ -69,7 +69,7 @@ enum Command {
     },
     /// Print each archived entity as one line of JSON
     List(EntityFilter),
-    /// Write one entity as a SQLite file, at any commit in the retention window
+    /// Write one entity as a SQLite file, at a commit in the retention window
     Export(export::EntityArguments),
     /// Write every entity as a SQLite file, at its last archived commit
     ExportAll {
