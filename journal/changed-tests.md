@@ -316,3 +316,6 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | Each client's tests of upload times, queued or overtaken responses, large responses and pings inside bodies | Old rule: no copy while a bandwidth estimate explains the delay. [New rule](client-copies.md): a timeout that grows with the body. copies.test.ts asserts that it is not earlier, that silence does not copy a large body, and that calls on a slow link succeed. The three expected failures behind proxies assert the right value there. | Not checked yet |
 | Each client's tests of the stream queue, its windows and its order of late calls | Deleted with the queue. `calls without an owner hold up no other call`, `entities take turns at the retry budget` and the outbox's property test replace them. | Not checked yet |
 | The TypeScript and Python tests of `max_concurrent_attempts` | Calls would share a batch. So the first sends SQL, and the second waits for its stalled call's arrival instead of 1 ms. | Not checked yet |
+| The archive's `randomized` workload and change feed consumers | Old rule: a record holds one commit. Some generated records now hold a range. A restored state is looked up among the records instead of by its index, a consumer checks consecutive sequences across ranges, and a restore inside one must be refused. | Not checked yet |
+| `unknown_flags_and_formats_are_rejected` | Variant 3 of the metadata is now a range, so the unknown variant is 4. | Not checked yet |
+| The runtime's tests with a paused log | They count and confirm single records, so a paused `MemoryLog` grants no group a reservation by default. `group_commit` tests the output gate with groups. | Not checked yet |
