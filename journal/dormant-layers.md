@@ -32,8 +32,9 @@ Only the chosen one was built, so the others' figures are estimates.
 ## Wrong guesses
 
 - Key stores were to stay active. But a deletion with keys leaves one for a day, so churn would still have filled memory. They have their own kind of layer, so that their expiry rewrites no entity.
-- Large key stores were demoted while in use. Their pages are read on demand, and each fault then read the whole snapshot from the store. Three of 150 simulated seeds hung, since a simulated turn cannot block.
-  A pinned database that may be paged in now stays active.
+- Large key stores were demoted while in use. Their pages are read on demand, so each fault would read the whole snapshot from the store. A pinned database that may be paged in now stays active.
+  That was found because three of 150 simulated seeds hung in a page fault, which a simulated turn cannot wait for. It was not the only cause: `--dormancy --runtime --seed 144` still hung
+  there afterwards, following damage to its host's disk cache.
 - Filters alone were to decide whether a layer holds replaced data. With 50,000 active names, a false positive is then almost certain, and every layer would be rewritten daily. A lookup confirms the first hit.
 
 ## What remains

@@ -52,7 +52,8 @@ fn get_range(key: &str) -> RangeInclusive<i64> {
         ("cluster.initial_hosts" | "cluster.initial_site_hosts" | "cluster.group_partitions_per_host", _) => {
             MAX_INITIAL_COUNT
         }
-        ("archive.dormant_block_bytes", _) => 1 << 20,
+        // With the longest names, a layer's index has room for 1.5 million entities.
+        ("archive.dormant_block_bytes" | "archive.max_active_entities", _) => 1 << 20,
         // A value above any disk's size keeps the relay from growing.
         ("relay.min_free_disk_mib", _) => MAX_COUNT,
         (_, Some("seconds")) => MAX_SECONDS,
