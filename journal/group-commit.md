@@ -74,7 +74,11 @@ failed its test: a small group has mostly pages with few changes. Bytes per comm
 | The group's comparison, checksums and record | 10% |
 | Queues, turn bookkeeping, arguments and the output gate | 19% |
 
-No function has a tenth of it. The goal of 50,000 holds/s is **missed**.
+No function has a tenth of it, and the entity's thread is busy for 97% of the time. The goal of 50,000 holds/s is **missed**: a quiet run of `f6dad109`, with
+all other changes of this release, reached 29,990 holds/s at 72 µs, against 27,460 at 89 µs for 0.4.0.
+
+Slices of 450 µs for an open group lowered the share of the slice's end from 8% to 4 or 5%, but the rate was 1.07 and 0.97 times as high in two pairs. They would
+delay other entities, and were not kept.
 
 | Change | Gain by itself |
 |---|---|
