@@ -44,7 +44,7 @@ Names stay in memory until their checkpoint, which is up to 48 MiB of log or 30 
 
 ## Measurements
 
-`scripts/measure-dormancy`, one run, on one machine whose load average was 60 to 105 on 32 cores. So the times show only that nothing grows with the names; they fell as the other load did. Two hosts each own half of the
+The first run of `scripts/measure-dormancy` was on one machine whose load average was 60 to 105 on 32 cores. So the times show only that nothing grows with the names; they fell as the other load did. Two hosts each own half of the
 names and are the standby of the rest. The entities are copies of one small flight, written directly as layers, and a fifth have an alarm in a year. The object store is local.
 
 | | 4,000 active flights | And 8 million dormant | And 20 million deleted |
@@ -61,4 +61,16 @@ names and are the standby of the rest. The entities are copies of one small flig
 
 A page of a listing costs about 130 reads here, one for each layer of 32 partitions. It took 92 ms with 50,000 dormant names.
 
-With `--churn 100000`, each host had 59 MiB before and 340 MiB after with the earlier code, and 63 and 130 MiB with this. Most of those names had not reached a checkpoint.
+A second run had `--churn 60000 --set archive.checkpoint_age_seconds=15`, so that checkpoints and compactions ran too:
+
+| | Active only | And 8 million | And 20 million |
+|---|---|---|---|
+| Resident memory | 129, 293 MiB | 176, 324 MiB | 385, 383 MiB |
+| Start; failover | 3.5 s; 406 ms | 3.3 s; 289 ms | 2.5 s; 373 ms |
+| Listing; p99 of cold holds | 14; 21 ms | 42; 5 ms | 30; 12 ms |
+| Uploads of compactions; of dormant layers | 0; 0 | 2.7 MB; 0 | 4.6; 0.1 MB |
+
+The resident memory varies with the page cache that a standby allocates for the active flights. Its 60,000 creations and deletions through the API, beside the 28 million names, then demoted 110,000 names and key stores, and
+uploaded 13 MB of checkpoints, 10 MB of compactions and 9 MB of dormant layers. After a restart, the hosts had 366 and 386 MiB. No run covers a merge for erasure at this size, or a remote store.
+
+With `--stored 0 --deleted 0 --churn 100000`, each host had 59 MiB before and 340 MiB after with the earlier code, and 63 and 130 MiB with this. Most of those names had not reached a checkpoint.
