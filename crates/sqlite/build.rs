@@ -26,6 +26,8 @@ const OPTIONS: &[&str] = &[
     "SQLITE_THREADSAFE",
     "SQLITE_USE_URI",
     "SQLITE_OMIT_SHARED_CACHE",
+    // These statistics take a process-wide mutex for each page that a connection allocates or frees.
+    "SQLITE_DISABLE_PAGECACHE_OVERFLOW_STATS",
     // See `patches/10-update-delete-limit.patch`.
     "SQLITE_ENABLE_UPDATE_DELETE_LIMIT",
 ];

@@ -186,3 +186,27 @@ unsafe extern "C" fn free(pointer: *mut c_void) {
         alloc::dealloc(pointer.byte_sub(HEADER_BYTES).cast(), create_layout(byte_count));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// SQLite updates this statistic under a process-wide mutex, on which all turns would queue.
+    #[test]
+    fn page_allocations_update_no_global_statistics() {
+        configure_library();
+        let connection = rusqlite::Connection::open_in_memory().unwrap();
+        connection.execute_batch("CREATE TABLE blobs AS SELECT zeroblob(200000)").unwrap();
+        let (mut current_bytes, mut peak_bytes) = (0, 0);
+        // SAFETY: Both pointers are valid during the call.
+        let code = unsafe {
+            ffi::sqlite3_status64(
+                ffi::SQLITE_STATUS_PAGECACHE_OVERFLOW,
+                &mut current_bytes,
+                &mut peak_bytes,
+                0,
+            )
+        };
+        assert_eq!((code, peak_bytes), (ffi::SQLITE_OK, 0));
+    }
+}
