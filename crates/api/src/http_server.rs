@@ -16,6 +16,7 @@ use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use pindb_client::{parse_certificates, strip_byte_order_marks};
+use pindb_executor::permit_combined_wakeups;
 use pindb_flow_control::MemoryBudget;
 use pindb_runtime::CallError;
 use pindb_transport::{ClusterAuthority, IssuedCertificate};
@@ -213,7 +214,10 @@ impl HttpServer {
         };
         if prefix == HTTP2_PREFIX {
             connection
-                .run_until_stalled(self.idle_timeout, self.serve_http2(stream, &connection).boxed())
+                .run_until_stalled(
+                    self.idle_timeout,
+                    permit_combined_wakeups(self.serve_http2(stream, &connection).boxed()),
+                )
                 .await;
         } else {
             connection

@@ -2,6 +2,7 @@
 
 mod background_runtime;
 mod blocking_pool;
+mod combined_wakeups;
 mod cpu_meter;
 mod environment;
 mod name_resolver;
@@ -12,6 +13,7 @@ mod task_scope;
 mod time_slice;
 mod timer;
 
+pub use combined_wakeups::{combine_wakeups, permit_combined_wakeups};
 pub use cpu_meter::{CpuMeter, count_cores};
 pub use environment::{Environment, SystemEnvironment};
 pub use name_resolver::{APPLICATION_RESOLVER, CLUSTER_RESOLVER, NameResolver};
