@@ -53,19 +53,18 @@ pub trait CommitLog: Send + Sync + 'static {
         false
     }
 
-    /// Sets at least half of `max_bytes` aside for a record of `key` (R12) and returns that size, unless such a commit would
-    /// be refused. After a success the caller must call `append_reserved` without waiting for anything.
-    fn try_reserve(&self, key: &EntityKey, max_bytes: u64) -> Option<u64>;
+    /// Sets `byte_count` bytes aside for a record of `key` (R12), or returns false if such a commit would be refused.
+    /// After a success the caller must call `append_reserved` without waiting for anything.
+    fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool;
 
-    /// Like `try_append`, for a record with at most `reserved_bytes` of deltas. It ends the reservation. The throttle
-    /// delay is `None` if it is not known yet.
+    /// Like `try_append`, for a record with at most `reserved_bytes` of deltas. It ends the reservation.
     fn append_reserved(
         &self,
         record: LogRecord,
         reserved_bytes: u64,
         queue_time: Duration,
         on_confirmed: ConfirmCallback,
-    ) -> Result<Option<Duration>, LogEnded>;
+    ) -> Result<Duration, LogEnded>;
 
     /// Fails if backpressure or the lack of a quorum would now refuse an ordinary commit of `key`. It reserves nothing.
     fn check_admission(&self, key: &EntityKey) -> Result<(), AppendRefusal>;

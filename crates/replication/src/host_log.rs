@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use pindb_archive::{Archive, ArchiveError};
-use pindb_executor::Environment;
+use pindb_executor::{Environment, combine_wakeups};
 use pindb_protocol::{
     AppendRefusal, BatchIndex, CommitLog, ConfirmCallback, Ensemble, EntityKey, LinkEncoder, LogEnded, LogId,
     LogManifest, LogRecord, LogWriter, NodeInstance, RelayLatency, RelayMessage, WriterAction,
@@ -18,7 +18,6 @@ use tokio::sync::{Semaphore, oneshot, watch};
 
 use crate::action_queue::ActionQueue;
 use crate::archive_requests::{change_manifest, upload_segment};
-use crate::deferred_appends::{DeferredAppend, take_unused_bytes};
 use crate::log_monitor::{monitor_request, sample_log};
 use crate::messaging::{register_service, send_to_relays};
 use crate::read_lease::ReadLease;
@@ -50,9 +49,9 @@ pub struct HostLog {
     pub(crate) context: NodeContext,
     pub(crate) archive: Archive,
     selector: Arc<dyn RelaySelector>,
-    /// Input that must follow earlier appends needs [`Self::lock_writer`].
     pub(crate) writer: Mutex<Writer>,
-    deferred_appends: Mutex<Vec<DeferredAppend<ConfirmCallback>>>,
+    /// Held by `update_writer`, which releases `writer` while it encodes a batch, so that no commit waits for that.
+    update_lock: Mutex<()>,
     /// `log.fragment_kib`, so that a small record needs no lock of `writer` to learn that it is small.
     fragment_bytes: usize,
     /// Apart from `other_actions`, so that a callback never waits for a system call on another thread.
@@ -97,7 +96,7 @@ impl HostLog {
             selector,
             fragment_bytes: (config.fragment_kib << 10) as usize,
             writer: Mutex::new(Writer::new(config, &manifest, context.environment.get_monotonic_time())),
-            deferred_appends: Mutex::default(),
+            update_lock: Mutex::new(()),
             completions: ActionQueue::new(),
             other_actions: ActionQueue::new(),
             link_encoder: Mutex::default(),
@@ -140,11 +139,11 @@ impl HostLog {
 
     /// A record that is appended after this call has a higher index.
     pub fn get_committed_index(&self) -> BatchIndex {
-        self.lock_writer().get_status().commit_index
+        self.writer.lock().get_status().commit_index
     }
 
     pub fn get_archived_index(&self) -> BatchIndex {
-        self.lock_writer().get_archived_index()
+        self.writer.lock().get_archived_index()
     }
 
     /// Waits until every confirmed record is in a recorded segment, and returns the archived index.
@@ -176,28 +175,12 @@ impl HostLog {
         receiver.await.unwrap_or(Err(LogEnded))
     }
 
-    /// Locks the writer, and passes it the deferred records. They precede any later input, and the log's task is due.
-    fn lock_writer(&self) -> MutexGuard<'_, Writer> {
-        let mut writer = self.writer.lock();
-        let appends = std::mem::take(&mut *self.deferred_appends.lock());
-        for DeferredAppend { record, reserved_bytes, queue_time, token } in appends {
-            writer.append_reserved(
-                self.context.environment.get_monotonic_time(),
-                record,
-                reserved_bytes,
-                queue_time,
-                token,
-            );
-        }
-        writer
-    }
-
     /// Applies `append`, which returns a throttle delay, and leaves the next batch to the log's task.
     fn run_append<E>(
         &self,
         append: impl FnOnce(&mut Writer, Duration) -> Result<Duration, E>,
     ) -> Result<Duration, E> {
-        let mut writer = self.lock_writer();
+        let mut writer = self.writer.lock();
         let result = append(&mut writer, self.context.environment.get_monotonic_time());
         let batch_time = writer.get_batch_time();
         drop(writer);
@@ -210,7 +193,7 @@ impl HostLog {
 
     /// Applies `input` and leaves the resulting actions to the log's task, so no callback runs in the caller.
     fn defer_update(&self, input: impl FnOnce(&mut Writer)) {
-        let mut writer = self.lock_writer();
+        let mut writer = self.writer.lock();
         input(&mut writer);
         self.lease.set_end(writer.get_lease_end());
         drop(writer);
@@ -219,9 +202,13 @@ impl HostLog {
 
     /// Applies `input` at the current time, then executes the resulting actions.
     pub(crate) fn update_writer(self: &Arc<Self>, input: impl FnOnce(&mut Writer, Duration)) {
-        let mut writer = self.lock_writer();
+        let (update_guard, mut writer) = (self.update_lock.lock(), self.writer.lock());
         let now = self.context.environment.get_monotonic_time();
         input(&mut writer, now);
+        if let Some(batch) = writer.take_due_batch(now) {
+            let batch = MutexGuard::unlocked(&mut writer, || batch.encode());
+            writer.send_encoded_batch(now, batch);
+        }
         let (completions, other_actions): (Vec<_>, Vec<_>) = std::iter::from_fn(|| writer.poll_action(now))
             .partition(|action| matches!(action, Action::Complete { .. }));
         // An action may rely on a shortened lease, so readers must see that first.
@@ -229,8 +216,8 @@ impl HostLog {
         self.completions.push_actions(completions);
         self.other_actions.push_actions(other_actions);
         let (timeout, heartbeat_time) = (writer.poll_timeout(), writer.get_heartbeat_time());
-        drop(writer);
-        self.completions.execute_actions(|action| self.execute_action(action));
+        drop((writer, update_guard));
+        combine_wakeups(|| self.completions.execute_actions(|action| self.execute_action(action)));
         self.other_actions.execute_actions(|action| self.execute_action(action));
         self.wakeup.schedule_at(timeout.filter(|_| timeout != heartbeat_time));
         self.heartbeat_wakeup.schedule_at(heartbeat_time);
@@ -306,7 +293,7 @@ async fn run_timeouts(log: Weak<HostLog>, wakeup: Arc<Wakeup>, environment: Arc<
     loop {
         wakeup.wait_until_due(&*environment, &mut timer).await;
         let Some(log) = log.upgrade() else { return };
-        log.update_writer(Writer::handle_timeout);
+        log.update_writer(|_, _| {});
     }
 }
 
@@ -340,14 +327,9 @@ impl CommitLog for HostLog {
                 .must_wait_for_throughput(self.context.environment.get_monotonic_time(), record)
     }
 
-    fn try_reserve(&self, key: &EntityKey, max_bytes: u64) -> Option<u64> {
-        if self.writer.is_locked()
-            && let Some(byte_count) = take_unused_bytes(&mut self.deferred_appends.lock(), key, max_bytes / 2)
-        {
-            return Some(byte_count);
-        }
+    fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool {
         let now = self.context.environment.get_monotonic_time();
-        self.lock_writer().try_reserve(now, key, max_bytes).then_some(max_bytes)
+        self.writer.lock().try_reserve(now, key, byte_count)
     }
 
     fn append_reserved(
@@ -355,29 +337,21 @@ impl CommitLog for HostLog {
         record: LogRecord,
         reserved_bytes: u64,
         queue_time: Duration,
-        token: ConfirmCallback,
-    ) -> Result<Option<Duration>, LogEnded> {
-        if self.writer.is_locked() {
-            self.deferred_appends.lock().push(DeferredAppend { record, reserved_bytes, queue_time, token });
-            self.wakeup.schedule_now();
-            return Ok(None);
-        }
-        let result = self.run_append(|writer, now| {
-            let throttle_delay = writer.append_reserved(now, record, reserved_bytes, queue_time, token);
-            writer.is_open().then_some(throttle_delay).ok_or(LogEnded)
-        });
-        // The log's task completes `token`.
-        Ok(result.inspect_err(|_| self.wakeup.schedule_now()).ok())
+        on_confirmed: ConfirmCallback,
+    ) -> Result<Duration, LogEnded> {
+        self.run_append(|writer, now| {
+            writer.append_reserved(now, record, reserved_bytes, queue_time, on_confirmed)
+        })
     }
 
     fn check_admission(&self, key: &EntityKey) -> Result<(), AppendRefusal> {
         let now = self.context.environment.get_monotonic_time();
-        let result = self.lock_writer().check_admission(now, key);
+        let result = self.writer.lock().check_admission(now, key);
         result.inspect_err(count_refusal)
     }
 
     fn get_unconfirmed_bytes(&self, key: &EntityKey) -> u64 {
-        self.lock_writer().get_unconfirmed_bytes(key)
+        self.writer.lock().get_unconfirmed_bytes(key)
     }
 
     fn has_lease(&self, sender_time_ms: Option<u64>) -> bool {
@@ -389,7 +363,7 @@ impl CommitLog for HostLog {
     }
 
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {
-        let mut writer = self.lock_writer();
+        let mut writer = self.writer.lock();
         writer.request_quorum(on_confirmed);
         // Without a round, the log has ended and the request fails at once.
         let round_time = writer.get_quorum_round_time().unwrap_or_default();

@@ -3,7 +3,6 @@
 mod action_queue;
 mod archive_requests;
 mod blocked_recoveries;
-mod deferred_appends;
 mod final_close;
 mod floor_probe;
 mod host_log;

@@ -20,7 +20,8 @@ use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::StoredEntity;
 
-/// The log bytes that a group asks for. It gets at least half as many, which bound its pages and events.
+/// The log bytes that a group reserves, and so the bound on its pages and events. It is half of the lowest
+/// `log.max_commit_mib`.
 const MAX_GROUP_BYTES: usize = 512 << 10;
 /// A group ends before its record is expected to pass this size. The log sends a record above `log.fragment_kib`, by
 /// default 32 KiB, as bulk data, which is slower than sending its commits apart.
@@ -33,7 +34,6 @@ struct CommitGroup {
     database: Database,
     /// Makes a move of the partition wait for the group's confirmation.
     token: TaskTrackerToken,
-    reserved_bytes: u64,
     /// The metadata of the latest commit, without its checksum.
     metadata: EntityMetadata,
     commit_count: u32,
@@ -52,8 +52,7 @@ thread_local! {
 impl CommitGroup {
     fn open(slot: &Arc<Slot>, database: &Database) -> Option<Self> {
         let token = slot.partition.begin_commit().ok()?;
-        slot.partition.owned.log.try_reserve(&slot.key, MAX_GROUP_BYTES as u64).map(|reserved_bytes| Self {
-            reserved_bytes,
+        slot.partition.owned.log.try_reserve(&slot.key, MAX_GROUP_BYTES as u64).then(|| Self {
             slot: slot.clone(),
             database: database.clone(),
             token,
@@ -68,12 +67,12 @@ impl CommitGroup {
         let event_bytes = self.events.as_bytes().len() + self.commit_count as usize;
         let max_bytes = self.database.count_grouped_pages() * MAX_PAGE_DELTA_BYTES + event_bytes;
         let page_bytes = self.database.estimate_group_bytes();
-        max_bytes + commit.compute_max_bytes() <= self.reserved_bytes as usize
+        max_bytes + commit.compute_max_bytes() <= MAX_GROUP_BYTES
             && page_bytes + event_bytes + commit.events.len() <= TARGET_GROUP_BYTES
     }
 
     fn append(self) {
-        let Self { slot, database, token, reserved_bytes, metadata, commit_count, events, queue_time } = self;
+        let Self { slot, database, token, metadata, commit_count, events, queue_time } = self;
         let mut commit = database.publish_group();
         if !events.as_bytes().is_empty() {
             commit.deltas = prepend_events(events.as_bytes(), &commit.deltas);
@@ -83,9 +82,13 @@ impl CommitGroup {
         slot.get_host().metrics.commit_bytes.increment(commit.deltas.len() as u64);
         let record = slot.create_record(&slot.key, metadata, commit.deltas);
         let on_confirmed = slot.create_confirm_callback(metadata, token, OutputGate::confirm_commit);
-        match slot.partition.owned.log.append_reserved(record, reserved_bytes, queue_time, on_confirmed) {
-            Ok(None) => {}
-            Ok(Some(delay)) => slot.throttle_delay_ms.store(delay.as_millis() as u32, Ordering::Relaxed),
+        match slot.partition.owned.log.append_reserved(
+            record,
+            MAX_GROUP_BYTES as u64,
+            queue_time,
+            on_confirmed,
+        ) {
+            Ok(delay) => slot.throttle_delay_ms.store(delay.as_millis() as u32, Ordering::Relaxed),
             Err(error) => slot.advance_gate(Err(error), |_| {}),
         }
     }
@@ -143,7 +146,7 @@ impl StoredEntity {
 
     /// Adds `commit` to the open group or to a new one. If this returns false, the commit needs a record of its own.
     pub fn try_add_to_group(&mut self, slot: &Arc<Slot>, commit: &EndedCommit<'_>) -> bool {
-        if commit.compute_max_bytes() > MAX_GROUP_BYTES / 2
+        if commit.compute_max_bytes() > MAX_GROUP_BYTES
             || slot.partition.is_closed()
             || self.database.is_damaged()
         {

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use super::member::Member;
-use super::{LogWriter, State, WriterAction};
+use super::{LogWriter, State};
 use crate::{AppendRefusal, EntityKey, LogEnded, LogRecord, Mutation};
 
 const MAX_SHARE_OF_FREE_SPACE: u64 = 2;
@@ -74,7 +74,7 @@ impl<T> LogWriter<T> {
             && self.queue.estimate_preceding_bytes(record) > self.config.max_in_flight_kib << 10
     }
 
-    /// Reserves all of `byte_count`. See [`crate::CommitLog::try_reserve`].
+    /// See [`crate::CommitLog::try_reserve`].
     pub fn try_reserve(&mut self, now: Duration, key: &EntityKey, byte_count: u64) -> bool {
         let commit_bytes = self.queue.add_header_bytes(key, byte_count);
         let entity_bytes = self.queue.get_unarchived_bytes(key).total + commit_bytes;
@@ -82,11 +82,11 @@ impl<T> LogWriter<T> {
             && commit_bytes <= self.config.get_max_commit_bytes()
             && self.membership.get_quorum_value(Member::is_responsive)
             && entity_bytes <= self.compute_share_bytes(now, commit_bytes);
-        self.queue.reserved_bytes += if is_admitted { byte_count } else { 0 };
+        self.queue.reserved_bytes += if is_admitted { commit_bytes } else { 0 };
         is_admitted
     }
 
-    /// Returns the throttle delay. `token` is completed even if the log has ended. See [`crate::CommitLog::append_reserved`].
+    /// See [`crate::CommitLog::append_reserved`].
     pub fn append_reserved(
         &mut self,
         now: Duration,
@@ -94,23 +94,18 @@ impl<T> LogWriter<T> {
         reserved_bytes: u64,
         queue_time: Duration,
         token: T,
-    ) -> Duration {
+    ) -> Result<Duration, LogEnded> {
         let delta_bytes = record.deltas.len() as u64;
         assert!(
             delta_bytes <= reserved_bytes,
             "a record of {delta_bytes} bytes has reserved {reserved_bytes}"
         );
-        self.queue.reserved_bytes -= reserved_bytes;
+        self.queue.reserved_bytes -= self.queue.add_header_bytes(&record.key, reserved_bytes);
         if self.state != State::Open {
-            self.actions.push_back(WriterAction::Complete { token, result: Err(LogEnded) });
-            return Duration::ZERO;
+            return Err(LogEnded);
         }
         let share_bytes = self.compute_share_bytes(now, self.queue.compute_record_bytes(&record));
-        self.queue_record(now, record, queue_time, token, share_bytes)
-    }
-
-    pub fn is_open(&self) -> bool {
-        self.state == State::Open
+        Ok(self.queue_record(now, record, queue_time, token, share_bytes))
     }
 
     fn fits_one_entry(&self, record: &LogRecord) -> bool {

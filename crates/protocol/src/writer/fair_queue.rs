@@ -3,7 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::time::Duration;
 
-use crate::{Batch, BatchBuilder, BatchIndex, EntityKey, LogRecord};
+use crate::{BatchBuilder, BatchIndex, EntityKey, LogRecord};
 
 /// An upper bound on the size of an entry's header without its key.
 const ENTRY_HEADER_BYTES: usize = 128;
@@ -249,8 +249,13 @@ impl<T> FairQueue<T> {
         budget.total > 0 && (self.has_small_records() || budget.fragments > 0 && self.has_fragments())
     }
 
-    /// Adds entries until `budget` is reached or passed, and returns the batch and its size.
-    pub fn fill_batch(&mut self, batch_index: BatchIndex, budget: ByteCounts) -> (Batch, ByteCounts) {
+    /// Adds entries until `budget` is reached or passed, exchanges them for the empty `builder`, and returns their size.
+    pub fn fill_batch(
+        &mut self,
+        batch_index: BatchIndex,
+        budget: ByteCounts,
+        builder: &mut BatchBuilder,
+    ) -> ByteCounts {
         let mut added = ByteCounts { total: std::mem::take(&mut self.assigned_bytes), fragments: 0 };
         while added.total < budget.total
             && let Some(account_index) = self.small_round.pop_front()
@@ -276,12 +281,8 @@ impl<T> FairQueue<T> {
         }
         added.total += added.fragments;
         self.queued_bytes -= added.total;
-        self.builder.merge_records();
-        // Fragments arrive at hundreds of megabytes a second, so compressing them would occupy the event loop.
-        if added.fragments == 0 {
-            return (self.builder.finish_compressed_batch(batch_index), added);
-        }
-        (self.builder.finish_batch(batch_index), added)
+        std::mem::swap(&mut self.builder, builder);
+        added
     }
 
     fn add_entry(&mut self, batch_index: BatchIndex, account_index: usize) -> u64 {

@@ -82,10 +82,9 @@ impl<T> LogWriter<T> {
                 let last_index = self.tail.get_last_index();
                 self.tail.truncate(self.commit_index);
                 for index in self.commit_index.0..last_index.0 {
-                    self.tail.push_batch(
-                        now,
+                    self.tail.push_batch(now, Default::default());
+                    self.tail.set_last_batch(
                         crate::BatchBuilder::default().finish_batch(crate::BatchIndex(index + 1)),
-                        Default::default(),
                     );
                 }
             }

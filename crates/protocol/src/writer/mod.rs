@@ -25,10 +25,11 @@ use self::fragment_window::FragmentWindow;
 pub use self::latency::{LatencyRange, RelayLatency};
 use self::membership::Membership;
 use self::pacing::Pacer;
+pub use self::sending::{EncodedBatch, UnencodedBatch};
 use self::tail::Tail;
 use crate::{
-    Batch, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId, LogManifest,
-    Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
+    Batch, BatchBuilder, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId,
+    LogManifest, Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
 };
 
 /// What a [`LogWriter`] asks its caller to do.
@@ -101,6 +102,8 @@ pub struct LogWriter<T> {
     instance: NodeInstance,
     state: State,
     queue: FairQueue<T>,
+    /// Absent while it is part of an [`UnencodedBatch`] or an [`EncodedBatch`].
+    spare_builder: Option<BatchBuilder>,
     tail: Tail,
     pacer: Pacer,
     fragment_window: FragmentWindow,
@@ -139,6 +142,7 @@ impl<T> LogWriter<T> {
             instance: manifest.writer.clone(),
             state: State::Open,
             queue: FairQueue::new((config.fragment_kib << 10) as usize),
+            spare_builder: Some(BatchBuilder::default()),
             tail: Tail::default(),
             commit_index: BatchIndex(0),
             completed_index: BatchIndex(0),
@@ -337,10 +341,13 @@ impl<T> LogWriter<T> {
 
     /// Does all work that is due. `poll_action` calls this too.
     pub fn handle_timeout(&mut self, now: Duration) {
+        assert!(self.spare_builder.is_some(), "the last batch has no payload yet");
         if self.state < State::Closing {
             self.start_manifest_change();
             self.advance_commit_index(now);
-            self.send_new_batch(now);
+            if let Some(batch) = self.select_entries(now) {
+                self.send_encoded_batch(now, batch.encode());
+            }
             self.complete_records();
             self.send_missing_batches(now);
             self.start_uploads(now);

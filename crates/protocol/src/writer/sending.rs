@@ -3,11 +3,36 @@
 use std::time::Duration;
 
 use super::fair_queue::ByteCounts;
-use super::{LogWriter, WriterAction};
-use crate::{Batch, BatchIndex, NodeId, RelayMessage};
+use super::{LogWriter, State, WriterAction};
+use crate::{Batch, BatchBuilder, BatchIndex, NodeId, RelayMessage};
 
 /// A relay that is behind is sent `max_batch_kib` per interval, so that it delays no append to the others.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(1);
+
+/// The entries of a batch that has its index, but no payload yet.
+pub struct UnencodedBatch {
+    index: BatchIndex,
+    builder: BatchBuilder,
+    has_fragments: bool,
+}
+
+/// The result of [`UnencodedBatch::encode`]. It returns the builder's buffers to the writer.
+pub struct EncodedBatch {
+    batch: Batch,
+    builder: BatchBuilder,
+}
+
+impl UnencodedBatch {
+    /// Merges and compresses the entries, which takes several microseconds for each record.
+    pub fn encode(self) -> EncodedBatch {
+        let Self { index, mut builder, has_fragments } = self;
+        builder.merge_records();
+        // Fragments arrive at hundreds of megabytes a second, so compressing them would occupy the event loop.
+        let batch =
+            if has_fragments { builder.finish_batch(index) } else { builder.finish_compressed_batch(index) };
+        EncodedBatch { batch, builder }
+    }
+}
 
 impl<T> LogWriter<T> {
     fn count_in_flight_bytes(&self) -> ByteCounts {
@@ -46,15 +71,27 @@ impl<T> LogWriter<T> {
         behind.map(|member| member.next_catch_up_time).min()
     }
 
-    pub(super) fn send_new_batch(&mut self, now: Duration) {
-        if self.get_batch_time().is_none_or(|time| now < time) {
-            return;
+    /// Returns the batch that `poll_action` would now encode, so that the caller can do that without the writer's lock.
+    /// Until [`Self::send_encoded_batch`], the writer takes appends, reservations, requests, `close` and `end`, but no
+    /// message, timeout or result of an action.
+    pub fn take_due_batch(&mut self, now: Duration) -> Option<UnencodedBatch> {
+        if self.state >= State::Closing {
+            return None;
         }
-        let previous_index = self.tail.get_last_index();
-        let index = previous_index.next();
+        self.start_manifest_change();
+        self.advance_commit_index(now);
+        self.select_entries(now)
+    }
+
+    pub(super) fn select_entries(&mut self, now: Duration) -> Option<UnencodedBatch> {
+        if self.get_batch_time().is_none_or(|time| now < time) {
+            return None;
+        }
+        let index = self.tail.get_last_index().next();
+        let mut builder = self.spare_builder.take().expect("the previous batch has been encoded");
         let mut budget = self.get_batch_budget();
         budget.fragments = budget.fragments.min(self.fragment_window.get_paced_bytes(now));
-        let (batch, size) = self.queue.fill_batch(index, budget);
+        let size = self.queue.fill_batch(index, budget, &mut builder);
         self.pacer.count_batch(now);
         if size.total > size.fragments {
             self.fragment_window.count_small_commit(now);
@@ -66,11 +103,21 @@ impl<T> LogWriter<T> {
             in_flight_bytes,
             self.queue.has_fragments(),
         );
-        self.tail.push_batch(now, batch.clone(), size);
+        self.tail.push_batch(now, size);
+        Some(UnencodedBatch { index, builder, has_fragments: size.fragments > 0 })
+    }
 
+    /// Follows [`Self::take_due_batch`].
+    pub fn send_encoded_batch(&mut self, now: Duration, EncodedBatch { batch, builder }: EncodedBatch) {
+        self.spare_builder = Some(builder);
+        self.tail.set_last_batch(batch.clone());
+        if self.state == State::Ended {
+            return;
+        }
+        let index = batch.index;
         let mut recipients = Vec::with_capacity(self.membership.members.len());
         for member in &mut self.membership.members {
-            if member.sent_index == previous_index && member.can_be_sent_batch(&self.tail, &self.config) {
+            if member.sent_index.next() == index && member.can_be_sent_batch(&self.tail, &self.config) {
                 member.sent_index = index;
                 recipients.push(member.instance.node_id.clone());
             }

@@ -51,12 +51,18 @@ impl Tail {
         ByteCounts { total: end.total - start.total, fragments: end.fragments - start.fragments }
     }
 
-    pub fn push_batch(&mut self, now: Duration, batch: Batch, size: ByteCounts) {
-        assert_eq!(batch.index, self.get_last_index().next());
+    /// Adds the next batch without its payload, which `set_last_batch` must supply before anything reads it.
+    pub fn push_batch(&mut self, now: Duration, size: ByteCounts) {
+        let batch = Batch { index: self.get_last_index().next(), payload: Default::default() };
         let start = self.get_end_offsets(self.get_last_index());
         let end_offsets =
             ByteCounts { total: start.total + size.total, fragments: start.fragments + size.fragments };
         self.batches.push_back(TailBatch { batch, creation_time: now, end_offsets });
+    }
+
+    pub fn set_last_batch(&mut self, batch: Batch) {
+        assert_eq!(batch.index, self.get_last_index());
+        self.batches.back_mut().expect("the tail has the batch").batch = batch;
     }
 
     /// The batches after `previous_index`, up to `last_index` or until they reach `max_bytes`.

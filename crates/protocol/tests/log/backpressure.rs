@@ -81,7 +81,7 @@ fn reserved_bytes_are_taken_from_other_writers_and_their_record_is_never_refused
     for mut record in records {
         record.metadata.sequence = Sequence(harness.appends.len() as u64 + 1);
         let token = Token::Append(harness.appends.len());
-        harness.writer.append_reserved(harness.now, record.clone(), RESERVED_BYTES, ms(0), token);
+        harness.writer.append_reserved(harness.now, record.clone(), RESERVED_BYTES, ms(0), token).unwrap();
         harness.appends.push(Append { record, start_time: harness.now, outcome: None });
     }
     assert!(harness.writer.get_status().unarchived_bytes <= 4 << 20);

@@ -260,3 +260,45 @@ fn batch_rate_follows_the_idle_cpu_of_host_and_relays_and_an_idle_log_sends_at_o
         );
     }
 }
+
+#[test]
+fn records_that_arrive_while_a_batch_is_encoded_follow_it() {
+    let get_random = |step: u64, seed: u64| xxhash_rust::xxh3::xxh3_64_with_seed(&step.to_le_bytes(), seed);
+    let append_records = |harness: &mut Harness, random: u64| {
+        for [name, size, ..] in (0..random % 4).map(|index| get_random(index, random).to_le_bytes()) {
+            let byte_count = if size < 8 { 100_000 } else { usize::from(size) * 10 };
+            harness.try_append(&format!("entity-{}", name % 3), byte_count).unwrap();
+        }
+    };
+    for seed in 0..10 {
+        let (mut harness, mut batch_count) = (Harness::start(5), 0);
+        // Lost batches are sent again from the writer's copy.
+        harness.loss_period = 11;
+        for step in 0..200 {
+            append_records(&mut harness, get_random(2 * step, seed));
+            if let Some(batch) = harness.writer.take_due_batch(harness.now) {
+                append_records(&mut harness, get_random(2 * step + 1, seed));
+                harness.writer.send_encoded_batch(harness.now, batch.encode());
+                batch_count += 1;
+            }
+            harness.run_for(ms(3));
+        }
+        harness.writer.close();
+        harness.run_for(ms(10_000));
+        assert!(batch_count > 20, "seed {seed} has {batch_count} batches");
+        assert!(harness.appends.iter().all(|append| matches!(append.outcome, Some((_, Ok(()))))));
+        harness.assert_closed_without_loss();
+    }
+}
+
+#[test]
+fn a_log_that_ends_while_a_batch_is_encoded_fails_its_records_and_does_not_send_it() {
+    let mut harness = Harness::start(5);
+    harness.try_append("flight", 100).unwrap();
+    let batch = harness.writer.take_due_batch(harness.now).unwrap();
+    harness.writer.end();
+    harness.writer.send_encoded_batch(harness.now, batch.encode());
+    harness.run_for(ms(20));
+    assert!(matches!(harness.appends[0].outcome, Some((_, Err(LogEnded)))));
+    assert!(harness.relays.iter().all(|relay| relay.disk.is_empty()));
+}

@@ -148,13 +148,13 @@ impl CommitLog for MemoryLog {
         self.state.lock().is_throughput_unknown
     }
 
-    fn try_reserve(&self, _: &EntityKey, max_bytes: u64) -> Option<u64> {
-        let (mut state, byte_count) = (self.state.lock(), max_bytes * 3 / 4);
+    fn try_reserve(&self, _: &EntityKey, byte_count: u64) -> bool {
+        let mut state = self.state.lock();
         let is_admitted = !state.is_sealed
             && state.refusal.is_none()
             && state.accepts_reservations.unwrap_or(!state.is_paused);
         state.reserved_bytes += if is_admitted { byte_count } else { 0 };
-        is_admitted.then_some(byte_count)
+        is_admitted
     }
 
     fn append_reserved(
@@ -163,14 +163,14 @@ impl CommitLog for MemoryLog {
         reserved_bytes: u64,
         _queue_time: Duration,
         on_confirmed: ConfirmCallback,
-    ) -> Result<Option<Duration>, LogEnded> {
+    ) -> Result<Duration, LogEnded> {
         self.update_state(|state| {
             state.reserved_bytes -= reserved_bytes;
             if state.is_sealed {
                 return Err(LogEnded);
             }
             state.unconfirmed.push_back((Some(record), on_confirmed));
-            Ok(Some(state.throttle_delay))
+            Ok(state.throttle_delay)
         })
     }
 

@@ -22,8 +22,7 @@ const DUMP_QUERIES: [&str; 5] = [
     "SELECT name FROM sqlite_schema",
     "PRAGMA integrity_check",
 ];
-/// What `MemoryLog` grants a group.
-const RESERVED_BYTES: usize = 384 << 10;
+const RESERVED_BYTES: usize = 512 << 10;
 /// Alarms at this time never run.
 const DISTANT_TIME_MS: u64 = 1 << 50;
 

@@ -134,12 +134,12 @@ impl CommitLog for ObservedLog {
         result
     }
 
-    fn try_reserve(&self, key: &EntityKey, max_bytes: u64) -> Option<u64> {
-        let reserved_bytes = self.log.try_reserve(key, max_bytes);
-        if reserved_bytes.is_some() {
+    fn try_reserve(&self, key: &EntityKey, byte_count: u64) -> bool {
+        let is_admitted = self.log.try_reserve(key, byte_count);
+        if is_admitted {
             self.observer.simulator.calls.lock().begin_group();
         }
-        reserved_bytes
+        is_admitted
     }
 
     fn append_reserved(
@@ -148,7 +148,7 @@ impl CommitLog for ObservedLog {
         reserved_bytes: u64,
         queue_time: Duration,
         on_confirmed: ConfirmCallback,
-    ) -> Result<Option<Duration>, LogEnded> {
+    ) -> Result<Duration, LogEnded> {
         let (key, sequence) = (record.key.clone(), record.metadata.sequence);
         if record.metadata.merged_count > 0 {
             self.observer.simulator.increment_counter("commit_groups");
