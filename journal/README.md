@@ -34,6 +34,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |
 | | [return-after-faults](return-after-faults.md) | Full and rolling restarts under load, a freed disk, and the relays' reserve |
 | Cluster | [control-plane](control-plane.md) | Coordinators, planned moves and behaviour under overload |
+| | [request-limits](request-limits.md) | 2,400 hosts within the object store's limits for each prefix, and repeatable seeds |
 | | [slow-nodes](slow-nodes.md) | Finding slow hosts and relays by comparison with their peers |
 | | [call-paths](call-paths.md) | Calls around a partial partition, in order |
 | | [saturated-hosts](saturated-hosts.md) | Moves by measured CPU usage, and sparing a busy standby |

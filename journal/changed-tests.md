@@ -319,3 +319,8 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | The archive's `randomized` workload and change feed consumers | Old rule: a record holds one commit. Some generated records now hold a range. A restored state is looked up among the records instead of by its index, a consumer checks consecutive sequences across ranges, and a restore inside one must be refused. | Not checked yet |
 | `unknown_flags_and_formats_are_rejected` | Variant 3 of the metadata is now a range, so the unknown variant is 4. | Not checked yet |
 | The runtime's tests with a paused log | They count and confirm single records, so a paused `MemoryLog` grants no group a reservation by default. `group_commit` tests the output gate with groups. | Not checked yet |
+
+## Request limits
+
+`cold_start_of_2400_hosts_finishes_on_a_throttled_object_store` (ignored) expected a failure under one limit for the whole bucket. It now expects a start within the same 60 s, and a site's
+failover, under S3's limits for each prefix. The simulated store's default limits changed in the same way. The tests of 24 hosts keep their limits on the whole bucket's GETs. Not checked yet.

@@ -39,3 +39,5 @@ still falling. The original collapse came after the cold start, so this run does
 
 `cold_start_of_2400_hosts_finishes_on_a_throttled_object_store` has that scenario with the 60 s deadline of the tests of 24 hosts. It is ignored
 and has never been run; its expected failure follows from the run above.
+
+The limit was later [modelled for each prefix](../request-limits.md), as S3 documents it. The cold start of 2,400 hosts then took 28 s.
