@@ -241,7 +241,13 @@ impl PartitionManifest {
         let lacks_layer = self.checkpoint_count < other.checkpoint_count
             || self.compaction_count < other.compaction_count
             || self.checkpoint.replay_start < other.checkpoint.replay_start;
-        self.epoch < other.epoch || lacks_layer && !matches!(self.ownership, Ownership::Split { .. })
+        // A claim of a rolled-back version repeats an epoch with another log.
+        let has_other_claim = other.log_ranges.last().is_some_and(|claim| {
+            self.log_ranges.iter().any(|range| range.epoch == claim.epoch && range.log_id != claim.log_id)
+        });
+        self.epoch < other.epoch
+            || has_other_claim
+            || lacks_layer && !matches!(self.ownership, Ownership::Split { .. })
     }
 
     /// The name for the next layer of `kind`.

@@ -99,20 +99,28 @@ impl Archive {
         }
     }
 
-    /// Applies `claim` as `change_partition_manifest` does, and fails if its base was a rolled-back version. The read that
-    /// shows this runs beside the put, so an earlier read of the manifest can be of any age.
+    /// Applies `claim` as `change_partition_manifest` does, and fails if the stored manifest was rolled back. `known` is a
+    /// checked version of any age, since the record is read beside the put. After such a failure the manifest may hold
+    /// `claim`, and still does not reach its record.
     pub async fn record_claim(
         &self,
-        partition: PartitionId,
+        known: &PartitionManifest,
         claim: PartitionChange,
     ) -> Result<PartitionManifest, UpdateError<PartitionRejection>> {
+        let partition = known.partition;
         let requests = futures::future::join(
-            self.change_partition_manifest(partition, claim),
+            self.change_versioned_partition(partition, &claim, Some(known)),
             self.read_epoch_record(partition),
         );
         let (claimed, record) = Box::pin(requests).await;
-        let claimed = claimed?;
-        self.compare_with_record(partition, record?, Some(claimed.clone())).await?;
+        let claimed = claimed?.body;
+        // A current version that reaches the record may be an operator's repair, which says nothing about `claimed`.
+        if self.compare_with_record(partition, record?, Some(claimed.clone())).await?.as_ref()
+            != Some(&claimed)
+        {
+            let message = format!("the manifest of partition {partition} was replaced during its claim");
+            return Err(ArchiveError::Unavailable(message).into());
+        }
         Ok(claimed)
     }
 

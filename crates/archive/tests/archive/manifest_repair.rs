@@ -4,7 +4,7 @@ use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use pindb_archive::{Archive, UpdateError};
-use pindb_protocol::partition_manifest::{Ownership, PartitionChange};
+use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
 use pindb_protocol::{BatchIndex, Epoch, LogId};
 
 use crate::faulty_store::FaultyStore;
@@ -21,6 +21,77 @@ async fn write_object(store: &FaultyStore, path: &Path, content: Option<Bytes>) 
 async fn assert_repair_is_refused(archive: &Archive, path: &Path, content: &Bytes, reason: &str) {
     let error = archive.repair_manifest(path.as_ref(), content.clone()).await.unwrap_err();
     assert!(error.to_string().contains(reason), "{error}");
+}
+
+fn create_claim(known: &PartitionManifest, log_id: LogId) -> PartitionChange {
+    PartitionChange::Claim {
+        previous_epoch: known.epoch,
+        previous_log_end: Some(BatchIndex(0)),
+        node_id: "successor".into(),
+        log_id,
+        first_batch: BatchIndex(1),
+    }
+}
+
+/// A client of the bucket, with the version of the partition's manifest that it has read and checked.
+struct Claimant {
+    archive: Archive,
+    known: PartitionManifest,
+}
+
+impl Claimant {
+    async fn read_manifest(cluster: &TestCluster) -> Self {
+        let archive = cluster.create_archive();
+        let known = archive.read_checked_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+        Self { archive, known }
+    }
+
+    async fn claim_partition(&self, log_id: LogId) -> Result<PartitionManifest, String> {
+        let claim = create_claim(&self.known, log_id);
+        self.archive.record_claim(&self.known, claim).await.map_err(|error| error.to_string())
+    }
+}
+
+/// Records a claim and rolls it back. Returns claimants from before and after it, and the content that was replaced.
+async fn roll_back_claim(cluster: &TestCluster, store: &FaultyStore) -> ([Claimant; 2], Bytes) {
+    cluster.create_archive().create_partition_manifest(PartitionManifest::new(ROOT_PARTITION)).await.unwrap();
+    let path = format!("partitions/{ROOT_PARTITION}").into();
+    let (earlier_version, earlier) = (store.read_object(&path).await, Claimant::read_manifest(cluster).await);
+    let owner = Claimant::read_manifest(cluster).await;
+    owner.archive.raise_epoch_record(&owner.claim_partition(LogId(1)).await.unwrap()).await.unwrap();
+    let (last_version, later) = (store.read_object(&path).await, Claimant::read_manifest(cluster).await);
+    write_object(store, &path, Some(earlier_version)).await;
+    ([earlier, later], last_version)
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_claim_builds_on_the_refused_claim_of_a_rolled_back_manifest() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let (claimants, _) = roll_back_claim(&cluster, &store).await;
+    // The first claim stores the epoch that the second one expects, without the range of log 1.
+    for (claimant, log_id) in claimants.iter().zip([LogId(2), LogId(3)]) {
+        // A repeated warm-up fails, keeps its earlier manifest, and has cached the base of the next put.
+        assert!(claimant.archive.read_checked_partition_manifest(ROOT_PARTITION).await.is_err());
+        let error = claimant.claim_partition(log_id).await.unwrap_err();
+        assert!(error.contains("earlier version"), "{error}");
+    }
+    assert!(cluster.create_archive().read_checked_partition_manifest(ROOT_PARTITION).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repair_during_the_claim_of_a_rolled_back_manifest_does_not_make_it_succeed() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let ([earlier, _], last_version) = roll_back_claim(&cluster, &store).await;
+    earlier.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap();
+    store.state.lock().slow_prefix = Some("epochs/");
+    let repair = async {
+        sleep_seconds(1).await;
+        write_object(&store, &format!("partitions/{ROOT_PARTITION}").into(), Some(last_version)).await;
+    };
+    let (result, ()) = tokio::join!(earlier.claim_partition(LogId(2)), repair);
+    assert!(result.as_ref().is_err_and(|error| error.contains("replaced during its claim")), "{result:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -87,7 +158,7 @@ async fn a_claim_from_an_old_read_takes_one_put_and_detects_a_rollback_to_that_v
         let epoch = host.release_partition(&mut model, ROOT_PARTITION, false).await[0].epoch;
         let (archive, path) = (cluster.create_archive(), format!("partitions/{ROOT_PARTITION}").into());
         let released_version = store.read_object(&path).await;
-        archive.read_checked_partition_manifest(ROOT_PARTITION).await.unwrap();
+        let known = archive.read_checked_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
         if is_rolled_back {
             let mut other = cluster.start_host().await;
             other.claim_partition(ROOT_PARTITION, epoch, None).await;
@@ -100,14 +171,7 @@ async fn a_claim_from_an_old_read_takes_one_put_and_detects_a_rollback_to_that_v
         }
         sleep_seconds(600).await;
         *store.state.lock() = Default::default();
-        let claim = PartitionChange::Claim {
-            previous_epoch: epoch,
-            previous_log_end: None,
-            node_id: "successor".into(),
-            log_id: LogId(1),
-            first_batch: BatchIndex(1),
-        };
-        match archive.record_claim(ROOT_PARTITION, claim).await {
+        match archive.record_claim(&known, create_claim(&known, LogId(1))).await {
             Ok(_) if !is_rolled_back => {
                 let state = store.state.lock();
                 assert_eq!((state.put_count, state.get_count), (1, 1), "the put, and the read of the record");

@@ -280,8 +280,8 @@ impl ClaimBatch {
                 }
             };
             let claim = self.build_claim(manifest.epoch, previous_log_end);
-            self.start_segment_reads(manifest, start_time);
-            match cluster.archive.record_claim(partition, claim).await {
+            self.start_segment_reads(manifest.clone(), start_time);
+            match cluster.archive.record_claim(&manifest, claim).await {
                 Ok(manifest) => return Ok(Some(manifest)),
                 Err(UpdateError::Rejected(_)) => {}
                 Err(UpdateError::Archive(error)) => return Err(error),
