@@ -4,6 +4,8 @@ use std::task::Poll;
 use std::time::Duration;
 
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::task::JoinSet;
 
 use crate::fixtures::*;
@@ -80,6 +82,45 @@ async fn a_large_level_backlog_is_refused_on_arrival_and_other_entities_are_serv
         }
     }
     host.call_method("Counter", "b", "addSlowly", json!([])).await.unwrap();
+}
+
+/// Once the queue is empty, only the refusal that the thread remembers can refuse a call.
+#[tokio::test(start_paused = true)]
+async fn a_refusal_in_an_overload_is_repeated_for_one_millisecond_and_only_for_its_entity_and_method() {
+    let class = create_counter_class().with_method("addSlowly", |_, turn, ()| {
+        // The first poll moves the clock.
+        tokio::time::advance(Duration::from_millis(2)).now_or_never();
+        add_amount(turn, 1)
+    });
+    let host = TestHost::start_simulated(create_application(class), HostConfig::default());
+    let start_call = |name, method, arguments| {
+        Box::pin(host.runtime.execute(create_call_request("Counter", name, method, &arguments)))
+    };
+    for name in ["a", "b"] {
+        start_call(name, "addSlowly", json!([])).await.unwrap();
+    }
+    let mut calls = FuturesUnordered::new();
+    for call_count in 0.. {
+        assert!(call_count < 10_000, "no call was refused");
+        let mut call = start_call("a", "addSlowly", json!([]));
+        match futures::poll!(&mut call) {
+            Poll::Ready(result) => {
+                assert_refused(result, ErrorCode::Overloaded);
+                break;
+            }
+            Poll::Pending => calls.push(call),
+        }
+        if calls.len() > 300 {
+            calls.next().await;
+        }
+    }
+    drop(calls);
+    let refusal = start_call("a", "addSlowly", json!([])).now_or_never();
+    assert_refused(refusal.expect("the refusal is repeated"), ErrorCode::Overloaded);
+    assert!(start_call("a", "add", json!([0])).now_or_never().is_none(), "another method is refused");
+    assert!(start_call("b", "addSlowly", json!([])).now_or_never().is_none(), "another entity is refused");
+    tokio::time::advance(Duration::from_millis(1)).now_or_never();
+    start_call("a", "addSlowly", json!([])).await.unwrap();
 }
 
 /// Calls 20 entities, and returns the codes of the errors.

@@ -51,6 +51,7 @@ fn former_owner_answers_nothing_while_its_move_waits_for_the_object_store() {
         target.assert_owner_answers_none(&[WRITE, Operation::ReadOnlyCall]).await;
         world.store_faults.lock().error_fraction = 0.0;
         world.write_until_confirmed(&target.key).await;
+        target.assert_owner_answers_none(&[Operation::ReadOnlyCall]).await;
         assert!(!target.is_log_closed());
     });
 }
