@@ -52,6 +52,8 @@ pub enum Mutation {
     R1ReleaseGroupEarly,
     R12OverfillGroup,
     ReadPastGroup,
+    ReleaseBroadcastAtOnce,
+    KeepBroadcasterRunning,
     RaiseVersionBeforeLastUpgrade,
 }
 

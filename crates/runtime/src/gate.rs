@@ -202,7 +202,10 @@ impl Slot {
         let (mut responses, mut wakeup_count) = (Vec::new(), 0);
         gate.is_paced = false;
         while gate.entries.front().is_some_and(|entry| gate.is_ready(entry)) {
-            if wakeup_count == max_wakeup_count && !matches!(gate.entries[0].output, Output::Response(..)) {
+            if wakeup_count == max_wakeup_count
+                && !matches!(gate.entries[0].output, Output::Response(..))
+                && !Mutation::ReleaseBroadcastAtOnce.is_active()
+            {
                 gate.is_paced = true;
                 break;
             }
@@ -230,7 +233,10 @@ impl Slot {
         let (host, mut suspension) = (self.get_host(), None);
         loop {
             // An entity that sends faster than this gets a backlog of requests, which can be refused.
-            if suspension.is_none() && self.gate.lock().entries.len() > MAX_PACED_OUTPUTS {
+            if suspension.is_none()
+                && self.gate.lock().entries.len() > MAX_PACED_OUTPUTS
+                && !Mutation::KeepBroadcasterRunning.is_active()
+            {
                 suspension = Some(self.suspend_jobs());
             }
             let (_turn, slot) = (host.output_turn.lock().await, self.clone());

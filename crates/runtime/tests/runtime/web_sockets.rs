@@ -71,6 +71,24 @@ async fn closing_a_partition_leaves_no_gap_in_the_messages_of_a_socket() {
     assert!(matches!(output.receive_frame().await, WebSocketFrame::Close { code: RECONNECT_CLOSE_CODE, .. }));
 }
 
+#[cfg(feature = "mutations")]
+#[test]
+fn each_mutation_of_stepped_broadcasts_is_caught() {
+    use pindb_protocol::Mutation;
+    for (mutation, expected) in [
+        (Mutation::ReleaseBroadcastAtOnce, "another entity has waited"),
+        (Mutation::KeepBroadcasterRunning, "the sender has started a turn"),
+    ] {
+        Mutation::set_active(Some(mutation));
+        let panic =
+            std::panic::catch_unwind(broadcasts_leave_in_steps_and_in_order_and_hold_up_only_their_entity)
+                .expect_err(&format!("{mutation:?} is not caught"));
+        let message =
+            panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref::<&str>().copied());
+        assert!(message.is_some_and(|message| message.contains(expected)), "{mutation:?}: {message:?}");
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn broadcasts_leave_in_steps_and_in_order_and_hold_up_only_their_entity() {
     for seed in 0..4 {
@@ -91,9 +109,12 @@ async fn broadcasts_leave_in_steps_and_in_order_and_hold_up_only_their_entity() 
         host.log.set_paused(false);
         tokio::task::yield_now().await;
         let later_call = spawn_request(&host, create_script(json!([["add", 1]])));
-        call_counter(&host, "add", json!([1])).await.unwrap();
+        // The first of these can precede the turn of `later_call`.
+        for _ in 0..3 {
+            call_counter(&host, "add", json!([1])).await.unwrap();
+        }
         assert!(!broadcasts[2].is_finished(), "another entity has waited for the broadcasts");
-        assert_eq!(host.log.take_confirmed_records().len(), 1, "the sender has started a turn");
+        assert_eq!(host.log.take_confirmed_records().len(), 3, "the sender has started a turn");
         for (_, output) in &mut sockets {
             for text in ["1", "2", "3"] {
                 assert_eq!(
