@@ -5,7 +5,6 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use pindb_archive::Archive;
 use pindb_javascript::{Bundle, JavaScriptConfig, load_application};
@@ -16,6 +15,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+pub use self::bundles::find_bundle_problems;
+use self::bundles::{delete_expired_bundles, hash_bundle, put_bundle, read_bundle};
 use self::class_hold::HeldClasses;
 pub(crate) use self::class_hold::HoldClasses;
 use self::compatibility::hash_classes;
@@ -25,8 +26,9 @@ use self::migration_history::MigrationHistory;
 use self::rollback::select_rollback_target;
 use crate::SecurityConfig;
 use crate::node::Node;
-use crate::shared_manifest::{SharedManifest, convert_read_error};
+use crate::shared_manifest::SharedManifest;
 
+mod bundles;
 mod class_hold;
 mod compatibility;
 mod loading;
@@ -52,13 +54,18 @@ impl DeploymentManifest {
     fn get_next_id(&self) -> u64 {
         self.deployments.last().map_or(1, |current| current.id + 1)
     }
+
+    fn append_deployment(&mut self, deployment: Deployment) {
+        self.deployments.push(deployment);
+        self.deployments.drain(..self.deployments.len().saturating_sub(MAX_HISTORY_LENGTH));
+    }
 }
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Deployment {
     pub id: u64,
     pub time_ms: u64,
-    /// The SHA-256 hash of the bundle, which names its object.
+    /// The SHA-256 hash of the bundle.
     pub bundle_hash: String,
     /// The number of migrations of each class.
     pub classes: BTreeMap<String, usize>,
@@ -98,10 +105,6 @@ pub struct Deployments {
     class_names: parking_lot::RwLock<Option<BTreeSet<String>>>,
 }
 
-pub(crate) fn get_bundle_path(bundle_hash: &str) -> String {
-    format!("application/bundles/{bundle_hash}")
-}
-
 fn reject_request(message: impl Into<String>) -> CallError {
     CallError::not_applied(ErrorCode::BadRequest, message)
 }
@@ -127,6 +130,26 @@ fn check_features(application: &dyn Application, cluster_version: ProtocolVersio
             "the application uses {feature}, which the cluster's oldest nodes lack; deploy it once every node is upgraded"
         )))
     })
+}
+
+/// Returns false, and changes nothing, unless the manifest still has `checked_version`.
+async fn try_update_manifest(
+    archive: &Archive,
+    checked_version: u64,
+    change: impl Fn(&mut DeploymentManifest),
+) -> Result<bool, CallError> {
+    let change = |manifest: &mut DeploymentManifest| {
+        if manifest.version != checked_version {
+            return Err(CallError::not_applied(ErrorCode::AlreadyExists, "the manifest has changed"));
+        }
+        manifest.version += 1;
+        change(manifest);
+        Ok(())
+    };
+    match SharedManifest::Deployments.update_body(archive, change).await {
+        Err(error) if error.code == ErrorCode::AlreadyExists => Ok(false),
+        result => result.map(|_| true),
+    }
 }
 
 impl Deployments {
@@ -217,11 +240,11 @@ impl Deployments {
                 BundleSource::Upload(bundle_json) => (bundle_json.clone(), None),
                 BundleSource::Rollback(id) => {
                     let target = select_rollback_target(&manifest.deployments, *id)?;
-                    (self.fetch_bundle(target).await?, Some(target.id))
+                    (self.fetch_bundle(&manifest, target).await?, Some(target.id))
                 }
             };
             let application = self.load_bundle(bundle_json.clone(), &manifest).await?;
-            let bundle_hash = hex::encode(digest(&SHA256, &bundle_json));
+            let bundle_hash = hash_bundle(&bundle_json);
             // Code that has been deployed before can always be deployed again.
             if !manifest.deployments.iter().any(|deployment| deployment.bundle_hash == bundle_hash) {
                 check_steps(&*application)?;
@@ -245,52 +268,36 @@ impl Deployments {
                 classes: class_migrations.into_iter().map(|(class, hashes)| (class, hashes.len())).collect(),
                 rollback_to,
             };
-            let bundle_path = get_bundle_path(&deployment.bundle_hash);
-            self.archive.put_object(&bundle_path, bundle_json).await.map_err(convert_read_error)?;
+            put_bundle(&self.archive, &deployment, bundle_json, cluster_version).await?;
             let append_deployment = |current: &mut DeploymentManifest| {
                 current.migration_history = Some(history.clone());
-                current.deployments.push(deployment.clone());
-                current.deployments.drain(..current.deployments.len().saturating_sub(MAX_HISTORY_LENGTH));
+                current.append_deployment(deployment.clone());
             };
-            if self.try_update_manifest(manifest.version, append_deployment).await? {
+            if try_update_manifest(&self.archive, manifest.version, append_deployment).await? {
+                self.spawn_bundle_collection();
                 return Ok(CreatedDeployment { deployment, shared_classes });
             }
         }
     }
 
-    /// Returns false, and changes nothing, unless the manifest still has `checked_version`.
-    async fn try_update_manifest(
+    async fn fetch_bundle(
         &self,
-        checked_version: u64,
-        change: impl Fn(&mut DeploymentManifest),
-    ) -> Result<bool, CallError> {
-        let change = |manifest: &mut DeploymentManifest| {
-            if manifest.version != checked_version {
-                return Err(CallError::not_applied(ErrorCode::AlreadyExists, "the manifest has changed"));
-            }
-            manifest.version += 1;
-            change(manifest);
-            Ok(())
-        };
-        match SharedManifest::Deployments.update_body(&self.archive, change).await {
-            Err(error) if error.code == ErrorCode::AlreadyExists => Ok(false),
-            result => result.map(|_| true),
+        manifest: &DeploymentManifest,
+        deployment: &Deployment,
+    ) -> Result<Bytes, CallError> {
+        match self.get_cached_bundle(Some(deployment)) {
+            Some(bundle_json) => Ok(bundle_json),
+            None => read_bundle(&self.archive, manifest, deployment).await,
         }
     }
 
-    async fn fetch_bundle(&self, deployment: &Deployment) -> Result<Bytes, CallError> {
-        if let Some(bundle_json) = self.get_cached_bundle(Some(deployment)) {
-            return Ok(bundle_json);
-        }
-        let path = get_bundle_path(&deployment.bundle_hash);
-        let bundle_json = self.archive.get_object(&path).await.map_err(convert_read_error)?;
-        if hex::encode(digest(&SHA256, &bundle_json)) != deployment.bundle_hash {
-            return Err(CallError::not_applied(
-                ErrorCode::Internal,
-                format!("object {path} does not match its hash"),
-            ));
-        }
-        Ok(bundle_json)
+    fn spawn_bundle_collection(&self) {
+        let archive = self.archive.clone();
+        self.context.tasks.spawn(async move {
+            if let Err(error) = delete_expired_bundles(&archive).await {
+                tracing::warn!(%error, "cannot delete the bundles of expired deployments");
+            }
+        });
     }
 
     async fn load_bundle(

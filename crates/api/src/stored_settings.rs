@@ -1,13 +1,11 @@
 //! Checks and changes of the deployments in a bucket that need no running node.
 
-use std::collections::BTreeSet;
-
-use aws_lc_rs::digest::{SHA256, digest};
 use pindb_archive::Archive;
 use pindb_runtime::CallError;
 
 use crate::SecurityConfig;
-use crate::deployments::{DeploymentManifest, get_bundle_path};
+use crate::deployments::DeploymentManifest;
+pub use crate::deployments::find_bundle_problems;
 use crate::secrets::Secret;
 use crate::shared_manifest::{SharedManifest, convert_read_error};
 
@@ -58,23 +56,4 @@ pub async fn delete_all_secrets(archive: &Archive) -> Result<(), CallError> {
 pub async fn has_secrets(archive: &Archive) -> Result<bool, CallError> {
     let manifest: DeploymentManifest = SharedManifest::Deployments.read_body(archive).await?;
     Ok(!manifest.secrets.is_empty())
-}
-
-/// Describes the bundles that a deployment names and that are missing or damaged.
-pub async fn find_bundle_problems(archive: &Archive) -> Result<Vec<String>, CallError> {
-    let manifest: DeploymentManifest = match SharedManifest::Deployments.read_body(archive).await {
-        Ok(manifest) => manifest,
-        Err(error) => return Ok(vec![error.to_string()]),
-    };
-    let mut problems = Vec::new();
-    for hash in BTreeSet::from_iter(manifest.deployments.iter().map(|deployment| &deployment.bundle_hash)) {
-        let path = get_bundle_path(hash);
-        match archive.get_object(&path).await {
-            Ok(content) if hex::encode(digest(&SHA256, &content)) == *hash => {}
-            Ok(_) => problems.push(format!("object {path} does not match its hash")),
-            Err(error) if error.is_damage() => problems.push(error.to_string()),
-            Err(error) => return Err(convert_read_error(error)),
-        }
-    }
-    Ok(problems)
 }

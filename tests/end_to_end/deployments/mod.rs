@@ -3,6 +3,7 @@
 mod faults;
 mod instances;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -10,7 +11,9 @@ use pindb_archive::{Archive, connect_object_store};
 use pindb_client::Method;
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::NodeConfig;
-use pindb_test_support::{CommandOutput, Signal, TestCluster, run_command, send_request, write_application};
+use pindb_test_support::{
+    CommandOutput, Signal, TestCluster, run_command, send_request, wait_until, write_application,
+};
 use serde_json::{Value, json};
 
 const CLUSTER_ARGUMENTS: [&str; 4] = ["--nodes", "5", "--sites", "5"];
@@ -233,4 +236,34 @@ async fn each_rollback_goes_further_back() {
         expect_version(&cluster, expected_version).await;
     }
     cluster.run_command(&["rollback"]).await.expect_failure("no earlier bundle");
+}
+
+#[tokio::test]
+async fn bundles_are_deleted_once_their_deployments_have_left_the_history() {
+    let cluster = TestCluster::start_with_source(&create_source(1, ""), &CLUSTER_ARGUMENTS).await;
+    deploy_source(&cluster, &create_source(2, "")).await.expect_success();
+    // The rollbacks alternate between the two versions, and end with version 2 as deployment 104.
+    for id in 1..=102 {
+        let path = format!("/v1/deployments/rollback?id={id}");
+        let (status, body) =
+            send_request(cluster.build_request(&cluster.file.nodes[0].id, Method::POST, &path)).await;
+        assert_eq!(status, 200, "{body}");
+    }
+    let archive = open_archive(&cluster);
+    let list_ids = async || {
+        let paths = archive.list_paths("application/bundles").await.unwrap();
+        BTreeSet::from_iter(paths.iter().filter_map(|path| path.split_once('-')?.1.parse::<u64>().ok()))
+    };
+    wait_until("only the history's bundles remain", async || {
+        list_ids().await.into_iter().eq(5..=104).then_some(())
+    })
+    .await;
+    let config_path = cluster.get_data_directory().join("config/node-1.toml");
+    cluster
+        .run_command(&["archive", "verify", "--config", config_path.to_str().unwrap()])
+        .await
+        .expect_success();
+    cluster.run_command(&["rollback", "3"]).await.expect_failure("no such deployment");
+    cluster.run_command(&["rollback", "5"]).await.expect_success();
+    expect_version(&cluster, 1).await;
 }

@@ -157,6 +157,6 @@ impl Deployments {
         deployment: &Deployment,
         manifest: &DeploymentManifest,
     ) -> Result<ClassMigrations, CallError> {
-        Ok(hash_classes(&*self.load_bundle(self.fetch_bundle(deployment).await?, manifest).await?))
+        Ok(hash_classes(&*self.load_bundle(self.fetch_bundle(manifest, deployment).await?, manifest).await?))
     }
 }

@@ -81,7 +81,7 @@ impl Deployments {
             // No request to the object store runs under the lock, since a load from a peer must not wait for one.
             let bundle_json = match bundle_json {
                 Some(bundle_json) => bundle_json,
-                None => self.fetch_bundle(&deployment).await?,
+                None => self.fetch_bundle(manifest, &deployment).await?,
             };
             if manifest.migration_history.is_none() {
                 self.restore_migration_history(manifest).await?;

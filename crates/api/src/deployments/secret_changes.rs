@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use pindb_runtime::{CallError, ErrorCode};
 
-use super::{DeploymentManifest, Deployments, reject_request};
+use super::{DeploymentManifest, Deployments, reject_request, try_update_manifest};
 use crate::stored_settings::select_bucket_secret;
 
 const MAX_SECRET_COUNT: usize = 256;
@@ -52,7 +52,7 @@ impl Deployments {
             }
             // A rotation may have encrypted the other secrets again, which changes neither the version nor the names.
             let apply_change = |current: &mut DeploymentManifest| _ = change(&mut current.secrets);
-            if self.try_update_manifest(manifest.version, apply_change).await? {
+            if try_update_manifest(&self.archive, manifest.version, apply_change).await? {
                 return Ok(());
             }
         }
@@ -65,7 +65,7 @@ impl Deployments {
         after: &DeploymentManifest,
     ) -> Result<(), CallError> {
         let Some(deployment) = before.deployments.last().filter(|_| !self.is_native) else { return Ok(()) };
-        let bundle_json = self.fetch_bundle(deployment).await?;
+        let bundle_json = self.fetch_bundle(before, deployment).await?;
         match self.load_bundle(bundle_json.clone(), after).await {
             Err(error) if self.load_bundle(bundle_json, before).await.is_ok() => {
                 let message = format!(
