@@ -163,10 +163,15 @@ impl EntityConnection {
 
     /// Visits every object of the parsed schema.
     pub fn measure_schema_bytes(&self) -> usize {
+        self.read_status_bytes(ffi::SQLITE_DBSTATUS_SCHEMA_USED)
+    }
+
+    /// `operation` is one of the `SQLITE_DBSTATUS_*_USED` values.
+    pub(super) fn read_status_bytes(&self, operation: i32) -> usize {
         let (mut byte_count, mut peak_bytes) = (0, 0);
         // SAFETY: The connection is open, and both pointers are valid for a write.
         unsafe {
-            let (handle, operation) = (self.inner.sqlite.handle(), ffi::SQLITE_DBSTATUS_SCHEMA_USED);
+            let handle = self.inner.sqlite.handle();
             ffi::sqlite3_db_status(handle, operation, &raw mut byte_count, &raw mut peak_bytes, 0);
         }
         byte_count.cast_unsigned() as usize

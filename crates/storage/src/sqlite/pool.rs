@@ -145,7 +145,63 @@ impl ConnectionPool {
 
 #[cfg(test)]
 mod tests {
+    use rusqlite::ffi::{SQLITE_DBSTATUS_CACHE_USED, SQLITE_DBSTATUS_SCHEMA_USED, SQLITE_DBSTATUS_STMT_USED};
+
+    use super::SHARD_COUNT;
     use crate::{SqlPermissions, Storage, StorageConfig};
+
+    /// Returns the number of idle connections and the sum of their memory.
+    fn measure_idle_connections(storage: &Storage) -> (usize, usize) {
+        let operations = [SQLITE_DBSTATUS_CACHE_USED, SQLITE_DBSTATUS_SCHEMA_USED, SQLITE_DBSTATUS_STMT_USED];
+        let mut sizes = Vec::<usize>::new();
+        for shard in &storage.0.pool.shards {
+            for idle in shard.0.lock().iter() {
+                sizes.push(
+                    operations.map(|operation| idle.connection.read_status_bytes(operation)).iter().sum(),
+                );
+            }
+        }
+        (sizes.len(), sizes.iter().sum())
+    }
+
+    #[test]
+    fn idle_connections_stop_growing_although_threads_are_replaced() {
+        let storage = Storage::new(StorageConfig::default(), None).unwrap();
+        let databases = Vec::from_iter((0..200).map(|_| storage.create_empty()));
+        let run_statement = |database_index: usize, sql: &str| {
+            let session = storage.open(&databases[database_index]).unwrap();
+            session.set_permissions(SqlPermissions { can_write: true, ..Default::default() });
+            session.begin().unwrap();
+            session.prepare(sql).unwrap().execute([]).unwrap();
+            session.prepare_commit().unwrap();
+            session.publish();
+        };
+        // Twenty schemas, so that each shard fills.
+        for index in 0..databases.len() {
+            run_statement(
+                index,
+                &format!("CREATE TABLE items (id INTEGER PRIMARY KEY, content_{})", index % 20),
+            );
+        }
+        // A thread would take over the connections of an earlier thread's databases, so the next one gets others.
+        let overwrite_rows = |thread_index: u8| {
+            let first_index = usize::from(thread_index % SHARD_COUNT) * 25;
+            for index in first_index..first_index + 25 {
+                run_statement(index, "REPLACE INTO items VALUES (1, randomblob(3000))");
+            }
+        };
+        let run_threads = |thread_count| {
+            for thread_index in 0..thread_count {
+                std::thread::scope(|scope| drop(scope.spawn(|| overwrite_rows(thread_index))));
+            }
+            measure_idle_connections(&storage)
+        };
+        let (_, early_bytes) = run_threads(8 * SHARD_COUNT);
+        let (count, late_bytes) = run_threads(24 * SHARD_COUNT);
+        println!("{count} connections: {early_bytes} bytes, then {late_bytes}");
+        assert_eq!(count, StorageConfig::default().max_idle_connections);
+        assert!(late_bytes <= early_bytes + early_bytes / 20, "{early_bytes} bytes grew to {late_bytes}");
+    }
 
     #[test]
     fn idle_connections_hold_large_schemas_only_up_to_an_eighth_of_the_cache() {
