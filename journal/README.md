@@ -44,6 +44,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [group-commit](group-commit.md) | Calls that share a page comparison and a record, and the rest of a busy entity's serial path |
 | | [leaf-splits](leaf-splits.md) | Why SQLite is patched to split a full leaf, and what else would shrink the log |
 | | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
+| | [growth-with-age](growth-with-age.md) | Collecting bundles, and why logs, boot ids and removed nodes stay |
 | | [page-cache](page-cache.md) | One memory budget for all pages |
 | | [blocking-threads](blocking-threads.md) | A pool whose threads exit after a burst |
 | | [sparse-pages](sparse-pages.md) | Pages without their zeros, and what a call to an uncached entity costs |

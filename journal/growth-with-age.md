@@ -1,0 +1,48 @@
+# What grows with a cluster's age
+
+A review listed everything that is kept per deployment, log, start or node id. Bundles were the only large item: 38 KB for the example
+application, and megabytes with libraries, for each deployment for ever. They are now collected. The others stay, and
+[Limits](../docs/limits.md#growth-with-a-clusters-age) has their sizes.
+
+## Bundles
+
+| Option | Result |
+|---|---|
+| Delete the hashes that the manifest does not name | Breaks R11 twice. A pending put can publish an uploaded bundle, and the same code can be deployed again while the collector is paused. A test runs the first case as a mutation, and its first seed loses a bundle. |
+| The same, only for objects older than an hour | Safety would depend on the length of a pause. |
+| A deployment id in the name, and a manifest field that says which deployments have one | The first plan. A paused process or a command of 0.4.0 that rewrites the manifest drops unknown fields, and every bundle would then look missing. |
+| A deployment id in the name; a reader tries that name, and then the bare hash | Chosen. The manifest is unchanged, and the rule has one condition: the id precedes the history. |
+
+It costs one more GET for a bundle of an earlier release, and up to 100 copies of code that is deployed repeatedly. Names without an id are never
+deleted: their number stops rising with the upgrade. Deploying the same code again used to overwrite a damaged object, which ids would have ended, so a
+read takes the latest upload of the hash. A verification or a rollback that misses an object reads the manifest again before it reports damage. A backup
+that misses one copies a later manifest in its next pass.
+
+The simulation has no deployments, so the collector has a seeded property test of its own: four deployers with collectors and a reader, whose
+requests are delayed by up to 3 s, on one bucket.
+
+## What stays
+
+These are arguments from the code, not model checks.
+
+| Item | Why deleting it is unsafe |
+|---|---|
+| A closed log's manifest | A paused host's claim can land at any time on a partition whose manifest has not changed, and names that host's log. The next claim needs to read that the log is closed (R9). If absence meant closed, a deleted manifest would lose commits silently. A late duplicate of the creating put would also reopen the log, and a relay with an old disk would never drop its batches. |
+| Its progress record | It could go, but that only halves the count, and ends the detection of a lost manifest. |
+| A boot id | A data directory of any age is recognized by it (C2). |
+| A removed node's registration | It is what refuses the id, and the id's disk was declared lost. |
+| A relay's seal | Without it, the relay would grant a paused writer a lease (R7). |
+| A superseded boot id in memory | Without it, messages could go to the superseded process. |
+| A removed node's record in memory | A peer that has missed the removal would spread the earlier record again. |
+
+With three buckets, a deleted manifest leaves its cell anyway. A bound on logs needs ordered log ids, such as a node's id and a counter, and a floor in the
+node's registration below which every log is closed and expired. That changes R9 and R11, for about 14 MB a year in a fleet of 120 hosts.
+
+Six nodes under `scripts/soak --faults` gave the sizes: 573 to 1,194 bytes for a log manifest without segments, 164 to 787 for a progress record, 133 to 135 for
+a boot id, and about 3,300 for a registration with 32 partitions.
+
+## Idle SQLite connections
+
+They grew from 1.8 to 8.3 MiB in 15 minutes, which looked like a leak. The pool has 8 shards of 16 connections, and each new thread takes the next shard, so it
+fills slowly. In a test that fills it, SQLite reported 2,177,216 bytes for the 128 connections after 64 threads, and the same after 256. The bound stays
+2 MiB for each connection. A first version of that test kept only 16 connections, since each thread took over those of the one before.
