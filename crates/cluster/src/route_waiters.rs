@@ -5,6 +5,9 @@
 //!
 //! A waiter is *due* while its stale route differs from the current one. It stays listed until it is the entity's
 //! earliest due waiter, so the order also holds if the route changes again meanwhile.
+//!
+//! An owner can also become reachable again on the same route. So an entity's calls that retry a route all become due
+//! when the first of their timers expires. On their own timers, they would reach that owner in any order.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,6 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use pindb_executor::TaskScope;
 use pindb_protocol::EntityKey;
 use tokio::runtime::Handle;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::ordered_call::Wakeup;
@@ -27,9 +31,25 @@ const WAKE_GROUP_SIZE: usize = 64;
 type WaiterId = (Instant, u64);
 type WaiterTable = BTreeMap<EntityKey, EntityWaiters>;
 
+#[derive(PartialEq)]
+enum Condition {
+    RouteChange {
+        stale_route: Route,
+        has_retry: bool,
+    },
+    /// The waiter is due on any route.
+    RetryIsDue,
+}
+
+impl Condition {
+    fn is_met(&self, route: &Route) -> bool {
+        !matches!(self, Self::RouteChange { stale_route, .. } if stale_route == route)
+    }
+}
+
 struct EntityWaiters {
     /// No map is empty.
-    by_stale_route: Vec<(Route, BTreeMap<WaiterId, Wakeup>)>,
+    by_condition: Vec<(Condition, BTreeMap<WaiterId, Wakeup>)>,
     /// The runtime of the first waiter, on which the calls are resumed.
     runtime: Handle,
     is_resuming: bool,
@@ -37,33 +57,40 @@ struct EntityWaiters {
 
 impl EntityWaiters {
     fn new() -> Self {
-        Self { by_stale_route: Vec::with_capacity(1), runtime: Handle::current(), is_resuming: false }
+        Self { by_condition: Vec::with_capacity(1), runtime: Handle::current(), is_resuming: false }
     }
 
-    fn insert_waiter(&mut self, stale_route: &Route, id: WaiterId, wakeup: Wakeup) {
-        match self.by_stale_route.iter_mut().find(|(route, _)| route == stale_route) {
+    fn insert_waiter(&mut self, condition: Condition, id: WaiterId, wakeup: Wakeup) {
+        match self.by_condition.iter_mut().find(|entry| entry.0 == condition) {
             Some((_, waiters)) => drop(waiters.insert(id, wakeup)),
-            None => self.by_stale_route.push((stale_route.clone(), [(id, wakeup)].into())),
+            None => self.by_condition.push((condition, [(id, wakeup)].into())),
         }
     }
 
     fn find_first_due(&self, route: &Route) -> Option<WaiterId> {
-        let due = self.by_stale_route.iter().filter(|(stale_route, _)| stale_route != route);
+        let due = self.by_condition.iter().filter(|(condition, _)| condition.is_met(route));
         due.filter_map(|(_, waiters)| waiters.keys().next().copied()).min()
     }
 
     fn remove_waiter(&mut self, id: WaiterId) -> Option<Wakeup> {
-        let wakeup = self.by_stale_route.iter_mut().find_map(|(_, waiters)| waiters.remove(&id));
-        self.by_stale_route.retain(|(_, waiters)| !waiters.is_empty());
+        let wakeup = self.by_condition.iter_mut().find_map(|(_, waiters)| waiters.remove(&id));
+        self.by_condition.retain(|(_, waiters)| !waiters.is_empty());
         wakeup
     }
 
     fn count_waiters(&self) -> usize {
-        self.by_stale_route.iter().map(|(_, waiters)| waiters.len()).sum()
+        self.by_condition.iter().map(|(_, waiters)| waiters.len()).sum()
+    }
+
+    fn start_resumption(&mut self, source: &Arc<impl RouteSource>, key: &EntityKey) {
+        if !std::mem::replace(&mut self.is_resuming, true) {
+            let tasks = source.get_tasks().to_runtime_scope(self.runtime.clone());
+            tasks.spawn(resume_calls(source.clone(), key.clone()));
+        }
     }
 
     fn is_unused(&self) -> bool {
-        self.by_stale_route.is_empty() && !self.is_resuming
+        self.by_condition.is_empty() && !self.is_resuming
     }
 }
 
@@ -93,6 +120,8 @@ impl Drop for WaiterGuard<'_> {
 trait RouteSource: Send + Sync + 'static {
     fn get_waiters(&self) -> &RouteWaiters;
 
+    fn get_tasks(&self) -> &TaskScope;
+
     /// Returns a lookup function. No route changes until it is dropped.
     fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route;
 
@@ -108,37 +137,57 @@ trait RouteSource: Send + Sync + 'static {
     }
 }
 
-/// Returns `false` if the route is still `stale_route` after `timeout`.
-async fn wait_for_change(
-    source: &impl RouteSource,
-    key: &EntityKey,
-    stale_route: &Route,
+/// Returns `None` if the call need not wait.
+fn register_waiter<'a>(
+    source: &'a impl RouteSource,
+    key: &'a EntityKey,
+    condition: Condition,
     arrival_time: Instant,
-    timeout: Option<Duration>,
-) -> bool {
+) -> Option<(oneshot::Receiver<()>, WaiterGuard<'a>)> {
     let id = (arrival_time, source.get_waiters().next_number.fetch_add(1, Ordering::Relaxed));
     let receiver = source.update_waiters(key, |mut table, route| {
         let find_first_due = || table.get(key)?.find_first_due(&route);
-        if route != *stale_route && find_first_due().is_none_or(|first_id| id < first_id) {
+        if condition.is_met(&route) && find_first_due().is_none_or(|first_id| id < first_id) {
             return None;
         }
         let (wakeup, receiver) = Wakeup::for_current_call();
-        table.entry(key.clone()).or_insert_with(EntityWaiters::new).insert_waiter(stale_route, id, wakeup);
+        table.entry(key.clone()).or_insert_with(EntityWaiters::new).insert_waiter(condition, id, wakeup);
         source.get_waiters().guard_count.fetch_add(1, Ordering::SeqCst);
         Some(receiver)
-    });
-    let Some(mut receiver) = receiver else { return true };
-    let _guard = WaiterGuard(source.get_waiters(), key, id);
-    let Some(timeout) = timeout else {
-        _ = receiver.await;
-        return true;
+    })?;
+    Some((receiver, WaiterGuard(source.get_waiters(), key, id)))
+}
+
+/// Returns once the route differs from `stale_route`, or after at most `retry_interval` and the entity's earlier calls.
+async fn wait_for_retry(
+    source: &Arc<impl RouteSource>,
+    key: &EntityKey,
+    stale_route: &Route,
+    arrival_time: Instant,
+    retry_interval: Duration,
+) {
+    let create_condition = || Condition::RouteChange { stale_route: stale_route.clone(), has_retry: true };
+    let Some((mut receiver, guard)) = register_waiter(&**source, key, create_condition(), arrival_time)
+    else {
+        return;
     };
-    while tokio::time::timeout(timeout, &mut receiver).await.is_err() {
-        if source.lock_routes()(key) == *stale_route {
-            return false;
+    if tokio::time::timeout(retry_interval, &mut receiver).await.is_ok() {
+        return;
+    }
+    {
+        let (condition, mut table) = (create_condition(), source.get_waiters().table.lock());
+        let Some(entity) = table.get_mut(key) else { return };
+        // A failover has thousands of entities with one call each, which need no task.
+        if entity.count_waiters() == 1 && !entity.is_resuming {
+            return;
+        }
+        let mut entries = entity.by_condition.iter_mut();
+        if let Some(entry) = entries.find(|entry| entry.0 == condition && entry.1.contains_key(&guard.2)) {
+            entry.0 = Condition::RetryIsDue;
+            entity.start_resumption(source, key);
         }
     }
-    true
+    _ = receiver.await;
 }
 
 fn find_due_route(source: &impl RouteSource, key: &EntityKey) -> Option<Route> {
@@ -146,35 +195,28 @@ fn find_due_route(source: &impl RouteSource, key: &EntityKey) -> Option<Route> {
         return None;
     }
     source.update_waiters(key, |table, route| {
-        let mut stale_routes = table.get(key)?.by_stale_route.iter().map(|(stale_route, _)| stale_route);
-        stale_routes.find(|stale_route| **stale_route != route).cloned()
+        table.get(key)?.by_condition.iter().find_map(|(condition, _)| match condition {
+            Condition::RouteChange { stale_route, .. } if *stale_route != route => Some(stale_route.clone()),
+            _ => None,
+        })
     })
 }
 
 /// Starts the tasks that resume the due waiters. No route may change until this returns.
-fn start_resumptions(
-    source: &Arc<impl RouteSource>,
-    tasks: &TaskScope,
-    get_route: impl Fn(&EntityKey) -> Route,
-) {
+fn start_resumptions(source: &Arc<impl RouteSource>, get_route: impl Fn(&EntityKey) -> Route) {
     let mut single_waiters = BTreeMap::new();
     source.get_waiters().table.lock().retain(|key, entity| {
         match entity.find_first_due(&get_route(key)).filter(|_| !entity.is_resuming) {
             Some(id) if entity.count_waiters() == 1 => {
                 drop(single_waiters.insert(id, entity.remove_waiter(id)))
             }
-            Some(_) => {
-                entity.is_resuming = true;
-                tasks
-                    .to_runtime_scope(entity.runtime.clone())
-                    .spawn(resume_calls(source.clone(), key.clone()));
-            }
+            Some(_) => entity.start_resumption(source, key),
             None => {}
         }
         !entity.is_unused()
     });
     if !single_waiters.is_empty() {
-        tasks.spawn(async move {
+        source.get_tasks().spawn(async move {
             while single_waiters.pop_first().is_some() {
                 if single_waiters.len().is_multiple_of(WAKE_GROUP_SIZE) {
                     tokio::task::yield_now().await;
@@ -208,6 +250,10 @@ impl RouteSource for Cluster {
         &self.route_waiters
     }
 
+    fn get_tasks(&self) -> &TaskScope {
+        &self.membership.context.tasks
+    }
+
     fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route {
         let directory = self.membership.read_directory();
         move |key| self.find_route(&directory, key)
@@ -228,29 +274,28 @@ impl Cluster {
         stale_route: &Route,
         arrival_time: Instant,
     ) {
-        wait_for_change(self, key, stale_route, arrival_time, None).await;
+        let condition = Condition::RouteChange { stale_route: stale_route.clone(), has_retry: false };
+        if let Some((receiver, _guard)) = register_waiter(self, key, condition, arrival_time) {
+            _ = receiver.await;
+        }
     }
 
-    /// Like [`Self::wait_until_route_changes`]. Returns the new route, or `stale_route` after `timeout`.
+    /// Like [`Self::wait_until_route_changes`]. Returns the new route, or `stale_route` within `timeout`.
     pub(crate) async fn wait_for_route_change(
-        &self,
+        self: &Arc<Self>,
         key: &EntityKey,
         stale_route: &Route,
         arrival_time: Instant,
         timeout: Duration,
     ) -> Route {
-        match wait_for_change(self, key, stale_route, arrival_time, Some(timeout)).await {
-            true => self.get_route(key),
-            false => stale_route.clone(),
-        }
+        wait_for_retry(self, key, stale_route, arrival_time, timeout).await;
+        self.get_route(key)
     }
 
     pub(crate) async fn wake_route_waiters(self: Arc<Self>) {
         self.membership
             .wait_for_directory(|directory| {
-                start_resumptions(&self, &self.membership.context.tasks, |key| {
-                    self.find_route(directory, key)
-                });
+                start_resumptions(&self, |key| self.find_route(directory, key));
                 None
             })
             .await

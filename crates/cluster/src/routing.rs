@@ -104,7 +104,7 @@ impl Cluster {
         }
     }
 
-    /// Looks for a better route than `stale`. Returns it at once, or `stale` again after 250 ms. `arrival_time`
+    /// Looks for a better route than `stale`. Returns it at once, or `stale` again within 250 ms. `arrival_time`
     /// orders the calls that wait.
     pub async fn refresh_route(
         self: &Arc<Self>,

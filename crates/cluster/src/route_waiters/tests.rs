@@ -1,4 +1,4 @@
-use std::sync::mpsc;
+use std::sync::{OnceLock, mpsc};
 
 use futures::future::join_all;
 use pindb_protocol::Epoch;
@@ -6,10 +6,13 @@ use pindb_protocol::Epoch;
 use super::*;
 use crate::run_ordered_call;
 
+const RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
 /// The entity `moved` has a route once `epoch` is set.
 #[derive(Default)]
 struct TestRoutes {
     waiters: RouteWaiters,
+    tasks: OnceLock<TaskScope>,
     epoch: Mutex<Option<Epoch>>,
     /// The index and the epoch of each attempt.
     attempts: Mutex<Vec<(u64, u64)>>,
@@ -18,6 +21,10 @@ struct TestRoutes {
 impl RouteSource for TestRoutes {
     fn get_waiters(&self) -> &RouteWaiters {
         &self.waiters
+    }
+
+    fn get_tasks(&self) -> &TaskScope {
+        self.tasks.get_or_init(TaskScope::new)
     }
 
     fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route {
@@ -31,15 +38,24 @@ impl RouteSource for TestRoutes {
 impl TestRoutes {
     fn set_epoch(self: &Arc<Self>, epoch: u64) {
         *self.epoch.lock() = Some(Epoch(epoch));
-        start_resumptions(self, &TaskScope::new(), self.lock_routes());
+        start_resumptions(self, self.lock_routes());
     }
 
     /// Waits for a route other than `stale_route`, and records an attempt on it.
-    async fn send_call(&self, name: &str, stale_route: Route, start_time: Instant, index: u64) -> Route {
+    async fn send_call(
+        self: &Arc<Self>,
+        name: &str,
+        stale_route: Route,
+        start_time: Instant,
+        index: u64,
+    ) -> Route {
         let key = EntityKey::new("Flight", name).unwrap();
         let arrival_time = start_time + Duration::from_secs(index);
-        while !wait_for_change(self, &key, &stale_route, arrival_time, Some(Duration::from_millis(250))).await
-        {
+        loop {
+            wait_for_retry(self, &key, &stale_route, arrival_time, RETRY_INTERVAL).await;
+            if self.lock_routes()(&key) != stale_route {
+                break;
+            }
         }
         let epoch = self.epoch.lock().unwrap();
         self.attempts.lock().push((index, epoch.0));
@@ -129,4 +145,32 @@ async fn a_call_that_arrives_after_the_route_change_follows_the_due_calls() {
     assert_eq!(*routes.attempts.lock(), [(0, 2), (1, 2), (2, 2)]);
     assert_eq!(find_due_route(&*routes, &key), None);
     assert_eq!(routes.waiters.guard_count.load(Ordering::SeqCst), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_retry_an_unchanged_route_in_order_and_once_in_each_interval() {
+    const ROUND_COUNT: u64 = 3;
+    let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
+    let key = EntityKey::new("Flight", "unchanged").unwrap();
+    let condition = Condition::RouteChange { stale_route: Route::Unknown, has_retry: false };
+    let (mut attempt_in_flight, guard) = register_waiter(&*routes, &key, condition, start_time).unwrap();
+    // The first attempts fail in another order than the calls arrived in.
+    let calls = [(0, 90), (1, 0), (2, 200), (3, 0), (4, 30)].map(|(index, failure_delay_ms)| {
+        let (routes, key) = (routes.clone(), key.clone());
+        tokio::spawn(run_ordered_call(async move {
+            tokio::time::sleep(Duration::from_millis(failure_delay_ms)).await;
+            for _ in 0..ROUND_COUNT {
+                let arrival_time = start_time + Duration::from_nanos(index);
+                wait_for_retry(&routes, &key, &Route::Unknown, arrival_time, RETRY_INTERVAL).await;
+                let round = start_time.elapsed().div_duration_f64(RETRY_INTERVAL) as u64;
+                routes.attempts.lock().push((index, round));
+            }
+        }))
+    });
+    join_all(calls).await;
+    let expected_attempts = (1..=ROUND_COUNT).flat_map(|round| (0..5).map(move |index| (index, round)));
+    assert_eq!(*routes.attempts.lock(), Vec::from_iter(expected_attempts));
+    assert_eq!(attempt_in_flight.try_recv(), Err(oneshot::error::TryRecvError::Empty));
+    drop(guard);
+    assert!(routes.waiters.table.lock().is_empty());
 }
