@@ -341,11 +341,12 @@ impl<T> FairQueue<T> {
         }
     }
 
-    /// Empties the queue, and returns the tokens of all unconfirmed records, each entity's in order.
+    /// Empties the queue, and returns the tokens of all unconfirmed records, each entity's in order. Reservations stay,
+    /// since their holders still end them.
     pub fn drain_tokens(&mut self) -> impl Iterator<Item = T> + use<T> {
-        let Self { unconfirmed_charges, accounts, batch_append_times, .. } =
+        let Self { unconfirmed_charges, accounts, batch_append_times, reserved_bytes, .. } =
             std::mem::replace(self, Self::new(self.fragment_bytes));
-        self.batch_append_times = batch_append_times;
+        (self.batch_append_times, self.reserved_bytes) = (batch_append_times, reserved_bytes);
         let queued = accounts.into_iter().flat_map(|account| account.records).map(|(_, token, _)| token);
         unconfirmed_charges.into_iter().filter_map(|(_, token)| token).chain(queued)
     }

@@ -96,6 +96,27 @@ fn reserved_bytes_are_taken_from_other_writers_and_their_record_is_never_refused
 }
 
 #[test]
+fn reservations_that_outlast_their_log_end_with_log_ended() {
+    const RESERVED_BYTES: u64 = 512 << 10;
+    let ends: [fn(&mut LogWriter<Token>); 2] = [LogWriter::end, LogWriter::close];
+    for end_log in ends {
+        let mut harness = Harness::start(5);
+        let records = ["first", "second"].map(|name| create_record(name, 1, 900));
+        for record in &records {
+            assert!(harness.writer.try_reserve(harness.now, &record.key, RESERVED_BYTES));
+        }
+        end_log(&mut harness.writer);
+        harness.run_for(ms(1000));
+        for record in records {
+            assert!(!harness.writer.try_reserve(harness.now, &record.key, RESERVED_BYTES));
+            let result =
+                harness.writer.append_reserved(harness.now, record, RESERVED_BYTES, ms(0), Token::Append(0));
+            assert_eq!(result, Err(LogEnded));
+        }
+    }
+}
+
+#[test]
 fn two_full_relays_do_not_stop_writes() {
     let mut harness = Harness::start(7);
     harness.relays[..2].iter_mut().for_each(|relay| relay.capacity_bytes = 0);
