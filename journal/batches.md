@@ -28,6 +28,8 @@ An independent record of 54,000 batches under faults had 8 whose calls ran out o
 | 3 | The connection to an owner failed, and the owner kept the entity. Calls kept their order only across a route change, and retried an unchanged route on their own timers. Isolating the forwarding node for 3 s shuffled 40 keyed calls in 4 of 4 tries. | The first timer now resumes all of the entity's retries in order. None of 4 tries was shuffled. |
 | 5 | A call without a key and without effect was repeated on the next owner, after the later calls had committed. | That is linearizable, and the manual now states it. |
 
+In 35,000 batches after that change, keyed calls overtook a write without a key in 3. Such a write waits for its first attempt's reply or for a probe, since it cannot be sent twice.
+
 A strict order would need each call to name its predecessor, as calls between entities do. We did not build that: a call can fail alone, so a caller
 that depends on an earlier call must wait for its answer anyway.
 
