@@ -29,6 +29,7 @@ An independent record of 54,000 batches under faults had 8 whose calls ran out o
 | 5 | A call without a key and without effect was repeated on the next owner, after the later calls had committed. | That is linearizable, and the manual now states it. |
 
 In 35,000 batches after that change, keyed calls overtook a write without a key in 3. Such a write waits for its first attempt's reply or for a probe, since it cannot be sent twice.
+A draining partition also serves short methods while longer ones wait for the next owner, so a planned move reverses a batch of a long and a short call.
 
 A strict order would need each call to name its predecessor, as calls between entities do. We did not build that: a call can fail alone, so a caller
 that depends on an earlier call must wait for its answer anyway.
