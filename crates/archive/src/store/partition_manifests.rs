@@ -38,6 +38,16 @@ impl Archive {
         Ok(self.change_versioned_partition(partition, &change, None).await?.body)
     }
 
+    /// Like [`Self::change_partition_manifest`], but fails with damage if the stored manifest precedes the owner's `known`.
+    pub async fn record_release(
+        &self,
+        partition: PartitionId,
+        change: &PartitionChange,
+        known: Option<&PartitionManifest>,
+    ) -> Result<PartitionManifest, UpdateError<PartitionRejection>> {
+        Ok(self.change_versioned_partition(partition, change, known).await?.body)
+    }
+
     /// Reads every partition manifest, tombstones included, with one request for each.
     pub async fn list_partition_manifests(&self) -> Result<Vec<PartitionManifest>> {
         stream::iter(self.list_paths(PARTITION_DIRECTORY).await?)

@@ -80,6 +80,22 @@ async fn no_claim_builds_on_the_refused_claim_of_a_rolled_back_manifest() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_split_builds_on_the_refused_claim_of_a_rolled_back_manifest() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let ([earlier, owner], _) = roll_back_claim(&cluster, &store).await;
+    earlier.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap();
+    earlier.claim_partition(LogId(2)).await.unwrap_err();
+    owner.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap();
+    // The children's epoch would pass the record.
+    let split =
+        PartitionChange::Split { epoch: owner.known.epoch, last_batch: BatchIndex(1), split_hashes: vec![1] };
+    let error = owner.archive.record_release(ROOT_PARTITION, &split, Some(&owner.known)).await.unwrap_err();
+    assert!(error.to_string().contains("earlier version"), "{error}");
+    assert!(cluster.create_archive().read_checked_partition_manifest(ROOT_PARTITION).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_repair_during_the_claim_of_a_rolled_back_manifest_does_not_make_it_succeed() {
     let store = FaultyStore::new(1);
     let cluster = TestCluster::new(store.clone(), Default::default(), 1);

@@ -271,9 +271,10 @@ async fn record_release(
     change: PartitionChange,
     source: Option<Arc<PartitionArchive>>,
 ) -> Option<PartitionManifest> {
+    let known = source.as_ref().map(|source| source.get_manifest());
     // A release that was sent is irrevocable, so the lock is held until the manifest no longer names this epoch.
     let release = retry_until_success(&cluster.membership, "release a partition", || async {
-        match cluster.archive.change_partition_manifest(partition, change.clone()).await {
+        match cluster.archive.record_release(partition, &change, known.as_ref()).await {
             Ok(manifest) => Ok(Some(manifest)),
             Err(UpdateError::Rejected(_)) => Ok(None),
             Err(UpdateError::Archive(error)) => {
