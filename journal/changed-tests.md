@@ -324,3 +324,8 @@ Yet another model read the next change and the failure's traces, and ran nothing
 
 `cold_start_of_2400_hosts_finishes_on_a_throttled_object_store` (ignored) expected a failure under one limit for the whole bucket. It now expects a start within the same 60 s, and a site's
 failover, under S3's limits for each prefix. The simulated store's default limits changed in the same way. The tests of 24 hosts keep their limits on the whole bucket's GETs. Not checked yet.
+
+## Bucket replacement
+
+The seeds of `--three-buckets` wiped a bucket after one outage in 12, and then injected no further bucket fault. They now wipe one after one outage in 6. Two thirds of those buckets are replaced,
+and the faults go on. No test had failed. `random_faults_break_no_promise_while_one_bucket_fails` also requires a replacement, and `failovers_go_on_while_any_one_bucket_fails` also runs with a wiped bucket. Not checked yet.
