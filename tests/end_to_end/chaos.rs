@@ -20,6 +20,16 @@ async fn random_faults_cause_no_violation_with_lease_reads() {
     check_random_faults(&["--set", "host.quorum_reads=false"]).await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_outage_of_one_of_three_buckets_causes_no_violation() {
+    check_random_faults(&["--scenario=bucket-outage"]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_loss_of_one_of_three_buckets_causes_no_violation() {
+    check_random_faults(&["--scenario=bucket-loss"]).await;
+}
+
 async fn check_random_faults(options: &[&str]) {
     // The directory remains after a failure, with the history and the logs.
     let directory = TempDir::with_prefix("pindb-chaos-").unwrap().keep();
