@@ -57,6 +57,10 @@ impl Database {
         Ok(Self::new(restored.metadata, pages.concat()))
     }
 
+    pub fn into_image(self) -> Bytes {
+        self.image.into()
+    }
+
     /// Returns the next state and its deltas. The write overwrites `byte_count` bytes and may change the size. A
     /// `byte_count` of 0 deletes the database. A random alarm time makes every version unique.
     pub fn prepare_write(

@@ -2,6 +2,7 @@
 
 mod audit;
 mod clients;
+mod complete_source;
 mod deletions;
 mod entity;
 mod host;

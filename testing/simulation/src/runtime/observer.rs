@@ -13,6 +13,7 @@ use pindb_protocol::{
 };
 use tokio::time::{Instant, Sleep};
 
+use super::complete_source::CompleteSource;
 use crate::checkers::{CallStart, Version};
 use crate::{Settings, Simulator};
 
@@ -82,7 +83,8 @@ impl HostObserver {
             .source
             .visit_active_entities(&mut |key, metadata| calls.record_durable_commit(key, metadata.sequence));
         calls.record_source(&owned.source);
-        OwnedPartition { log: Arc::new(ObservedLog { log: owned.log, observer: self.clone() }), ..owned }
+        let log = Arc::new(ObservedLog { log: owned.log, observer: self.clone() });
+        OwnedPartition { log, source: Arc::new(CompleteSource(owned.source)), ..owned }
     }
 }
 

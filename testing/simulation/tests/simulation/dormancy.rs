@@ -21,3 +21,9 @@ fn dormant_entities_survive_random_faults() {
 fn dormant_deletions_repeat_no_sequence_and_no_request() {
     check_seeds(12, true);
 }
+
+/// When this test was written, the seed damaged the disk cache under a key store that was paged in on demand.
+#[test]
+fn a_simulated_turn_waits_for_no_page() {
+    assert_eq!(run_dormancy_seed(144, true).violation, None);
+}
