@@ -34,7 +34,10 @@ Only the chosen one was built, so the others' figures are estimates.
 - Key stores were to stay active. But a deletion with keys leaves one for a day, so churn would still have filled memory. They have their own kind of layer, so that their expiry rewrites no entity.
 - Large key stores were demoted while in use. Their pages are read on demand, so each fault would read the whole snapshot from the store. A pinned database that may be paged in now stays active.
   That was found because three of 150 simulated seeds hung in a page fault, which a simulated turn cannot wait for. It was not the only cause: `--dormancy --runtime --seed 144` still hung
-  there afterwards, following damage to its host's disk cache.
+  there afterwards, following damage to its host's disk cache. That was the simulation's fault: a key store's page fault blocked the only thread, which also had to run the read. A real host reads on
+  other threads. The simulated runtime now gets every database whole.
+- A damaged block was to affect only its own entities. A review found three exceptions. The load of a partition's alarms ended at the first error, on each attempt, so one block withheld the later alarms of all layers.
+  Nothing replaced a damaged table of names or times, although a merge derives both from the snapshots. And a merge that kept failing was always planned first, so the other kinds were never merged or erased.
 - Filters alone were to decide whether a layer holds replaced data. With 50,000 active names, a false positive is then almost certain, and every layer would be rewritten daily. A lookup confirms the first hit.
 
 ## What remains

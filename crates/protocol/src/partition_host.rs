@@ -87,7 +87,8 @@ pub trait PartitionSource: Send + Sync + 'static {
     /// Yields the entities from `start` on in key order, without key stores. It can include deleted names.
     fn stream_key_range(&self, start: Bound<EntityKey>) -> EntityBatches;
 
-    /// Yields the entities whose due time is in `times_ms`, the active ones without a read.
+    /// Yields the entities whose due time is in `times_ms`, the active ones without a read. An error does not end the
+    /// stream, and after damage it can include outdated commits. Both also hold for `stream_dormant_key_stores`.
     fn stream_due_entities(&self, times_ms: Range<u64>) -> EntityBatches;
 
     /// Yields the dormant key stores with pages whose commit time is in `times_ms`. Later, no key store with a time before the

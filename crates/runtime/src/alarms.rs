@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use futures::StreamExt;
 use parking_lot::Mutex;
 use pindb_protocol::{EntityKey, RestoreError};
 use tokio::sync::{Notify, Semaphore};
@@ -165,10 +165,12 @@ impl Slot {
 }
 
 /// Adds the archived alarms in `times_ms` to those that commits have scheduled, so that no call waits for this. An alarm
-/// that such a commit has postponed or deleted is dispatched early, and `handle_alarm` corrects it.
+/// that such a commit has postponed or deleted is dispatched early, and `handle_alarm` corrects it. An error is returned only
+/// after all readable alarms are added.
 async fn load_archived_alarms(partition: &Arc<Partition>, times_ms: Range<u64>) -> Result<(), RestoreError> {
-    let mut batches = partition.owned.source.stream_due_entities(times_ms);
-    while let Some(batch) = batches.try_next().await? {
+    let (mut batches, mut result) = (partition.owned.source.stream_due_entities(times_ms), Ok(()));
+    while let Some(batch) = batches.next().await {
+        let Ok(batch) = batch.map_err(|error| result = Err(error)) else { continue };
         let loaded_partition = partition.clone();
         let schedule_batch = move || {
             for (key, metadata) in batch {
@@ -179,7 +181,7 @@ async fn load_archived_alarms(partition: &Arc<Partition>, times_ms: Range<u64>) 
         };
         partition.tasks.run_blocking(schedule_batch).await;
     }
-    Ok(())
+    result
 }
 
 /// Removes the alarms from `horizon_ms` on that `load_archived_alarms` will find again.

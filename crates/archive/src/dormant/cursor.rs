@@ -4,6 +4,7 @@ use std::cmp::Ordering;
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic;
 
 use futures::future::try_join_all;
 use pindb_protocol::PartitionId;
@@ -70,6 +71,9 @@ impl LayerCursor {
             let report_damage = || ArchiveError::from_damage(&address.region.path, "a block is out of order");
             is_valid.then_some(pieces).ok_or_else(report_damage)
         });
+        if pieces.is_err() && table != Table::Snapshots {
+            self.layer.has_damaged_table.store(true, atomic::Ordering::Relaxed);
+        }
         self.pieces = pieces.inspect_err(|_| self.damaged_blocks.push(block_index))?.into();
         Ok(())
     }
@@ -144,8 +148,8 @@ impl TableCursor {
         self.cursors.iter_mut().for_each(|cursor| cursor.hides_lost_entities = false);
     }
 
-    /// Whether the latest error was one block's damage. A scan of `Table::Snapshots` can then go on, without the entities
-    /// that the block may have held.
+    /// Whether the latest error was one block's damage. A scan of `Table::Snapshots`, or of one layer, can then go on,
+    /// without the entities that the block may have held.
     pub fn has_skipped_block(&self) -> bool {
         self.has_skipped_block
     }

@@ -9,8 +9,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::LayerKind;
 use pindb_protocol::{EntityKey, EntityMetadata};
 
-use super::DormantLayers;
 use super::cursor::TableCursor;
+use super::{DormantLayer, DormantLayers};
 use crate::error::{ArchiveError, Result};
 use crate::format::block::Piece;
 use crate::format::dormant::{Table, get_indexed_time_ms};
@@ -126,23 +126,41 @@ impl PartitionReader {
     }
 
     /// Yields the entities in `dormant`'s layers of `kind` whose latest commit has one of `times_ms`, as of
-    /// `get_indexed_time_ms`.
+    /// `get_indexed_time_ms`. After an error it continues with the other blocks or layers.
     pub fn stream_time_range(
         self: Arc<Self>,
         dormant: DormantLayers,
         kind: LayerKind,
         times_ms: Range<u64>,
     ) -> BoxStream<'static, Result<EntityUpdates>> {
+        let layers = dormant.select_kind(kind);
+        let streams = layers
+            .iterate_layers()
+            .map(|layer| self.clone().stream_layer_times(layer.clone(), dormant.clone(), times_ms.clone()));
+        stream::select_all(streams).boxed()
+    }
+
+    fn stream_layer_times(
+        self: Arc<Self>,
+        layer: Arc<DormantLayer>,
+        dormant: DormantLayers,
+        times_ms: Range<u64>,
+    ) -> BoxStream<'static, Result<EntityUpdates>> {
         let create_stream = async move {
-            let layers = dormant.select_kind(kind).load_indexes(&self.archive).await?;
+            let layers = [layer.load(&self.archive).await?.clone()];
             let cursor = TableCursor::new(&self.archive, &layers, Table::Times, ReadMode::Direct, |layer| {
                 layer.index.find_time_blocks(&times_ms)
             });
-            Ok::<_, ArchiveError>(stream::try_unfold(cursor, move |mut cursor| {
+            Ok::<_, ArchiveError>(stream::unfold(Some(cursor), move |cursor| {
                 let (reader, dormant, times_ms) = (self.clone(), dormant.clone(), times_ms.clone());
                 async move {
-                    let Some(pieces) = cursor.read_batch().await? else { return Ok(None) };
-                    Ok(Some((reader.select_current_entities(&dormant, pieces, &times_ms).await?, cursor)))
+                    let mut cursor = cursor?;
+                    let result = match cursor.read_batch().await.transpose()? {
+                        Ok(pieces) => reader.select_current_entities(&dormant, pieces, &times_ms).await,
+                        Err(error) if cursor.has_skipped_block() => Err(error),
+                        Err(error) => return Some((Err(error), None)),
+                    };
+                    Some((result, Some(cursor)))
                 }
             }))
         };
@@ -150,6 +168,7 @@ impl PartitionReader {
     }
 
     /// Returns the latest commit of each entity in `pieces`, if both that and the piece have one of `times_ms`.
+    /// If damage hides the latest commits, the pieces' own commits are returned, some of which may be outdated.
     async fn select_current_entities(
         &self,
         dormant: &DormantLayers,
@@ -159,7 +178,7 @@ impl PartitionReader {
         let is_selected = |key: &EntityKey, metadata: &EntityMetadata| {
             get_indexed_time_ms(key, metadata).is_some_and(|time_ms| times_ms.contains(&time_ms))
         };
-        let (mut entities, mut ambiguous_keys) = (Vec::new(), Vec::new());
+        let (mut entities, mut ambiguous_entities) = (Vec::new(), Vec::new());
         for Piece { key, metadata, .. } in pieces {
             if !self.partition.contains(&key) || !is_selected(&key, &metadata) {
                 continue;
@@ -172,13 +191,15 @@ impl PartitionReader {
             };
             match active.or_else(|| is_only_snapshot().then_some(metadata)) {
                 Some(metadata) => entities.push((key, metadata)),
-                None => ambiguous_keys.push(key),
+                None => ambiguous_entities.push((key, metadata)),
             }
         }
-        ambiguous_keys.sort_by_key(|key| (key.partition_hash(), key.clone()));
-        ambiguous_keys.dedup();
-        let latest_commits = self.find_metadata(&ambiguous_keys).await?;
-        entities.extend(ambiguous_keys.into_iter().zip(latest_commits));
+        ambiguous_entities.sort_by_key(|(key, _)| key.partition_hash());
+        let keys = Vec::from_iter(ambiguous_entities.iter().map(|(key, _)| key.clone()));
+        match self.find_metadata(&keys).await {
+            Err(ArchiveError::Corrupt(_)) => entities.append(&mut ambiguous_entities),
+            result => entities.extend(keys.into_iter().zip(result?)),
+        }
         entities.retain(|(key, metadata)| is_selected(key, metadata));
         Ok(entities)
     }

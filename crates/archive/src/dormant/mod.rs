@@ -10,6 +10,7 @@ mod sequences;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use futures::future::try_join_all;
 use pindb_protocol::partition_manifest::{Checkpoint, LayerKind, LayerReference};
@@ -48,6 +49,8 @@ pub(crate) struct LoadedLayer {
     pub index: DormantIndex,
     /// Why the index had to be rebuilt from the blocks.
     pub index_damage: Option<ArchiveError>,
+    /// Whether a cursor has found damage in `Table::Names` or `Table::Times`. A merge derives those from the snapshots.
+    pub has_damaged_table: AtomicBool,
     parts: Vec<(Region, Arc<CachedPart>)>,
 }
 
@@ -76,7 +79,8 @@ impl DormantLayer {
             let part = archive.get_cached_part(&path);
             (Region { path, start: 0, end }, part)
         });
-        let layer = LoadedLayer { reference, parts: parts.collect(), index, index_damage };
+        let has_damaged_table = AtomicBool::new(false);
+        let layer = LoadedLayer { reference, parts: parts.collect(), index, index_damage, has_damaged_table };
         layer.add_to_gauges(1.0);
         Ok(Arc::new(layer))
     }

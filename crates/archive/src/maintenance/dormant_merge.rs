@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use pindb_protocol::partition_manifest::{LayerId, LayerKind, PartitionChange};
 use pindb_protocol::{EntityKey, Sequence};
@@ -19,6 +20,7 @@ use crate::store::read_cache::ReadMode;
 
 /// Nearly all keys that pass a filter are in its layer, so a few lookups usually decide.
 const KEYS_PER_CHECK: usize = 8;
+const KINDS: [LayerKind; 3] = [LayerKind::Dormant, LayerKind::DormantKeys, LayerKind::Deleted];
 
 /// Whether one of `layers`, whose indexes must be loaded, has a snapshot of one of `keys`. A filter alone would often say
 /// so for thousands of keys, and each such answer causes a merge of all layers.
@@ -56,12 +58,16 @@ async fn list_layer_keys(reader: &Arc<PartitionReader>) -> Vec<EntityKey> {
 pub(super) struct MergePlanner {
     /// For each kind, the manifest's `checkpoint_count` at which no active entity had a snapshot of that kind.
     checked_counts: std::collections::BTreeMap<LayerKind, u64>,
+    /// The kinds take turns, so that one whose merge keeps failing does not stop the others.
+    next_kind_index: usize,
 }
 
 impl MergePlanner {
     pub async fn select_layers(&mut self, reader: &Arc<PartitionReader>) -> Result<Option<Vec<LayerId>>> {
         let (archive, view) = (&reader.archive.to_background(), reader.get_view());
-        for kind in [LayerKind::Dormant, LayerKind::DormantKeys, LayerKind::Deleted] {
+        for _ in KINDS {
+            let kind = KINDS[self.next_kind_index];
+            self.next_kind_index = (self.next_kind_index + 1) % KINDS.len();
             let dormant = view.dormant.select_kind(kind);
             let mut layers = dormant.load_indexes(archive).await?;
             let Some(time_ms) = layers.iter().map(|layer| layer.index.time_ms).min() else { continue };
@@ -80,8 +86,12 @@ impl MergePlanner {
                 has_garbage = has_snapshot_of_any(archive, &dormant, list_layer_keys(reader).await).await?;
                 self.checked_counts.extend((!has_garbage).then_some((kind, checkpoint_count)));
             }
-            if !(is_old && has_garbage) {
-                retain_outweighed_layers(&mut layers);
+            let damaged_layer =
+                layers.iter().find(|layer| layer.has_damaged_table.swap(false, Ordering::Relaxed)).cloned();
+            match damaged_layer {
+                _ if is_old && has_garbage => {}
+                Some(layer) => layers = vec![layer],
+                None => retain_outweighed_layers(&mut layers),
             }
             if !layers.is_empty() {
                 return Ok(Some(layers.iter().map(|layer| layer.reference.id).collect()));

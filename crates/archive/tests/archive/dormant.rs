@@ -70,13 +70,29 @@ impl Fixture {
     /// Flips a bit of the only layer of kind `Dormant`.
     async fn damage_layer(&self, get_offset: impl Fn(&LayerReference) -> u64) -> String {
         let [layer] = self.list_layers(LayerKind::Dormant)[..] else { panic!("expected one layer") };
+        self.flip_bit(&layer, get_offset(&layer)).await
+    }
+
+    /// Returns the path of `layer`, which must have one part.
+    async fn flip_bit(&self, layer: &LayerReference, offset: u64) -> String {
         let objects = self.store.list_objects("layers").await;
         let name = format!("{:016x}", layer.id.nonce);
         let path = &objects.iter().find(|object| object.location.as_ref().contains(&name)).unwrap().location;
         let mut content = self.store.read_object(path).await.to_vec();
-        content[get_offset(&layer) as usize] ^= 1;
+        content[offset as usize] ^= 1;
         self.store.objects.put(path, content.into()).await.unwrap();
         path.to_string()
+    }
+
+    /// The model's entities with an alarm that `stream_due_entities` omits, and the number of its errors.
+    async fn count_missing_alarms(&self) -> (usize, usize) {
+        let batches = self.get_source().stream_due_entities(0..u64::MAX).collect::<Vec<_>>().await;
+        let keys = BTreeSet::from_iter(batches.iter().flatten().flatten().map(|entity| &entity.0));
+        let missing_entities = self.model.entities.iter().filter(|(key, entity)| {
+            let metadata = entity.history.last().unwrap();
+            metadata.exists() && metadata.alarm_time_ms.is_some() && !keys.contains(key)
+        });
+        (missing_entities.count(), batches.iter().filter(|batch| batch.is_err()).count())
     }
 
     async fn list_problems(&self) -> String {
@@ -286,4 +302,71 @@ async fn a_damaged_index_is_rebuilt_and_its_layer_replaced() {
     fixture.host.assert_contents(&fixture.model).await;
     sleep_seconds(60).await;
     assert_eq!(fixture.list_problems().await, "");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_hides_no_alarm() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    fixture.write_entities(0..40, 2).await;
+    let layers = fixture.list_layers(LayerKind::Dormant);
+    // With a second snapshot of each entity, its latest commit needs a lookup in both layers.
+    fixture.write_entities(0..40, 3).await;
+    fixture.get_source().stop();
+    let layer = fixture.list_layers(LayerKind::Dormant).into_iter().find(|layer| !layers.contains(layer));
+    for offset in (20..2000).step_by(200) {
+        fixture.flip_bit(&layer.unwrap(), offset).await;
+    }
+    assert_eq!(fixture.count_missing_alarms().await, (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_block_of_alarms_hides_only_its_own_until_it_is_rebuilt() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    fixture.write_entities(0..40, 2).await;
+    let path = fixture.damage_layer(|layer| layer.index_offset - 200).await;
+    fixture.write_entities(40..80, 2).await;
+    assert!(fixture.list_problems().await.contains(&path));
+    let (missing_count, error_count) = fixture.count_missing_alarms().await;
+    assert!((1..=2).contains(&missing_count), "{missing_count} alarms are missing");
+    assert_eq!(error_count, 1);
+    sleep_seconds(70).await;
+    assert_eq!(fixture.count_missing_alarms().await, (0, 0));
+    fixture.host.assert_contents(&fixture.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_block_of_names_fails_listings_until_it_is_rebuilt() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    fixture.write_entities(0..40, 2).await;
+    let [layer] = fixture.list_layers(LayerKind::Dormant)[..] else { panic!("expected one layer") };
+    let list_entities = async |fixture: &Fixture| {
+        fixture
+            .get_source()
+            .stream_key_range(Bound::Unbounded)
+            .try_concat()
+            .await
+            .map(|entities| entities.len())
+    };
+    // The names precede the alarms, of which half of the entities have one.
+    fixture.flip_bit(&layer, layer.index_offset - 2000).await;
+    assert!(matches!(list_entities(&fixture).await, Err(RestoreError::Corrupt(_))));
+    sleep_seconds(70).await;
+    assert_eq!(list_entities(&fixture).await.unwrap(), 40);
+    fixture.host.assert_contents(&fixture.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_does_not_stop_the_merges_of_other_kinds() {
+    let mut fixture = Fixture::new(create_config(0)).await;
+    fixture.write_entities(0..20, 2).await;
+    let path = fixture.damage_layer(|_| 20).await;
+    let last_index = (0..20).max_by_key(|&index| create_key(index).partition_hash()).unwrap();
+    // The replaced snapshot makes a merge of the damaged layer due.
+    fixture.write_entities(last_index..last_index + 1, 3).await;
+    for index in 100..124 {
+        fixture.write_entities(index..index + 1, 0).await;
+    }
+    assert!(fixture.list_problems().await.contains(&path));
+    let layer_count = fixture.list_layers(LayerKind::Deleted).len();
+    assert!(layer_count <= 8, "layer_count is {layer_count}");
 }

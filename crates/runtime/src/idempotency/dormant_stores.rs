@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use pindb_protocol::{EntityKey, EntityMetadata, RestoreError};
 
 use super::keys::clear_unneeded_key_stores;
@@ -33,17 +33,26 @@ async fn clear_key_store(
     Ok(partition.tasks.run_blocking(clear_store).await)
 }
 
-/// Returns whether every store with a commit time in `times_ms` is cleared.
+/// Returns whether every store with a commit time in `times_ms` is cleared. A damaged store does not stop the others.
 async fn clear_key_stores(partition: &Arc<Partition>, times_ms: Range<u64>) -> Result<bool, RestoreError> {
     let (mut batches, mut is_complete) = (partition.owned.source.stream_dormant_key_stores(times_ms), true);
-    while let Some(stores) = batches.try_next().await? {
+    let mut damage = None;
+    let mut defer_damage = |error| match error {
+        RestoreError::Corrupt(_) => {
+            damage = Some(error);
+            Ok(())
+        }
+        error => Err(error),
+    };
+    while let Some(batch) = batches.next().await {
+        let stores = batch.or_else(|error| defer_damage(error).map(|()| Vec::new()))?;
         let mut results =
             stream::iter(stores).map(|store| clear_key_store(partition, store)).buffered(CONCURRENT_READS);
-        while let Some(is_cleared) = results.try_next().await? {
-            is_complete &= is_cleared;
+        while let Some(result) = results.next().await {
+            is_complete &= result.or_else(|error| defer_damage(error).map(|()| false))?;
         }
     }
-    Ok(is_complete)
+    damage.map_or(Ok(is_complete), Err)
 }
 
 /// Runs until the partition closes.

@@ -105,3 +105,21 @@ async fn a_listing_merges_dormant_and_cached_entities_or_omits_the_partition() {
     host.source.set_error(Some(RestoreError::Unavailable("injected".into())));
     assert_eq!(host.runtime.list_entities(query).await.partitions, []);
 }
+
+#[tokio::test(start_paused = true)]
+async fn unreadable_alarms_do_not_keep_the_later_ones_out_of_the_queue() {
+    let mut host = start_simulated_host(HostConfig::default());
+    for name in ["a1", "a2"] {
+        host.call_method("Counter", name, "setAlarm", json!([HOUR_MS / 4])).await.unwrap();
+    }
+    demote_entities(&mut host).await;
+    host.call_method("Counter", "b", "setAlarm", json!([HOUR_MS / 4])).await.unwrap();
+    host.archive_log();
+    host.source.set_error(Some(RestoreError::Corrupt("injected".into())));
+    host.fail_over();
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    assert_eq!(host.count_queued_alarms(), 1);
+    host.source.set_error(None);
+    tokio::time::sleep(Duration::from_secs(20)).await;
+    assert_eq!(host.count_queued_alarms(), 3);
+}
