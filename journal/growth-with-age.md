@@ -46,3 +46,19 @@ a boot id, and about 3,300 for a registration with 32 partitions.
 They grew from 1.8 to 8.3 MiB in 15 minutes, which looked like a leak. The pool has 8 shards of 16 connections, and each new thread takes the next shard, so it
 fills slowly. In a test that fills it, SQLite reported 2,177,216 bytes for the 128 connections after 64 threads, and the same after 256. The bound stays
 2 MiB for each connection. A first version of that test kept only 16 connections, since each thread took over those of the one before.
+
+## A first run with faults
+
+`scripts/soak --faults --minutes 21` ran a development build on a loaded machine, with 563,116 checked writes and 42 faults. The archive verified.
+The run is too short for the script's verdict, and it does not show that memory levels off. These are means:
+
+| Minutes | 0 to 7 | 7 to 14 | 14 to 21 |
+|---|---|---|---|
+| Anonymous memory of the two nodes that were never killed, MiB | 111, 113 | 131, 129 | 147, 143 |
+| Their threads | 82, 71 | 76, 71 | 79, 72 |
+| All data directories, MiB | 490 | 829 | 985 |
+| The bucket, MiB | 345 | 572 | 618 |
+| Layers; segments | 120; 134 | 344; 191 | 348; 220 |
+| Log manifests | 12 | 23 | 33 |
+
+The databases had 124 MiB at the end, against 93 MiB after a run of two minutes. The disk caches were 83% of the data directories. The rise in memory was not attributed.
