@@ -319,6 +319,7 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | The archive's `randomized` workload and change feed consumers | Old rule: a record holds one commit. Some generated records now hold a range. A restored state is looked up among the records instead of by its index, a consumer checks consecutive sequences across ranges, and a restore inside one must be refused. | Not checked yet |
 | `unknown_flags_and_formats_are_rejected` | Variant 3 of the metadata is now a range, so the unknown variant is 4. | Not checked yet |
 | The runtime's tests with a paused log | They count and confirm single records, so a paused `MemoryLog` grants no group a reservation by default. `group_commit` tests the output gate with groups. | Not checked yet |
+| `an_entity_holds_exactly_what_the_writer_has_reserved_for_it`, and the reservation in the runtime's `group_commit` tests | Old rule: a group could inherit part of a deferred record's reservation. The test is deleted with [that list](cold-call-contention.md). A group reserves 512 KiB again, which is the tests' bound as before 3cbc8670. `records_that_arrive_while_a_batch_is_encoded_follow_it` tests the replacement. | Not checked yet |
 
 ## Request limits
 

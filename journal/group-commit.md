@@ -82,10 +82,10 @@ delay other entities, and were not kept.
 
 | Change | Gain by itself |
 |---|---|
-| A record that finds the log's writer locked waits in a list, and the next group inherits the rest of its reservation | The entity's thread slept on that lock for 228 ms of 4 s, and now for 69 ms. The writer holds it while it merges and compresses a batch. |
+| A record that finds the log's writer locked waits in a list, and the next group inherits the rest of its reservation | The entity's thread slept on that lock for 228 ms of 4 s, and now for 69 ms. The writer held it while it merged and compressed a batch. [It no longer does](cold-call-contention.md), and the list is gone. |
 | Arguments of up to 64 KiB are validated and hashed before the call is queued | It moves 2.5% of the serial time to other threads, or 15% with arguments of 16 KB (profile). |
 | An ordinary exception's fields are formatted without deserializing its clone | Describing exceptions fell from 33 to 26% of the serial time with half of the calls throwing (profile). It remains their largest cost. |
-| SQLite no longer allocates 20 pages for each ephemeral table, as of `RETURNING` | That step fell from 3.2 to 0.9% of a transfer's serial time (profile). |
+| SQLite no longer allocates 20 pages for each ephemeral table, as of `RETURNING` | That step fell from 3.2 to 0.9% of a transfer's serial time (profile). It also [exposed a global mutex](cold-call-contention.md). |
 
 Five variants side by side at a load average of 100 could not rank the first two changes by rate: each varied by more than their expected gain.
 
@@ -98,4 +98,4 @@ Five variants side by side at a load average of 100 could not rank the first two
 
 Random calls run with and without groups, and must give the same responses, sequences, events and final database. They have rollbacks of each kind, deferred foreign
 keys, full-text tables, schema changes, large rows and events, refusals and failovers. 300 seeds passed, and the test catches reads that skip the group and groups that pass their
-reservation. The simulation catches an output that leaves before its group is confirmed. It has one thread, so it never finds the writer locked; a seeded test checks that list's reservations.
+reservation. The simulation catches an output that leaves before its group is confirmed.
