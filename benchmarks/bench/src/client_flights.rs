@@ -17,6 +17,9 @@ const PADDING_PAGES_PER_COMMIT: i64 = 1024;
 const INSERT_PADDING: &str =
     "WITH RECURSIVE ids(id) AS (SELECT ?1 UNION ALL SELECT id + 1 FROM ids WHERE id < ?2)
     INSERT OR IGNORE INTO bench_padding SELECT id, randomblob(4000) FROM ids";
+pub const LIST_HOLDS: &str =
+    "SELECT seat, hold_id, passenger FROM holds WHERE hold_id > ? AND hold_id < ? ORDER BY hold_id LIMIT ?";
+pub const COUNT_HOLDS: &str = "SELECT held_count + sold_count, (SELECT count(*) FROM holds), (SELECT count(hold_id) FROM seats) FROM flight";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -88,17 +91,16 @@ impl FlightSession for ClientSession {
         after_id: &str,
         before_id: &str,
     ) -> Result<Vec<Hold>, Error> {
-        let sql = "SELECT seat, hold_id, passenger FROM holds WHERE hold_id > ? AND hold_id < ? ORDER BY hold_id LIMIT ?";
-        let statement = Statement::new(sql).bind(after_id).bind(before_id).bind(HOLDS_PER_PAGE as i64);
+        let statement = Statement::new(LIST_HOLDS).bind(after_id).bind(before_id).bind(HOLDS_PER_PAGE as i64);
         let rows: Vec<(u32, String, String)> =
             decode_rows(self.execute_sql(flight, &[statement], Idempotency::ReadOnly).await?)?;
         Ok(rows.into_iter().map(|(seat, hold_id, passenger)| Hold { seat, hold_id, passenger }).collect())
     }
 
     async fn count_holds(&self, flight: &EntityAddress) -> Result<[i64; 3], Error> {
-        let sql = "SELECT held_count + sold_count, (SELECT count(*) FROM holds), (SELECT count(hold_id) FROM seats) FROM flight";
-        let [counts]: [[i64; 3]; 1] =
-            decode_rows(self.execute_sql(flight, &[Statement::new(sql)], Idempotency::ReadOnly).await?)?;
+        let [counts]: [[i64; 3]; 1] = decode_rows(
+            self.execute_sql(flight, &[Statement::new(COUNT_HOLDS)], Idempotency::ReadOnly).await?,
+        )?;
         Ok(counts)
     }
 }

@@ -3,7 +3,7 @@
 //! A [`Scenario`] selects streams of calls and a fault. The [`generator`] paces and times the streams, the
 //! [`workload`] makes the calls and checks every answer, and a [`Report`] holds the results.
 
-mod client_flights;
+pub mod client_flights;
 pub mod client_target;
 mod failover;
 mod faults;

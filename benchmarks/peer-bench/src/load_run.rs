@@ -123,7 +123,7 @@ async fn run_on_peer(
         Ok(Some(ServerUsage { cpu_seconds, ..ServerUsage::default() }))
     };
     let mut streams = workload.build_streams();
-    if traffic == Traffic::Open && system != SystemName::Workerd {
+    if traffic == Traffic::Open && system.is_replicated() {
         streams.push(build_floor_stream(Duration::from_millis(options.site_rtt_ms))?);
     }
     let (streams, usage) = tokio::try_join!(run_streams(streams, schedule), measure_usage)?;

@@ -7,6 +7,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use measurement::{Measurement, SystemName};
 
+mod bundler;
 mod delay_proxy;
 mod floor_probe;
 mod idle_memory;
@@ -16,6 +17,8 @@ mod plot;
 mod postgres_server;
 mod postgres_session;
 mod processes;
+mod rivet_server;
+mod rivet_session;
 mod summary;
 mod sweep;
 mod workerd;
@@ -58,6 +61,9 @@ struct Options {
     /// The directory with workerd and esbuild
     #[arg(long, default_value = "node_modules/.bin")]
     npm_bin: PathBuf,
+    /// The directory with Rivet's packages, and with Node.js in node/
+    #[arg(long, default_value = "target/peers/rivet")]
+    rivet_directory: PathBuf,
     /// Where measurements.csv and latency.svg are written
     #[arg(long, default_value = "target/peers")]
     output_directory: PathBuf,

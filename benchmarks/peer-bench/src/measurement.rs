@@ -16,6 +16,8 @@ pub enum SystemName {
     /// One workerd process, which replicates nothing
     Workerd,
     WorkerdCluster,
+    /// One Rivet engine, which replicates nothing
+    Rivet,
 }
 
 impl SystemName {
@@ -26,7 +28,12 @@ impl SystemName {
             Self::PostgresEarly => "PostgreSQL, early lock release",
             Self::Workerd => "workerd, unreplicated",
             Self::WorkerdCluster => "workerd, cluster",
+            Self::Rivet => "Rivet, unreplicated",
         }
+    }
+
+    pub fn is_replicated(self) -> bool {
+        !matches!(self, Self::Workerd | Self::Rivet)
     }
 }
 

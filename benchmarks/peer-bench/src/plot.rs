@@ -7,12 +7,13 @@ use plotters::prelude::*;
 
 use crate::measurement::{Measurement, OVERLOAD_LATENCY_MS, SystemName, Traffic, summarize_by_load};
 
-const COLORS: [RGBColor; 5] = [
+const COLORS: [RGBColor; 6] = [
     RGBColor(0, 0, 0),
     RGBColor(86, 180, 233),
     RGBColor(0, 114, 178),
     RGBColor(230, 159, 0),
     RGBColor(213, 94, 0),
+    RGBColor(0, 158, 115),
 ];
 
 pub fn plot_latency(measurements: &[Measurement], path: &Path) -> anyhow::Result<()> {

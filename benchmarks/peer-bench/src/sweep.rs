@@ -13,6 +13,7 @@ use crate::idle_memory::measure_idle_memory;
 use crate::load_run::{Peer, measure_load};
 use crate::measurement::{Measurement, OVERLOAD_LATENCY_MS, SystemName, Traffic};
 use crate::postgres_server::start_postgres;
+use crate::rivet_server::start_rivet;
 use crate::summary::list_reported_loads;
 use crate::workerd::start_workerd;
 
@@ -25,6 +26,7 @@ async fn start_peer(options: &Options, system: SystemName) -> anyhow::Result<Opt
         SystemName::Workerd | SystemName::WorkerdCluster => {
             Some(start_workerd(options, system == SystemName::WorkerdCluster).await?)
         }
+        SystemName::Rivet => Some(start_rivet(options).await?),
     })
 }
 
@@ -38,6 +40,8 @@ fn list_first_loads(options: &Options, system: SystemName) -> Vec<(Traffic, u32)
         SystemName::Workerd => &[(Idle, 0), (Hot, 64), (Hot, 256), (Cold, 256)],
         // Saturating its cold flights opens more connections to the bucket than the delay proxy serves.
         SystemName::WorkerdCluster => &[(Hot, 64), (Hot, 256)],
+        // An actor commits one hold at a time.
+        SystemName::Rivet => &[(Hot, 8), (Hot, 64), (Cold, 64), (Cold, 256)],
     };
     closed_loads.iter().copied().chain(options.loads.iter().map(|&load| (Open, load))).collect()
 }
@@ -51,8 +55,13 @@ pub async fn measure_systems(options: &Options, mut output: csv::Writer<File>) -
                 0 => list_first_loads(options, system),
                 _ => list_reported_loads(&measurements, system),
             };
-            let peer = start_peer(options, system).await?;
+            let mut peer = None;
             for (traffic, load) in loads {
+                // Rivet would put an earlier load's actors to sleep while a later one is timed.
+                if peer.is_none() || system == SystemName::Rivet {
+                    drop(peer);
+                    peer = start_peer(options, system).await?;
+                }
                 let measurement = match traffic {
                     Traffic::Idle => measure_idle_memory(options, system, peer.as_ref()).await?,
                     _ => measure_load(options, system, peer.as_ref(), traffic, load).await?,

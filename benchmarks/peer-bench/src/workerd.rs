@@ -10,11 +10,10 @@ use rustix::process::Signal;
 use tokio::net::TcpStream;
 
 use crate::Options;
+use crate::bundler::bundle_program;
 use crate::delay_proxy::start_delay_proxy;
 use crate::load_run::Peer;
-use crate::processes::{Processes, find_free_address, generate_secret, run_to_completion};
-
-const SOURCE_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/workerd");
+use crate::processes::{Processes, find_free_address, generate_secret};
 
 /// Starts the bucket that a cluster's writes wait for, and returns the `cluster` field of the configuration.
 async fn start_bucket(options: &Options, processes: &mut Processes) -> anyhow::Result<String> {
@@ -41,14 +40,7 @@ async fn start_bucket(options: &Options, processes: &mut Processes) -> anyhow::R
 /// In a cluster of three, one instance receives every call and so leads every object, as pindb's host does.
 pub async fn start_workerd(options: &Options, is_cluster: bool) -> anyhow::Result<Peer> {
     let mut processes = Processes::new()?;
-    run_to_completion(Command::new(options.npm_bin.join("esbuild")).args([
-        &format!("{SOURCE_DIRECTORY}/worker.js"),
-        &format!("--alias:pindb:runtime={SOURCE_DIRECTORY}/runtime.js"),
-        &format!("--outfile={}", processes.get_path("worker.js").display()),
-        "--bundle",
-        "--format=esm",
-        "--external:cloudflare:workers",
-    ]))?;
+    bundle_program(options, "workerd/worker.js", "cloudflare:workers", &processes.get_path("worker.js"))?;
     let cluster_field = if is_cluster { start_bucket(options, &mut processes).await? } else { String::new() };
     let config_path = processes.get_path("config.capnp");
     fs::write(&config_path, include_str!("../workerd/config.capnp").replace("# cluster", &cluster_field))?;
