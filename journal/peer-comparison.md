@@ -38,3 +38,21 @@ On an idle machine the same sweep aborted twice, at the workerd cluster. It open
 delay proxy's four threads for each exhausted the process's memory mappings. The proxy now serves 2,048 connections at a time.
 The cluster's cold saturation then failed with status 500, so the sweep omits it. In the one run that had finished, it cost 4,426 µs
 per hold against 971 on one flight, so no reported figure depends on it.
+
+## Rivet
+
+Rivet 3.0.0's npm packages hold the engine's binary, and run without a network. The set-up was chosen in runs of 2 to 7 s on a
+machine with a load average of 40 to 100 on 32 cores, so only the ratios below mean anything.
+
+| Choice | Tried | Result |
+|---|---|---|
+| Calls | HTTP to an actor's id, which its documentation calls the fastest address, and a pipelined WebSocket, both from its own client | An empty action took 5.6 times less server CPU on the WebSocket, and a hold 17% less. Kept the WebSocket, in its documented JSON encoding; the binary encodings were not compared. |
+| The hold | The example's statements in `db.transaction`, and one statement with a trigger | The trigger doubled one flight's rate and took 43 to 48% less CPU. Kept it, as PostgreSQL has its procedure. |
+| Storage limits | The defaults, and higher ones after Rivet's published benchmark | With the defaults, commits failed with `QuorumUnavailable` while 1,000 flights were created. With the higher ones, none did. |
+| A new actor | Loading it at once, and after one sleep | Two new actors refused 765 and 968 holds, from about the 1,015th on. Two that had slept refused none. Rivet's own benchmark also writes to an actor that has slept. |
+| Clients | 8 and 64 on one flight, 64 and 256 on the cold ones | No difference on one flight; 256 was a quarter faster on the cold ones. The sweep tries all four. An actor refuses more than 128 waiting statements, which is how it fails in overload. |
+
+Not tried: other numbers of Node.js processes and storage partitions, later versions, the Rust SDK, and application code that
+gathers several holds into one transaction. Three engines behind the delay proxy would give it pindb's durability, but an actor
+commits one hold at a time, so a 10 ms round trip would bound a flight near 100 holds/s. One engine is the set-up that favours it.
+Memory per idle flight is not measured, since an open WebSocket would be counted with each.
