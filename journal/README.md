@@ -48,6 +48,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [page-cache](page-cache.md) | One memory budget for all pages |
 | | [blocking-threads](blocking-threads.md) | A pool whose threads exit after a burst |
 | | [sparse-pages](sparse-pages.md) | Pages without their zeros, and what a call to an uncached entity costs |
+| | [cold-call-contention](cold-call-contention.md) | The locks and wake-ups of many busy entities |
 | | [density](density.md) | 600,000 entities on one host, served from the disk cache |
 | | [connection-reuse](connection-reuse.md) | Sharing SQLite connections between entities, and the SQL guard |
 | | [sql-semantics](sql-semantics.md) | Connection state, table rebuilds, batons and dumps |
