@@ -5,7 +5,7 @@
 On 32 idle cores, `cold-saturation` with 5,000 cached flights cost 276, 286 and 293 µs per hold at f6dad109, against 210, 214 and 220 with 0.4.0. The target is 130.
 The CPU profile was flat, with the kernel's wake-ups at its top.
 
-All other figures here come from a machine with a load average of 60 to 180, where the host got one to seven cores. It shows system calls well, and contention badly.
+Except for [one series](#on-idle-cores), all other figures come from a machine with a load average of 60 to 180, where the host got one to seven cores. It shows system calls well, and contention badly.
 
 ## Causes
 
@@ -38,8 +38,7 @@ Each row adds a change. The four builds ran at the same time, twice, at 7,000 to
 | Change 2 | 0.20; 0.25 | 0.45; 0.51 | 158; 149 |
 | Change 3 | 0.25; 0.16 | 0.50; 0.32 | 144; 155 |
 
-At 16,000 holds/s, one such run of the first, second and last row gave 1.14, 0.36 and 0.27 calls, and 179, 175 and 170 µs. **The gain in CPU time is within this machine's noise,
-and the target is not shown.** Change 3 shows no gain of its own here: a woken thread had to wait for a core, which combines wake-ups anyway.
+At 16,000 holds/s, one such run of the first, second and last row gave 1.14, 0.36 and 0.27 calls, and 179, 175 and 170 µs. The gain in CPU time is within this machine's noise.
 
 | Simultaneous pairs | 2d242bc8 | All three changes |
 |---|---|---|
@@ -51,14 +50,29 @@ and the target is not shown.** Change 3 shows no gain of its own here: a woken t
 A seeded test appends records while batches are encoded and messages are lost, and catches a writer that keeps no copy of the payload. Others catch a batch that is sent
 after the log's end, and a task that is not woken a second time.
 
-## Tried, and not kept
+## On idle cores
 
-Each processor adds another after a backlog of 1 ms, so the last workers of a burst may find almost nothing to do. We added one only if the queue would last another 1 or 3 ms at
-its recent rate. Against 171 µs, that gave 175 and 160 in consecutive runs, and 185 and 219 against 213 in simultaneous ones. Only idle cores can decide it.
+One run each on 32 idle cores, without LTO. The default is 16 loops for calls and 16 workers.
+
+| Variant | Holds/s | p99, ms | µs per hold |
+|---|---|---|---|
+| Change 1, without deferred records | 57,143 | 57.6 | 281 |
+| Changes 1 and 2 | 72,167 | 59.0 | 283 |
+| **All three** | 69,506 | 58.0 | 289 |
+| A processor is added only if the queue would last another 1, 3 or 8 ms at its recent rate (not kept) | 69,436; 72,164; 71,002 | 60.9; 58.3; 55.5 | 293; 294; 295 |
+| 4 loops for calls, and 28 workers | 69,567 | 59.7 | 291 |
+| 4 loops for calls, and 6 workers | 73,142 | 36.4 | 172 |
+
+Change 2 restores the rate of 0.4.0. **No change lowers the CPU time at saturation, so that regression remains, and the target is missed.** Change 3 shows no gain on either machine.
+
+Ten threads serve as many holds as 32, for 40% less. So something other than the number of threads limits the rate, and the scheduler keeps adding processors that only contend.
+We did not find out what. A lower default would fit this load and halve the capacity for long turns. The next step is a profile of `futex` and `sched_yield` on idle cores, and then either
+a split of the lock that it names, or a scheduler that parks a worker when adding it has not raised the rate of slices.
 
 ## Wrong guesses
 
-- *The writer's lock is the main cause.* It led a profile of context switches, taken while the host had under two cores. SQLite's mutex is contended only by threads that run at once.
+- *The lock with the most `futex` calls is the cause.* Removing SQLite's mutex left the rate and the cost on idle cores where f6dad109 had them. The writer's lock, with 6% of the calls, limited the rate.
+- *The last workers of a burst wake in vain.* A stricter rule for adding them changed nothing.
 - *Sparse pages are copied too often.* Reading them was 3 to 4% of the host, and all of `memmove` 5%.
 
 ## What remains
