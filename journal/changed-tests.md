@@ -287,46 +287,63 @@ Yet another model read the next change and the failure's traces, and ran nothing
 | `a_missing_predecessor_is_identified_by_its_fields` | It failed after the code for peers of 0.2.0 was deleted, and lost its two assertions on their refusal. | Rightly deleted: 0.4.0 sends and matches the fields, which it still asserts. |
 | The audit's Ledger | It shared an instance, and then got one per call. Every second deployment now shares again. | As strict, except in a run that starts on 0.4.0, which has only instances per call after the upgrade. |
 | The case `backup_fails_after_sequential_shutdown` | It passed unexpectedly in a run of `scripts/test`, and showed its bug in three of four further runs. It is marked as a race, so it runs only with `--all`. | Justified. Its control, a backup after a simultaneous shutdown, remains in `a_cluster_that_was_shut_down_is_backed_up_whole`. |
-| manifest_replicas.rs, `the_replicas_and_epoch_records_of_version_0_4_0_are_read` and the two tests of group_manifests.rs | They asserted that nodes repair a manifest from its replica. [Replicas are gone](slow-store-failover.md). manifest_repair.rs asserts that each damage is an error until an operator's repair, which refuses earlier versions. A fixture test asserts that 0.4.0 finds no usable stale replica. | Not checked yet |
-| `a_damaged_manifest_is_never_repaired_to_an_earlier_version` | Renamed. With the same seeds and faults, any put over a damaged manifest is now a violation, and the operator puts each back. | Not checked yet |
-| `a_moved_partition_is_not_served_until_its_epoch_record_is_raised` | The record is now raised beside the start of serving. Its replacement asserts that it is retried until it is stored, and `a_claim_from_an_old_read_*` that a claim of a rolled-back manifest fails. | Not checked yet |
-| `idle_owner_that_loses_the_store_before_its_split_is_recorded_is_replaced` | It was an expected failure, and passes. The store now fails at the split's put, since no replica precedes that. | Not checked yet |
-| `random_faults_break_no_promise_while_one_bucket_fails` | Its 20 seeds had three splits, and none after a change of timing. It runs the same seeds, and further ones until each mechanism has occurred. | Not checked yet |
-| `a_move_saves_the_owners_copy_of_a_manifest_that_no_replica_repairs` | Renamed. It also repairs the manifest from that copy by command. | Not checked yet |
-| disk_log.rs: `real_files_survive_*`, `damage_up_to_the_last_synced_frame_*`, `damage_to_the_last_acknowledged_frame_*` | They damage fixed offsets, and now run on files of format 1, with the same assertions. In format 2 a damaged last frame is restored: `contiguous_damage_after_a_power_loss_is_restored_or_reported`. | Not checked yet |
-| disk_log.rs: `only_a_disk_that_lacks_published_frames_counts_as_a_copy` | The progress is recorded within two ticks, so the test ticks after each batch. | Not checked yet |
-| The protocol tests' harness | A sync covers only the batches that preceded its start, and its duration is a field. | Not checked yet |
-| `each_broken_rule_is_caught_by_a_scenario` | With `R4IgnoreBootIds`, the scenario's stale read (P2) now precedes its lost write (P1). Either counts as the violation. | Not checked yet |
-| `a_drain_that_ends_its_calls_takes_one_drain_timeout` and `a_call_whose_client_has_disconnected_does_not_postpone_a_move` | Expected failures. `a_required_move_has_one_deadline_*` asserts 5 s for both. | Not checked yet |
-| `overlapping_calls_postpone_a_move_for_a_limited_time`, `a_drain_waits_for_a_call_that_outlasts_the_drain_timeout` and `the_command_waits_for_a_move_that_a_call_postpones_*` | They asserted the postponement of every move, which [one deadline](move-deadline.md) replaces. `an_optional_move_ends_none_of_the_overlapping_calls` and `a_drain_a_pin_and_a_shutdown_end_a_call_at_the_deadline` assert the new rule. | Not checked yet |
-| `a_transfer_postpones_a_move_while_it_makes_progress` | Renamed. An attempt now takes 1 s instead of 5 s, so the test sleeps 4 s longer to pass the same idle timeout. | Not checked yet |
-| The five tests of reads from a former owner in stalled_moves.rs, and the four in tests/end_to_end/handover.rs | A former owner answers nothing. `former_owner_answers_nothing_*`, `children_of_a_recorded_split_*` and `reads_wait_and_writes_keep_their_order_*` assert that, with the same faults. | Not checked yet |
-| The cases `slow_store_drain_stops_writes` and `backup_fails_after_sequential_shutdown` | Fixed, and replaced by `drain_stops_writes_for_four_round_trips_of_a_slow_store` and `last_node_closes_its_log_at_its_shutdown`. | Not checked yet |
-| The cases `failover_waits_for_object_store`, `archive_lag_exceeds_age_limit`, `revoked_key_blocks_restarted_node`, `store_outage_during_move_stops_writes`, `shutdown_ends_long_call`, `planned_move_fails_large_transfer` and `first_attempt_is_overtaken_in_failover` | Expected failures, deleted. Each is now a [limit by design](../docs/limits.md#by-design). | Not checked yet |
-| The unit tests of the overload detector and the refusal pacer | Deleted with that code. Old rules: only a growing backlog is an overload, and refusals are delayed. New rules: a large level one is too, and they are immediate. admission_queue/tests.rs has seeded properties for overloads, bursts and a few callers. | Not checked yet |
-| `a_busy_entity_leaves_credits_for_the_others` | Owners grant no credits, so it halves the 64 that follow timeouts instead of a grant of 100. | Not checked yet |
-| `first_calls_are_refused_by_an_event_loop_that_only_admits_requests` | It passes, and is no longer expected to fail. | Not checked yet |
-| `a_slow_log_refuses_a_burst_that_precedes_its_first_confirmation` | It was expected to fail. Its commits now wait for `must_wait_for_throughput` as the runtime's do, and it asserts that they are not confirmed in time without that wait. | Not checked yet |
-| `batches_without_fragments_are_compressed_and_a_mixed_tail_is_recovered`, `compressed_batches_round_trip_and_damage_cannot_enlarge_them` | Old rule: relays store a small batch in format 2. The first now expects formats 3 and 4. The second keeps format 2 through metadata of format 1, and tests/batches fuzzes the new formats. | Not checked yet |
-| The simulation's point-in-time restores; the audit's restores and forks | Old rule: every commit can be restored. They now accept the refusal inside a [merged record](merged-records.md): the simulation only between two mergeable commits, and the audit only beside a concurrent append. | Not checked yet |
-| `batch_rate_follows_the_idle_cpu_of_host_and_relays_*` | At an idle share of 70% it expects 634 batches instead of 571, by the [new rule](light-load-pacing.md). | Not checked yet |
-| key_stores.rs and `a_key_range_includes_*` in the archive's tests | `visit_key_range` is gone. They count the active names, and compare a whole listing instead of its first 8 keys. | Not checked yet |
-| `Host::assert_contents` in the archive's tests | A prefetch had to yield every entity. With dormant layers, it restores the others one by one. It also checks the listing and the alarms. | Not checked yet |
-| Each client's tests of keys, outcomes, retries, routes, paths, the feed and failovers | One test of each in clients/conformance runs against all three. Tests of one language's features stay in its directory. The two routing tests that counted the calls before a repair now wait for the repair, and Python's padded frames are left to `h2`. | Not checked yet |
-| Each client's tests of upload times, queued or overtaken responses, large responses and pings inside bodies | Old rule: no copy while a bandwidth estimate explains the delay. [New rule](client-copies.md): a timeout that grows with the body. copies.test.ts asserts that it is not earlier, that silence does not copy a large body, and that calls on a slow link succeed. The three expected failures behind proxies assert the right value there. | Not checked yet |
-| Each client's tests of the stream queue, its windows and its order of late calls | Deleted with the queue. `calls without an owner hold up no other call`, `entities take turns at the retry budget` and the outbox's property test replace them. | Not checked yet |
-| The TypeScript and Python tests of `max_concurrent_attempts` | Calls would share a batch. So the first sends SQL, and the second waits for its stalled call's arrival instead of 1 ms. | Not checked yet |
-| The archive's `randomized` workload and change feed consumers | Old rule: a record holds one commit. Some generated records now hold a range. A restored state is looked up among the records instead of by its index, a consumer checks consecutive sequences across ranges, and a restore inside one must be refused. | Not checked yet |
-| `unknown_flags_and_formats_are_rejected` | Variant 3 of the metadata is now a range, so the unknown variant is 4. | Not checked yet |
-| The runtime's tests with a paused log | They count and confirm single records, so a paused `MemoryLog` grants no group a reservation by default. `group_commit` tests the output gate with groups. | Not checked yet |
-| `an_entity_holds_exactly_what_the_writer_has_reserved_for_it`, and the reservation in the runtime's `group_commit` tests | Old rule: a group could inherit part of a deferred record's reservation. The test is deleted with [that list](cold-call-contention.md). A group reserves 512 KiB again, which is the tests' bound as before 3cbc8670. `records_that_arrive_while_a_batch_is_encoded_follow_it` tests the replacement. | Not checked yet |
+| manifest_replicas.rs, `the_replicas_and_epoch_records_of_version_0_4_0_are_read` and the two tests of group_manifests.rs | They asserted that nodes repair a manifest from its replica. [Replicas are gone](slow-store-failover.md). manifest_repair.rs asserts that each damage is an error until an operator's repair, which refuses earlier versions. A fixture test asserts that 0.4.0 finds no usable stale replica. | Replaced by design. In a local cluster, neither 0.4.0 nor a mixed cluster served a deleted, overwritten or rolled-back manifest that this version had changed. |
+| `a_damaged_manifest_is_never_repaired_to_an_earlier_version` | Renamed. With the same seeds and faults, any put over a damaged manifest is now a violation, and the operator puts each back. | Stricter. It still rolls no manifest back. |
+| `a_moved_partition_is_not_served_until_its_epoch_record_is_raised` | The record is now raised beside the start of serving. Its replacement asserts that it is retried until it is stored, and `a_claim_from_an_old_read_*` that a claim of a rolled-back manifest fails. | Weaker by design: the manual states the window. The replacement missed what can follow a refused claim, which lost commits. That is fixed, with three tests in manifest_repair.rs. |
+| `idle_owner_that_loses_the_store_before_its_split_is_recorded_is_replaced` | It was an expected failure, and passes. The store now fails at the split's put, since no replica precedes that. | Stricter. |
+| `random_faults_break_no_promise_while_one_bucket_fails` | Its 20 seeds had three splits, and none after a change of timing. It runs the same seeds, and further ones until each mechanism has occurred. | As strict: the first 20 seeds always run. |
+| `a_move_saves_the_owners_copy_of_a_manifest_that_no_replica_repairs` | Renamed. It also repairs the manifest from that copy by command. | Stricter. |
+| disk_log.rs: `real_files_survive_*`, `damage_up_to_the_last_synced_frame_*`, `damage_to_the_last_acknowledged_frame_*` | They damage fixed offsets, and now run on files of format 1, with the same assertions. In format 2 a damaged last frame is restored: `contiguous_damage_after_a_power_loss_is_restored_or_reported`. | As strict for format 1. In format 2, a data file's replacement by a copy from the last 0.5 s is not detected, which the guarantees now state. |
+| disk_log.rs: `only_a_disk_that_lacks_published_frames_counts_as_a_copy` | The progress is recorded within two ticks, so the test ticks after each batch. | As strict: only recorded progress is published. |
+| The protocol tests' harness | A sync covers only the batches that preceded its start, and its duration is a field. | Stricter. |
+| `each_broken_rule_is_caught_by_a_scenario` | With `R4IgnoreBootIds`, the scenario's stale read (P2) now precedes its lost write (P1). Either counts as the violation. | As strict: the mutation must still break a promise. |
+| `a_drain_that_ends_its_calls_takes_one_drain_timeout` and `a_call_whose_client_has_disconnected_does_not_postpone_a_move` | Expected failures. `a_required_move_has_one_deadline_*` asserts 5 s for both. | Stricter. |
+| `overlapping_calls_postpone_a_move_for_a_limited_time`, `a_drain_waits_for_a_call_that_outlasts_the_drain_timeout` and `the_command_waits_for_a_move_that_a_call_postpones_*` | They asserted the postponement of every move, which [one deadline](move-deadline.md) replaces. `an_optional_move_ends_none_of_the_overlapping_calls` and `a_drain_a_pin_and_a_shutdown_end_a_call_at_the_deadline` assert the new rule. | Replaced by design. A drain or a pin now ends a call that it used to wait for, and that call's outcome is `unknown`. |
+| `a_transfer_postpones_a_move_while_it_makes_progress` | Renamed. An attempt now takes 1 s instead of 5 s, so the test sleeps 4 s longer to pass the same idle timeout. | As strict. |
+| The five tests of reads from a former owner in stalled_moves.rs, and the four in tests/end_to_end/handover.rs | A former owner answers nothing. `former_owner_answers_nothing_*`, `children_of_a_recorded_split_*` and `reads_wait_and_writes_keep_their_order_*` assert that, with the same faults. | Replaced by design. No test of a move was left that read from the former owner after its successor's write; `former_owner_answers_nothing_*` now does. |
+| The cases `slow_store_drain_stops_writes` and `backup_fails_after_sequential_shutdown` | Fixed, and replaced by `drain_stops_writes_for_four_round_trips_of_a_slow_store` and `last_node_closes_its_log_at_its_shutdown`. | As strict, but in the simulation instead of real processes. |
+| The cases `failover_waits_for_object_store`, `archive_lag_exceeds_age_limit`, `revoked_key_blocks_restarted_node`, `store_outage_during_move_stops_writes`, `shutdown_ends_long_call`, `planned_move_fails_large_transfer` and `first_attempt_is_overtaken_in_failover` | Expected failures, deleted. Each is now a [limit by design](../docs/limits.md#by-design). | Nothing that passed is lost. The seven behaviours are unchanged or wider, and have no case now. |
+| The unit tests of the overload detector and the refusal pacer | Deleted with that code. Old rules: only a growing backlog is an overload, and refusals are delayed. New rules: a large level one is too, and they are immediate. admission_queue/tests.rs has seeded properties for overloads, bursts and a few callers. | Replaced by design. The refusal that a thread repeats without the entity's locks had no test, and now has one. |
+| `a_busy_entity_leaves_credits_for_the_others` | Owners grant no credits, so it halves the 64 that follow timeouts instead of a grant of 100. | As strict. |
+| `first_calls_are_refused_by_an_event_loop_that_only_admits_requests` | It passes, and is no longer expected to fail. | Stricter. |
+| `a_slow_log_refuses_a_burst_that_precedes_its_first_confirmation` | It was expected to fail. Its commits now wait for `must_wait_for_throughput` as the runtime's do, and it asserts that they are not confirmed in time without that wait. | Stricter. |
+| `batches_without_fragments_are_compressed_and_a_mixed_tail_is_recovered`, `compressed_batches_round_trip_and_damage_cannot_enlarge_them` | Old rule: relays store a small batch in format 2. The first now expects formats 3 and 4. The second keeps format 2 through metadata of format 1, and tests/batches fuzzes the new formats. | As strict. |
+| The simulation's point-in-time restores; the audit's restores and forks | Old rule: every commit can be restored. They now accept the refusal inside a [merged record](merged-records.md): the simulation only between two mergeable commits, and the audit only beside a concurrent append. | Replaced by design. The audit's branch for that refusal has no doctored record that shows it can fail. |
+| `batch_rate_follows_the_idle_cpu_of_host_and_relays_*` | At an idle share of 70% it expects 634 batches instead of 571, by the [new rule](light-load-pacing.md). | As strict: an exact value of the new rule. |
+| key_stores.rs and `a_key_range_includes_*` in the archive's tests | `visit_key_range` is gone. They count the active names, and compare a whole listing instead of its first 8 keys. | As strict. key_stores.rs also asserts that no dormant layer is left. |
+| `Host::assert_contents` in the archive's tests | A prefetch had to yield every entity. With dormant layers, it restores the others one by one. It also checks the listing and the alarms. | As strict without dormant layers. With them, it cannot tell that a prefetch omits an active entity. |
+| Each client's tests of keys, outcomes, retries, routes, paths, the feed and failovers | One test of each in clients/conformance runs against all three. Tests of one language's features stay in its directory. The two routing tests that counted the calls before a repair now wait for the repair, and Python's padded frames are left to `h2`. | As strict, by the tests' names and by the assertions on outcomes and failovers. The failover tests no longer assert that the owner has changed. |
+| Each client's tests of upload times, queued or overtaken responses, large responses and pings inside bodies | Old rule: no copy while a bandwidth estimate explains the delay. [New rule](client-copies.md): a timeout that grows with the body. copies.test.ts asserts that it is not earlier, that silence does not copy a large body, and that calls on a slow link succeed. The three expected failures behind proxies assert the right value there. | Replaced by design. More calls may be copied, and no test bounds their number on a slow link. Only the tests' names were compared. |
+| Each client's tests of the stream queue, its windows and its order of late calls | Deleted with the queue. `calls without an owner hold up no other call`, `entities take turns at the retry budget` and the outbox's property test replace them. | Replaced by design. Only the tests' names were compared. |
+| The TypeScript and Python tests of `max_concurrent_attempts` | Calls would share a batch. So the first sends SQL, and the second waits for its stalled call's arrival instead of 1 ms. | As strict for Python. The TypeScript one was not compared. |
+| The archive's `randomized` workload and change feed consumers | Old rule: a record holds one commit. Some generated records now hold a range. A restored state is looked up among the records instead of by its index, a consumer checks consecutive sequences across ranges, and a restore inside one must be refused. | As strict: the metadata that is looked up includes the sequence. |
+| `unknown_flags_and_formats_are_rejected` | Variant 3 of the metadata is now a range, so the unknown variant is 4. | As strict. |
+| The runtime's tests with a paused log | They count and confirm single records, so a paused `MemoryLog` grants no group a reservation by default. `group_commit` tests the output gate with groups. | As strict for single records. Only `group_commit` and the simulation cover groups. |
+| `an_entity_holds_exactly_what_the_writer_has_reserved_for_it`, and the reservation in the runtime's `group_commit` tests | Old rule: a group could inherit part of a deferred record's reservation. The test is deleted with [that list](cold-call-contention.md). A group reserves 512 KiB again, which is the tests' bound as before 3cbc8670. `records_that_arrive_while_a_batch_is_encoded_follow_it` tests the replacement. | Replaced by design. The replacement has one thread; only the tests with real processes have a second one. |
 
 ## Request limits
 
 `cold_start_of_2400_hosts_finishes_on_a_throttled_object_store` (ignored) expected a failure under one limit for the whole bucket. It now expects a start within the same 60 s, and a site's
-failover, under S3's limits for each prefix. The simulated store's default limits changed in the same way. The tests of 24 hosts keep their limits on the whole bucket's GETs. Not checked yet.
+failover, under S3's limits for each prefix. The simulated store's default limits changed in the same way. The tests of 24 hosts keep their limits on the whole bucket's GETs.
+
+Verdict: replaced by design. Every scenario's store is more lenient, and so is the ignored test, which the reviewer did not run. The slow start under one limit for the whole bucket, as on a new
+bucket, is not fixed; the manual states it.
 
 ## Bucket replacement
 
 The seeds of `--three-buckets` wiped a bucket after one outage in 12, and then injected no further bucket fault. They now wipe one after one outage in 6. Two thirds of those buckets are replaced,
-and the faults go on. No test had failed. `random_faults_break_no_promise_while_one_bucket_fails` also requires a replacement, and `failovers_go_on_while_any_one_bucket_fails` also runs with a wiped bucket. Not checked yet.
+and the faults go on. No test had failed. `random_faults_break_no_promise_while_one_bucket_fails` also requires a replacement, and `failovers_go_on_while_any_one_bucket_fails` also runs with a wiped bucket.
+
+Verdict: stricter, although each seed now draws other faults.
+
+## Changes after 1f10e8e6 that had no row
+
+The verdicts on the changes after 1f10e8e6 are model-labelled, by a model that wrote none of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `damage_to_any_object_is_reported`, and the owner's copies in repair.rs | They no longer damage or delete replicas, and the copy is put back by `repair_manifest`. | As strict. |
+| `costs_stay_bounded_after_hours_of_segments` | It no longer counts one replica for each manifest, or subtracts them. | Stricter. A new test bounds all PUTs of a default host. |
+| `synced_batches_survive_a_power_loss_at_any_step` | A seed starts with files of format 1 for zero to five of its eight runs. | Stricter: it covers both formats and their conversion. |
+| The tests of `Credits` after timeouts; `a_long_call_postpones_*` and `a_retry_postpones_*`; disk_fault_tests.rs | Changed signatures and names. | As strict. |
+| `broadcasts_leave_in_steps_*` | It passed without the sender's suspension, since its one call to another entity ended first. The reviewer made it three calls. | Stricter. It catches two mutations. |
