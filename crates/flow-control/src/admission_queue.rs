@@ -53,7 +53,9 @@ struct HandlerCost {
 struct LatePeriod {
     start_time: Instant,
     peak_time: Instant,
+    /// The maximum of `count_demand`.
     peak_count: usize,
+    refused_count: usize,
     longest_timeout: Duration,
 }
 
@@ -133,7 +135,7 @@ impl AdmissionQueue {
             && (self.refusal_period.is_some() || self.is_congested(now, request.timeout))
             && self.exceeds_share(request);
         if is_refused {
-            self.extend_refusal_period(now);
+            self.record_refusal(now);
         }
         is_refused
     }
@@ -148,7 +150,7 @@ impl AdmissionQueue {
         let is_refused =
             request.delay_factor.is_some() && (is_overdue || (is_excess && self.is_overloaded(now)));
         if is_refused {
-            self.extend_refusal_period(now);
+            self.record_refusal(now);
         }
         is_refused
     }
@@ -231,11 +233,12 @@ impl AdmissionQueue {
             start_time: now,
             peak_time: now,
             peak_count: 0,
+            refused_count: 0,
             longest_timeout: Duration::ZERO,
         });
         period.longest_timeout = period.longest_timeout.max(request.timeout);
-        if request_count > period.peak_count {
-            (period.peak_time, period.peak_count) = (now, request_count);
+        if period.count_demand(request_count) > period.peak_count {
+            (period.peak_time, period.peak_count) = (now, period.count_demand(request_count));
         }
     }
 
@@ -243,7 +246,7 @@ impl AdmissionQueue {
     /// within `timeout`.
     fn is_congested(&self, now: Instant, timeout: Duration) -> bool {
         self.late_period.as_ref().is_some_and(|period| {
-            let cleared_count = period.peak_count.saturating_sub(self.requests.len());
+            let cleared_count = period.peak_count.saturating_sub(period.count_demand(self.requests.len()));
             now - period.start_time
                 >= (timeout / TIMEOUT_DIVISOR).clamp(MIN_CONGESTION_INTERVAL, CONGESTION_INTERVAL)
                 && timeout.as_nanos() * cleared_count as u128
@@ -277,11 +280,25 @@ impl AdmissionQueue {
         }
     }
 
+    fn record_refusal(&mut self, now: Instant) {
+        self.extend_refusal_period(now);
+        if let Some(period) = &mut self.late_period {
+            period.refused_count += 1;
+        }
+    }
+
     fn extend_refusal_period(&mut self, now: Instant) -> &mut RefusalPeriod {
         let end_time = now + CONGESTION_INTERVAL;
         let period = self.refusal_period.get_or_insert(RefusalPeriod { end_time, is_overload: false });
         period.end_time = end_time;
         period
+    }
+}
+
+impl LatePeriod {
+    /// Returns the backlog as it would be without refusals. One that shrinks only through them is not draining.
+    fn count_demand(&self, request_count: usize) -> usize {
+        request_count + self.refused_count
     }
 }
 

@@ -20,6 +20,7 @@ enum Mutation {
     KeepLateRequests,
     MergeFlows,
     IgnoreTimeout,
+    ForgetRefusals,
 }
 
 #[derive(Clone)]
@@ -61,6 +62,7 @@ fn run_loads(random: &mut StdRng, loads: &[Load], mutation: Option<Mutation>) ->
     // By ticket index, which is the order of arrival.
     let mut waiting = BTreeMap::<u64, (Ticket, usize, f64)>::new();
     let (mut checks, mut running) = (BTreeSet::<(Instant, Ticket)>::new(), None);
+    let mut peak_request_count = 0;
     let end_seconds = loads.iter().map(|load| load.active_seconds.end).fold(0.0, f64::max);
     while (now - start_time).as_secs_f64() < end_seconds || running.is_some() {
         let mut finish_call = |load_index: usize, call_seconds: f64, end_time: Option<Instant>| {
@@ -84,6 +86,13 @@ fn run_loads(random: &mut StdRng, loads: &[Load], mutation: Option<Mutation>) ->
                     flow_id: if mutation == Some(Mutation::MergeFlows) { 0 } else { index as u64 },
                     delay_factor: Some(1),
                 };
+                if let Some(period) = &mut queue.late_period
+                    && mutation == Some(Mutation::ForgetRefusals)
+                {
+                    period.refused_count = 0;
+                    period.peak_count = period.peak_count.min(peak_request_count);
+                }
+                peak_request_count = peak_request_count.max(queue.requests.len() + 1);
                 let was_overloaded = queue.is_overloaded(now);
                 let is_refused = queue.should_refuse_arrival(&request, 0, || false);
                 if !was_overloaded && queue.is_overloaded(now) {
@@ -161,6 +170,15 @@ fn check_overload(random: &mut StdRng, mutation: Option<Mutation>) -> bool {
     flood_count * cost.as_secs_f64() >= 0.9 * 4.0 && timely_count == call_count
 }
 
+/// The flood's short timeout causes refusals before the other load's long one lets an overload begin.
+fn check_mixed_timeouts(random: &mut StdRng, mutation: Option<Mutation>) -> bool {
+    let (cost, timeout) =
+        (generate_cost(random, 0.5..2.0), Duration::from_millis(random.random_range(800..4000)));
+    let flood = Load { timeout, ..Load::new(cost, random.random_range(2.0..10.0), 0.0..6.0) };
+    let outcomes = run_loads(random, &[flood, Load::new(cost, 0.05, 0.0..6.0)], mutation);
+    count_timely_calls(&outcomes, 0, 2.0..6.0, MAX_DELAY).0 * cost.as_secs_f64() >= 0.85 * 4.0
+}
+
 fn check_fairness(random: &mut StdRng, mutation: Option<Mutation>) -> bool {
     let (flood_cost, light_cost) = (generate_cost(random, 0.2..20.0), generate_cost(random, 0.2..2.0));
     let loads = [Load::new(flood_cost, 5.0, 0.0..6.0), Load::new(light_cost, 0.15, 0.0..6.0)];
@@ -204,6 +222,11 @@ fn assert_property(check: fn(&mut StdRng, Option<Mutation>) -> bool, mutations: 
 #[test]
 fn an_overload_keeps_its_goodput_and_leaves_no_backlog() {
     assert_property(check_overload, &[Mutation::AdmitEveryArrival, Mutation::KeepLateRequests]);
+}
+
+#[test]
+fn a_backlog_that_shrinks_through_refusals_is_an_overload() {
+    assert_property(check_mixed_timeouts, &[Mutation::ForgetRefusals]);
 }
 
 #[test]
