@@ -392,3 +392,72 @@ async fn a_node_limits_its_calls_to_an_owner_that_does_not_reply_in_time() {
     cluster.send_signal(OWNER, Signal::CONT);
     wait_until("every call succeeds", async || (send_calls(30_000).await == [200; 200]).then_some(())).await;
 }
+
+fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload]
+        .concat()
+}
+
+/// Returns the HEADERS and DATA frames of `request`, whose header values must be shorter than 127 bytes.
+fn encode_call(request: &reqwest::Request, stream_id: u32) -> Vec<u8> {
+    let (path, token) = (request.url().path().as_bytes(), request.headers()["authorization"].as_bytes());
+    // The HPACK block has the indexes of `POST` and `http`, a literal path and a literal `authorization`.
+    let block =
+        [&[0x83, 0x86, 0x04, path.len() as u8], path, &[0x0f, 0x08, token.len() as u8], token].concat();
+    let body = request.body().unwrap().as_bytes().unwrap();
+    [encode_frame(1, 4, stream_id, &block), encode_frame(0, 1, stream_id, body)].concat()
+}
+
+/// Returns the stream id and the JSON body of the next DATA frame.
+async fn read_response_body(reader: &mut (impl AsyncReadExt + Unpin)) -> (u32, serde_json::Value) {
+    loop {
+        let (length_and_type, _flags) = (reader.read_u32().await.unwrap(), reader.read_u8().await.unwrap());
+        let (stream_id, mut payload) =
+            (reader.read_u32().await.unwrap(), vec![0; length_and_type as usize >> 8]);
+        reader.read_exact(&mut payload).await.unwrap();
+        if length_and_type as u8 == 0 {
+            return (stream_id, serde_json::from_slice(&payload).unwrap());
+        }
+    }
+}
+
+/// Prepared frames keep the socket full on any machine, which an HTTP/2 library does not. The entity's share of the memory
+/// holds a part of a burst, so the rest is refused while the connection lags.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lagging_connection_gets_repeated_refusals_without_effect_and_only_for_the_refused_call() {
+    const CALLS_PER_BURST: usize = 30_000;
+    let cluster = start_cluster("--set node.memory_mib=768").await;
+    let [hot_call, cold_call] = [("hot", "append"), ("cold", "countEntries")]
+        .map(|(name, method)| build_call(&cluster, OWNER, name, method, 20_000).build().unwrap());
+    let (reader, mut writer) = send_unread_requests(&cluster, "/", 0).await.into_split();
+    writer.write_all(&encode_frame(8, 0, 0, &(1_u32 << 30).to_be_bytes())).await.unwrap();
+    let (mut reader, mut stream_ids) = (tokio::io::BufReader::new(reader), (1..).step_by(2));
+    let is_cold = |stream_id: u32| stream_id % 2000 == 1;
+    let (mut success_count, mut repeated_refusal_count) = (0, 0);
+    while repeated_refusal_count == 0 {
+        assert!(success_count < 10 * CALLS_PER_BURST as u32, "no burst has had a repeated refusal");
+        let frames = (stream_ids.by_ref().take(CALLS_PER_BURST))
+            .map(|id| encode_call(if is_cold(id) { &cold_call } else { &hot_call }, id));
+        let burst = Vec::from_iter(frames).concat();
+        let read_responses = async {
+            for _ in 0..CALLS_PER_BURST {
+                let (stream_id, body) = read_response_body(&mut reader).await;
+                let Some(error) = body.get("error") else {
+                    success_count += u32::from(!is_cold(stream_id));
+                    continue;
+                };
+                assert_eq!(
+                    (&error["code"], &error["outcome"]),
+                    (&json!("overloaded"), &json!("not_applied")),
+                    "{error}"
+                );
+                if error["message"].as_str().unwrap().contains("faster than the node reads") {
+                    assert!(!is_cold(stream_id));
+                    repeated_refusal_count += 1;
+                }
+            }
+        };
+        tokio::join!(writer.write_all(&burst), read_responses).0.unwrap();
+    }
+    assert_eq!(call_method(&cluster, "hot", "countEntries", 0).await, success_count);
+}

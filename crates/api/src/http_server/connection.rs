@@ -30,7 +30,7 @@ pub(crate) struct Connection {
     pub(super) handoff_delay: HandoffDelay,
     /// The bytes that may still be read. Whoever lowers it must raise it and poll again, since no waker is registered.
     pub read_quota: AtomicUsize,
-    read_bytes: AtomicUsize,
+    pub(super) read_bytes: AtomicUsize,
     written_bytes: AtomicUsize,
     is_write_blocked: AtomicBool,
     /// The unsent responses in the request share.

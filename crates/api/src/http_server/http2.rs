@@ -4,25 +4,29 @@
 
 use std::future::poll_fn;
 use std::pin::Pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use axum::http::{Method, Request, StatusCode, header};
+use axum::http::{HeaderValue, Method, Request, StatusCode, header};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use h2::server::SendResponse;
 use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
+use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, SizeHint};
+use parking_lot::Mutex;
 use pindb_executor::SLICE_DURATION;
 use pindb_flow_control::MemoryBudget;
+use pindb_runtime::{CallError, ErrorCode};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
+use self::read_lag::{CallIdentity, CatchUpQueue, ReadLag};
 use super::admission::{Account, is_repeatable};
 use super::connection::Connection;
 use super::{
@@ -30,6 +34,10 @@ use super::{
     get_buffered_bytes,
 };
 use crate::draining_body::DrainingBody;
+use crate::request_log::{REQUEST_ID, RequestIdentity};
+use crate::routes::{ApiError, count_error};
+
+mod read_lag;
 
 /// A client that runs out of streams queues requests where their delay is invisible, so the memory budget binds first.
 const MAX_STREAMS_PER_CONNECTION: u32 = 32_768;
@@ -63,6 +71,7 @@ impl HttpServer {
             self.ping_until_failure(ping_pong).map(|()| Closure::Immediate).boxed(),
         ]);
         let has_exchanges = &has_exchanges;
+        let lag = &Mutex::new(ReadLag::new(connection.client_id, CatchUpQueue::get_for_current_loop()));
         let (mut exchanges, mut write_deadline) = (FuturesUnordered::new(), Instant::now());
         // Is ready with true when the connection has used its share of the event loop, and with false when it has ended.
         let mut poll_session = |context: &mut Context<'_>| {
@@ -74,21 +83,33 @@ impl HttpServer {
                 closures
                     .push(wait_until_silent(connection, has_exchanges).map(|()| Closure::Immediate).boxed());
             }
-            let end_time = Instant::now() + SLICE_DURATION;
+            let start_time = Instant::now();
+            let end_time = start_time + SLICE_DURATION;
             loop {
                 if !advance_exchanges(&mut exchanges, end_time, context) && end_time < write_deadline {
                     return Poll::Ready(true);
                 }
                 write_deadline = end_time + MAX_WRITE_DELAY;
-                connection.read_quota.store(READ_QUOTA_BYTES, Relaxed);
+                let can_read = lag.lock().can_read(start_time, context.waker());
+                connection.read_quota.store(if can_read { READ_QUOTA_BYTES } else { 0 }, Relaxed);
+                let initial_bytes = connection.read_bytes.load(Relaxed);
                 while let Poll::Ready(accepted) = session.poll_accept(context) {
                     let Some(Ok((request, responder))) = accepted else { return Poll::Ready(false) };
-                    exchanges.push(self.serve_stream(request, responder, connection));
+                    let current_lag = lag.lock();
+                    if current_lag.should_repeat_refusal(&request) && !connection.output.is_backlogged() {
+                        _ = repeat_refusal(request, responder, &connection.output);
+                    } else {
+                        let call = current_lag.identify_call(&request);
+                        exchanges.push(self.serve_stream(request, responder, connection, lag, call));
+                    }
                 }
+                let is_drained = connection.read_quota.load(Relaxed) > 0;
+                let byte_count = connection.read_bytes.load(Relaxed) - initial_bytes;
+                lag.lock().record_read(start_time, byte_count, is_drained);
                 if !advance_exchanges(&mut exchanges, end_time, context) {
                     return Poll::Ready(true);
                 }
-                if connection.read_quota.load(Relaxed) > 0 {
+                if is_drained || !can_read {
                     return Poll::Pending;
                 }
                 if Instant::now() >= end_time {
@@ -120,6 +141,8 @@ impl HttpServer {
         request: Request<RecvStream>,
         mut responder: SendResponse<Bytes>,
         connection: &Arc<Connection>,
+        lag: &Mutex<ReadLag>,
+        call: Option<Box<CallIdentity>>,
     ) -> Result<(), h2::Error> {
         const REQUEST_BYTES: usize = MemoryBudget::REQUEST_OVERHEAD_BYTES;
         let (is_anonymous, is_read) = (self.is_anonymous(&request), is_repeatable(&request));
@@ -151,6 +174,10 @@ impl HttpServer {
             }
         };
         drop(request_charge);
+        if let Some(call) = call.filter(|_| !is_refused && response.status() == StatusCode::TOO_MANY_REQUESTS)
+        {
+            lag.lock().record_refusal(Instant::now(), *call);
+        }
         let is_backlog_refusal = is_read
             && response.status() == StatusCode::TOO_MANY_REQUESTS
             && connection.output.exceeds_guarantee(0);
@@ -169,6 +196,33 @@ impl HttpServer {
         let stream = responder.send_response(Response::from_parts(head, ()), !has_body)?;
         if has_body { send_body(stream, body, account, is_paced).await } else { Ok(()) }
     }
+}
+
+/// Answers a lagging connection's call without a future, a route or an encoder of JSON.
+fn repeat_refusal(
+    request: Request<RecvStream>,
+    mut responder: SendResponse<Bytes>,
+    account: &Arc<Account>,
+) -> Result<(), h2::Error> {
+    static BODY: LazyLock<Vec<u8>> = LazyLock::new(|| {
+        let message =
+            "the connection sends calls faster than the node reads them, and an earlier one was refused";
+        ApiError::from(CallError::overloaded(message)).encode_body()
+    });
+    let request_id = RequestIdentity::from_headers(request.headers()).request_id;
+    let request = request.map(|stream| IncomingBody { stream, remaining_bytes: None });
+    // A body that has arrived needs no task to drain it.
+    let mut body = DrainingBody::wrap_request(request).into_body();
+    while !body.is_end_stream() && matches!(body.frame().now_or_never(), Some(Some(Ok(_)))) {}
+    count_error(ErrorCode::Overloaded);
+    let mut head = Response::new(());
+    *head.status_mut() = StatusCode::TOO_MANY_REQUESTS;
+    head.headers_mut().extend([
+        (header::CONTENT_TYPE, HeaderValue::from_static("application/json")),
+        (header::RETRY_AFTER, HeaderValue::from_static("1")),
+        (REQUEST_ID, request_id),
+    ]);
+    responder.send_response(head, false)?.send_data(account.charge_output(Bytes::from_static(&BODY)), true)
 }
 
 /// Returns once the connection has no request in progress, and has transferred nothing for `SHORT_IDLE_TIMEOUT`.

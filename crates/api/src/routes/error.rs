@@ -65,8 +65,13 @@ struct ErrorFields<'a> {
     owner: Option<&'a OwnerLocation>,
 }
 
+#[derive(Serialize)]
+struct ErrorBody<'a> {
+    error: ErrorFields<'a>,
+}
+
 /// A lookup in the metrics registry would be a large part of a refusal's cost.
-fn count_error(code: ErrorCode) {
+pub(crate) fn count_error(code: ErrorCode) {
     thread_local!(static COUNTERS: RefCell<HashMap<ErrorCode, metrics::Counter>> = RefCell::default());
     let register_counter = || metrics::counter!("pindb_http_errors_total", "code" => code.as_str());
     COUNTERS.with_borrow_mut(|counters| counters.entry(code).or_insert_with(register_counter).increment(1));
@@ -85,12 +90,16 @@ impl ApiError {
 
     /// Also counts the error in the metrics.
     fn report_fields(&self) -> ErrorFields<'_> {
+        count_error(self.error.code);
+        self.collect_fields()
+    }
+
+    fn collect_fields(&self) -> ErrorFields<'_> {
         #[derive(Deserialize)]
         struct Exception {
             fields: RawJson,
         }
         let CallError { code, outcome, retry_after_ms, .. } = self.error;
-        count_error(code);
         let parse_exception = |json| Some(serde_json::from_str::<Exception>(json).ok()?.fields);
         ErrorFields {
             status: None,
@@ -105,6 +114,11 @@ impl ApiError {
         }
     }
 
+    /// Returns the body of the error's response, without counting the error.
+    pub fn encode_body(&self) -> Vec<u8> {
+        serde_json::to_vec(&ErrorBody { error: self.collect_fields() }).expect("the fields are valid JSON")
+    }
+
     /// Appends the `error` of a batch's line, which includes what a response has in its status and `Retry-After`.
     pub fn write_batch_error(&self, line: &mut Vec<u8>) -> serde_json::Result<()> {
         let (status, retry_after_ms) = (Some(self.get_status().as_u16()), self.get_retry_after_ms());
@@ -114,12 +128,8 @@ impl ApiError {
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        #[derive(Serialize)]
-        struct Body<'a> {
-            error: ErrorFields<'a>,
-        }
         let status = self.get_status();
-        let mut response = (status, Json(Body { error: self.report_fields() })).into_response();
+        let mut response = (status, Json(ErrorBody { error: self.report_fields() })).into_response();
         if let Some(retry_after_ms) = self.get_retry_after_ms() {
             response.headers_mut().insert(header::RETRY_AFTER, retry_after_ms.div_ceil(1000).max(1).into());
         }

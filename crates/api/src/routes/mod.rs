@@ -11,8 +11,8 @@ pub use self::activity::ClusterActivity;
 pub(crate) use self::batch::{BATCH_PATH, call_batch};
 pub(crate) use self::entities::{call_method, split_call_path};
 pub(crate) use self::entity_listing::find_first_entity;
-pub(crate) use self::error::ApiError;
 use self::error::ApiResult;
+pub(crate) use self::error::{ApiError, count_error};
 pub(crate) use self::extractors::{Caller, ClientId};
 pub(crate) use self::startup_wait::{
     lacks_cluster_state, subtract_waiting_time, wait_for_cluster_state, wait_for_startup_step,
