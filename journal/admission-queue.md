@@ -63,18 +63,6 @@ The first two rows are the admission queue's gain, and the others that of the st
 | 7,000 polls and 300 holds a second on one flight, with a capacity of 1,802/s | Every hold succeeded, with a median of 75 ms and 1,050 ms at most. 1,337 polls a second did. |
 | 7,000 holds and 300 polls a second | Every poll succeeded, with a p99 of 97 ms. 1,431 holds a second did. |
 
-## What remains
-
-**A storm that saturates the event loops still has no timely answer.** With the plain hold at 36,000/s and three attempts, four loops that each got a third to a half of a core read about 40,000 requests a second.
-The rest aged in the sockets, where no queue of ours sees them, and the backlog took 8 s to drain after the storm. The profile of a refusal is flat: of the owner's samples,
-h2's frames have 30%, the route with its headers and error body 43%, and the admission 2%. So a host needs event loop time for every attempt. Three ideas were not built:
-
-| Idea | Why not |
-|---|---|
-| Repeat a connection's last refusal for the same path without routing it | It saves at most half, and duplicates the rules on tokens and outcomes. |
-| Read one lagging connection until it has caught up, and the others rarely | Some connections would be timely. But an innocent one that has once fallen behind would starve, and its pings with it. |
-| Close a lagging connection | It discards the backlog at no cost, but makes the outcomes of all its calls unknown. |
-
 ## A site's loss at 70% CPU
 
 `the_loss_of_a_site_at_70_percent_cpu_fails_no_call_to_the_survivors_entities` runs the production runtime on ten simulated hosts, with one attempt for each call. No call to a survivor's entity failed in three seeds, of which the test
@@ -95,3 +83,45 @@ One run each on 32 idle cores, with six local nodes and the plain hold, whose ca
 | `broadcast`, `fan-out`, `alarm-burst` | Cold p99 14.8, 17.4 and 28.4 ms |
 
 So the default is now up to 16 loops. Each refusal also took the entity's inbox and queue locks four times, in competition with its turns. A thread now reuses its refusal of an entity's handler for 1 ms.
+
+## A storm of the plain hold
+
+At 90,000 holds a second the idle machine gave 2,600 timely answers a second with four loops, and 7,700 with twelve. All of that was blamed on requests that age in the sockets. There were two causes.
+
+The runs below are `retry-storm` with 200 cold flights on the loaded machine (load average 50 to 140), one run for each row. A script sampled the owner's request count, CPU time and unread socket bytes each second.
+The hold's capacity there was 22,600 to 29,800 a second. The generator sent three attempts for most calls, and its lag had a p99 of 2 to 19 ms unless a row states it.
+
+### Refusals looked like draining
+
+With six loops at 36,000 calls a second, the owner kept up: 1,475 of 193,000 failed calls ended in a timeout. Yet no hold was timely from the second second to the fifth. The holds have a timeout of 2 s, so after 0.7 s
+their queue was refused down to half of that. The flight's reads have the default of 30 s. An overload begins only if the backlog falls too slowly for the *longest* timeout, and the fall that the refusals had caused passed for draining for
+seconds. Meanwhile each admitted hold waited a second. Without the reads, 2,500 to 3,500 holds were timely in each second, with a generator lag of 294 ms. The model had never mixed timeouts. A late period now counts its refusals as backlog.
+
+### Equal shares of a saturated loop make every connection late
+
+| Two loops for calls | Timely holds in seconds 2 to 5 | Cold holds' median, ms | Generator's lag, p99, ms |
+|---|---|---|---|
+| 36,000/s, before | 0, 0, 0, 0 | 665 | 899 |
+| With the refusals counted | 0, 0, 0, 0 | 673 | 1,209 |
+| With that and catching up one at a time | 4,649, 5,870, 4,693, 6,800 | 51 | 230 |
+| 48,000/s, with the refusals counted | 0, 0, 0, 0 | 767 | 398 |
+| With both | 4,694, 5,232, 4,721, 6,367 | 44 | 855 |
+| 36,000/s, with catching up alone, at half the load average | 0, 0, 0, 0 | 23 (64 before) | 19 |
+
+At 48,000/s the owner got 1.1 to 1.7 cores, and ran 4,000 to 7,400 holds a second with or without the change. So most of what it ran became timely, but that is a quarter of its capacity without a storm.
+These runs took any empty socket for caught up. The time since a connection last caught up bounds the age of its requests. Unlike a receive timestamp or `FIONREAD`, it includes the client's send buffer, and works above TLS.
+
+| Option | Result |
+|---|---|
+| A cheaper refusal alone | Not built. h2 has over half of a refusal's samples, so it at most doubles the rate at which goodput falls to zero. |
+| Catch up one at a time, and route every call | Not built. The connection that catches up gets all spare time of its loop, so its stale calls would take most of the entity's share. |
+| Refuse everything on a lagging connection | Not built. It refuses a proxy's other calls, and a client that never lets its socket run empty would get no answer. |
+| Send GOAWAY | Not built. It would discard the backlog with known outcomes, which nothing else does. But a client must reconnect, and the manual promises that an overload closes no connection. |
+| A longer `Retry-After` | It is already 1 s, and a plain client ignores it. |
+| Take any empty socket for caught up | A log of the benchmark showed whole backlogs between two empty reads, so this seemed enough. Then the end-to-end test got no repeated refusal in one of three runs: with 3.6 MB in the sender's buffer, a receive buffer of 128 KiB was refilled by 93 KiB at a time, and ran nearly or wholly empty between. So only a small read counts. |
+
+A paused connection's pings and other calls wait too, for up to a second for each connection ahead of it. The backlog must still be read after the storm. HTTP/1.1, batches and the connections between nodes have no such rule.
+
+### The number of loops
+
+`cold-saturation` took 167 and 170 µs per hold with 16 loops for calls, 181 and 152 with eight, and 167 and 175 with four. It has four connections, so further loops read nothing. The limit stays at 16.
