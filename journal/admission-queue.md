@@ -122,6 +122,27 @@ These runs took any empty socket for caught up. The time since a connection last
 
 A paused connection's pings and other calls wait too, for up to a second for each connection ahead of it. The backlog must still be read after the storm. HTTP/1.1, batches and the connections between nodes have no such rule.
 
+### Results, and what remains
+
+These are timely holds in each second of the storm. The first three rows are from the idle machine, with both changes but with any empty socket taken for caught up. The others have the final code, at a load average of 16 to 25, where
+`saturation` gave 36,500/s. The generator's lag had a p99 of 14 ms in the third row, and under 3 ms otherwise.
+
+| Calls a second; loops for calls | Timely holds, thousands | Normal after, s | Cold p99, ms |
+|---|---|---|---|
+| 90,000; 4, idle | 5.1, 8.0, 11.7, 10.5, 15.9 | 6.3 | 137 |
+| 90,000; 8, idle | 3.0, 6.7, 9.8, 10.0, 12.8 | 2.2 | 87 |
+| 90,000; 16, idle | 2.1, 2.9, 7.3, 6.8, 7.5 | 1.7 | 103 |
+| 48,000; 8, before both changes | 21.3, 0, 0, 0, 2.5 | 1.5 | 18 |
+| 48,000; 8 | 20.0, 11.6, 21.7, 25.4; and 28.7, 11.2, 23.8, 27.4 | 0.4; 0.3 | 29; 28 |
+| 90,000; 8 | 10.5, 14.4, 19.7, 17.8, 24.2 | 0.9 | 55 |
+| 90,000; 16 | 9.1, 10.8, 21.3, 20.2, 24.1 | 1.3 | 57 |
+
+Goodput no longer collapses, but it is under 80% of the capacity, and cold calls are delayed by more than 10 ms. The last second of each row is flattered, since its retries come after the storm. The first two include the detection.
+
+Admission does not seem to refuse too much: in one loaded run, the fastest hold of each sampled 100 ms took over 30 ms, so the queue was not empty. The turns are slower. In that run the flight's slices moved among twelve threads,
+ran for 56% of the time, and took about twice the CPU time per hold. At saturation one thread ran them for 98% of it. In an experiment, loops left the busy tasks to the workers that were awake. The third and fourth seconds then had 0 to 20% more timely holds in four pairs.
+It was not kept, for lack of a test that a long turn on that worker cannot delay them. On the idle machine 15 generator threads, the loops and five other nodes also share 32 virtual cores, which was not separated from this.
+
 ### The number of loops
 
-`cold-saturation` took 167 and 170 µs per hold with 16 loops for calls, 181 and 152 with eight, and 167 and 175 with four. It has four connections, so further loops read nothing. The limit stays at 16.
+`cold-saturation` took 167 and 170 µs per hold with 16 loops for calls, 181 and 152 with eight, and 167 and 175 with four. On the idle machine it took 289 µs with 16 and 291 with four. It has four connections, so further loops read nothing. The limit stays at 16.
