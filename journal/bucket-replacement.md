@@ -1,5 +1,9 @@
 # Replacing one of three buckets
 
+**This design is not in the product.** It is commit 1bdec9c3, which a later commit removed. Its extra round trip for each upload made `failover_takes_under_six_round_trips_of_three_slow_buckets`
+fail: with a round trip of 8 s, the failover took 60.0 s instead of 43.6 s. The put and the marker's read together then probably exceed the request timeout of 10 s. It needs a way to order
+an upload against a replacement without that round trip.
+
 A cluster that had lost a bucket tolerated no further fault until it was stopped, backed up and forked, which also changed its tokens.
 [The manual](../docs/three-buckets.md#replace-a-bucket) has the command and rule Q6.
 

@@ -329,13 +329,6 @@ failover, under S3's limits for each prefix. The simulated store's default limit
 Verdict: replaced by design. Every scenario's store is more lenient, and so is the ignored test, which the reviewer did not run. The slow start under one limit for the whole bucket, as on a new
 bucket, is not fixed; the manual states it.
 
-## Bucket replacement
-
-The seeds of `--three-buckets` wiped a bucket after one outage in 12, and then injected no further bucket fault. They now wipe one after one outage in 6. Two thirds of those buckets are replaced,
-and the faults go on. No test had failed. `random_faults_break_no_promise_while_one_bucket_fails` also requires a replacement, and `failovers_go_on_while_any_one_bucket_fails` also runs with a wiped bucket.
-
-Verdict: stricter, although each seed now draws other faults.
-
 ## Changes after 1f10e8e6 that had no row
 
 The verdicts on the changes after 1f10e8e6 are model-labelled, by a model that wrote none of them.

@@ -16,7 +16,6 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
-use pindb_archive::StoredCopy;
 use tokio::time::sleep;
 
 use crate::{BucketFault, Buckets, Simulator, Step};
@@ -62,7 +61,7 @@ fn create_error(message: &'static str) -> Error {
 
 /// The path that the archive has asked for, also on one of three buckets.
 fn get_logical_path(path: &Path) -> &str {
-    StoredCopy::get_logical_path(path.as_ref()).unwrap_or(path.as_ref())
+    path.as_ref().strip_prefix("replicated/").unwrap_or(path.as_ref())
 }
 
 impl StoreConnection {

@@ -73,16 +73,11 @@ pub(super) async fn put_object(buckets: &BucketSet, path: &Path, payload: PutPay
         let put = async {
             objects.put(path, payload.clone()).await.map_err(|error| bucket.report_error(error, None))
         };
-        if Mutation::Q6ReadMarkerDuringPut.is_active() {
-            return Ok(future::try_join(put, bucket.check_marker()).await?.0);
-        }
-        // A put succeeds on any bucket, so only the marker shows that this copy is in the right one. Read afterwards, it
-        // also shows that a replacement will list the copy (Q6).
-        let response = put.await?;
-        bucket.check_marker().await.map(|()| response)
+        // A put succeeds on any bucket, so only the marker shows that this copy is in the right one.
+        Ok(future::try_join(put, bucket.check_marker()).await?.0)
     };
     let copy_count = if Mutation::Q4StoreOneCopy.is_active() { 1 } else { 2 };
-    collect_responses(buckets, copy_count, 2 * buckets.get_hedge_delay() + transfer_time, put_copy).await
+    collect_responses(buckets, copy_count, buckets.get_hedge_delay() + transfer_time, put_copy).await
 }
 
 pub(super) async fn get_object(buckets: &BucketSet, path: &Path, options: GetOptions) -> Result<GetResult> {

@@ -1,4 +1,4 @@
-//! One linearizable object store on three buckets, of which any one may be down, slow or lost (Q1 to Q6).
+//! One linearizable object store on three buckets, of which any one may be down, slow or lost (Q1 to Q5).
 //!
 //! | Module | Job |
 //! |---|---|
@@ -6,15 +6,12 @@
 //! | `cell` | The stored format of a mutable object |
 //! | `registers` | Reads and conditional puts of mutable objects (Q1 to Q3) |
 //! | `immutable_objects`, `listing` | Q4 |
-//! | `marker`, `setup`, `replacement` | Which buckets the set has (Q5, Q6) |
 
 mod bucket;
 mod cell;
 mod immutable_objects;
 mod listing;
-mod marker;
 mod registers;
-mod replacement;
 mod round;
 mod setup;
 
@@ -30,27 +27,23 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
-use parking_lot::Mutex;
 use pindb_executor::Environment;
 use xxhash_rust::xxh3::xxh3_128;
 
-use self::bucket::BucketSet;
+pub(crate) use self::bucket::is_marker;
+use self::bucket::{BucketSet, OBJECT_DIRECTORY};
 use self::cell::Cell;
 pub(crate) use self::immutable_objects::is_immutable;
 pub(crate) use self::listing::has_single_copy;
-pub(crate) use self::marker::is_marker;
 use self::registers::Registers;
-pub use self::replacement::ReplacementReport;
 
 /// S3 deletes this many objects with one request.
 const MAX_PATHS_PER_DELETE: usize = 1000;
 
 #[derive(Clone)]
 pub struct ReplicatedStore {
-    clients: [Arc<dyn ObjectStore>; 3],
-    /// The latest generation that this process knows, and what it has seen of the cells in that generation.
-    current_set: Arc<Mutex<(BucketSet, Arc<Registers>)>>,
-    environment: Arc<dyn Environment>,
+    buckets: BucketSet,
+    registers: Arc<Registers>,
 }
 
 /// What an object in one of the buckets means, for a checker that watches them.
@@ -63,14 +56,9 @@ pub struct StoredCopy<'a> {
 }
 
 impl<'a> StoredCopy<'a> {
-    /// Returns `None` unless `bucket_path` is in a directory of objects.
-    pub fn get_logical_path(bucket_path: &str) -> Option<&str> {
-        Some(marker::split_directory(bucket_path)?.1)
-    }
-
     /// Returns `None` for a bucket's marker and for a damaged cell.
     pub fn decode(bucket_path: &'a str, content: Bytes) -> Option<Self> {
-        let path = Self::get_logical_path(bucket_path)?;
+        let path = bucket_path.strip_prefix(OBJECT_DIRECTORY)?.strip_prefix('/')?;
         if is_immutable(path) {
             return Some(Self { path, ballot: None, value: Some(content) });
         }
@@ -82,51 +70,23 @@ impl<'a> StoredCopy<'a> {
 impl ReplicatedStore {
     /// `set_id` and the order of `clients` must be those with which [`Self::initialize_buckets`] ran.
     pub fn new(clients: [Arc<dyn ObjectStore>; 3], set_id: &str, environment: Arc<dyn Environment>) -> Self {
-        let set = (BucketSet::new(clients.clone(), set_id), Arc::new(Registers::new(environment.clone())));
-        Self { clients, current_set: Arc::new(Mutex::new(set)), environment }
+        Self { buckets: BucketSet::new(clients, set_id), registers: Arc::new(Registers::new(environment)) }
     }
 
     /// The same store through other connections. The two never run competing rounds.
     pub fn with_clients(&self, clients: [Arc<dyn ObjectStore>; 3]) -> Self {
-        Self { clients, ..self.clone() }
-    }
-
-    fn get_current_set(&self) -> (BucketSet, Arc<Registers>) {
-        let mut set = self.current_set.lock();
-        if let Some(membership) = set.0.get_later_membership() {
-            *set = (set.0.with_membership(membership), Arc::new(Registers::new(self.environment.clone())));
-        }
-        (set.0.with_clients(&self.clients), set.1.clone())
-    }
-
-    /// Runs `operation` within one generation, and repeats it in the next if a replacement ends that one (Q6).
-    async fn run_operation<T, E: From<Error>, F: Future<Output = Result<T, E>>>(
-        &self,
-        operation: impl Fn(BucketSet, Arc<Registers>) -> F,
-    ) -> Result<T, E> {
-        loop {
-            let (buckets, registers) = self.get_current_set();
-            if let Some(result) = buckets.run_until_outdated(operation(buckets.clone(), registers)).await {
-                return result;
-            }
-            buckets.find_later_membership().await?;
-        }
+        Self { buckets: self.buckets.with_clients(clients), registers: self.registers.clone() }
     }
 
     async fn delete_objects(self, paths: Vec<Result<Path>>) -> Result<Vec<Path>> {
         let paths = paths.into_iter().collect::<Result<Vec<_>>>()?;
         let (immutable_paths, mutable_paths): (Vec<_>, Vec<_>) =
             paths.iter().cloned().partition(|path| is_immutable(path.as_ref()));
-        let (immutable_paths, mutable_paths) = (&immutable_paths, &mutable_paths);
-        self.run_operation(|buckets, registers| async move {
-            let deletions = mutable_paths.iter().map(|path| registers.delete_value(&buckets, path));
-            future::try_join_all(deletions).await?;
-            if immutable_paths.is_empty() {
-                return Ok(());
-            }
-            immutable_objects::delete_objects(&buckets, immutable_paths.clone()).await
-        })
-        .await?;
+        let deletions = mutable_paths.iter().map(|path| self.registers.delete_value(&self.buckets, path));
+        future::try_join_all(deletions).await?;
+        if !immutable_paths.is_empty() {
+            immutable_objects::delete_objects(&self.buckets, immutable_paths).await?;
+        }
         Ok(paths)
     }
 }
@@ -158,24 +118,17 @@ impl ObjectStore for ReplicatedStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         if is_immutable(path.as_ref()) {
             // The path has only one possible content, so no precondition has anything to protect.
-            let payload = &payload;
-            let put = |buckets, _| async move {
-                immutable_objects::put_object(&buckets, path, payload.clone()).await
-            };
-            return self.run_operation(put).await;
+            return immutable_objects::put_object(&self.buckets, path, payload).await;
         }
-        let content = &Bytes::from(payload);
+        let content = Bytes::from(payload);
         let is_base = |current: Option<&Bytes>| match (&options.mode, current) {
             (PutMode::Overwrite, _) | (PutMode::Create, None) => true,
             (PutMode::Update(version), Some(current)) => version.e_tag == compute_etag(current),
             _ => false,
         };
-        let put = |buckets, registers: Arc<Registers>| async move {
-            registers.replace_value(&buckets, path, is_base, Some(content.clone())).await
-        };
-        if self.run_operation(put).await? {
+        if self.registers.replace_value(&self.buckets, path, is_base, Some(content.clone())).await? {
             return Ok(PutResult {
-                e_tag: compute_etag(content),
+                e_tag: compute_etag(&content),
                 version: None,
                 extensions: Default::default(),
             });
@@ -189,15 +142,9 @@ impl ObjectStore for ReplicatedStore {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         if is_immutable(path.as_ref()) {
-            let options = &options;
-            let get = |buckets, _| async move {
-                immutable_objects::get_object(&buckets, path, options.clone()).await
-            };
-            return self.run_operation(get).await;
+            return immutable_objects::get_object(&self.buckets, path, options).await;
         }
-        let read =
-            |buckets, registers: Arc<Registers>| async move { registers.read_value(&buckets, path).await };
-        let value = self.run_operation(read).await?;
+        let value = self.registers.read_value(&self.buckets, path).await?;
         let value = value.ok_or_else(|| create_not_found_error(path))?;
         let (size, e_tag) = (value.len() as u64, compute_etag(&value));
         let meta = ObjectMeta {
@@ -228,7 +175,7 @@ impl ObjectStore for ReplicatedStore {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        listing::list_objects(self.clone(), prefix.cloned(), None)
+        listing::list_objects(self.buckets.clone(), self.registers.clone(), prefix.cloned(), None)
     }
 
     fn list_with_offset(
@@ -236,7 +183,12 @@ impl ObjectStore for ReplicatedStore {
         prefix: Option<&Path>,
         offset: &Path,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        listing::list_objects(self.clone(), prefix.cloned(), Some(offset.clone()))
+        listing::list_objects(
+            self.buckets.clone(),
+            self.registers.clone(),
+            prefix.cloned(),
+            Some(offset.clone()),
+        )
     }
 
     async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {

@@ -4,7 +4,6 @@
 mod backpressure;
 mod bucket_copies;
 mod bucket_outages;
-mod bucket_replacements;
 mod clocks;
 mod dormancy;
 mod failovers;
