@@ -340,3 +340,8 @@ The verdicts on the changes after 1f10e8e6 are model-labelled, by a model that w
 | `synced_batches_survive_a_power_loss_at_any_step` | A seed starts with files of format 1 for zero to five of its eight runs. | Stricter: it covers both formats and their conversion. |
 | The tests of `Credits` after timeouts; `a_long_call_postpones_*` and `a_retry_postpones_*`; disk_fault_tests.rs | Changed signatures and names. | As strict. |
 | `broadcasts_leave_in_steps_*` | It passed without the sender's suspension, since its one call to another entity ended first. The reviewer made it three calls. | Stricter. It catches two mutations. |
+
+## A relay frame's forged length
+
+`wrong_lengths_with_a_valid_checksum_stay_within_the_file` failed at random. It gives the first frame a random length and a matching checksum. A length that ends at the start of one of that frame's
+entries makes a valid frame with fewer entries, and the scan rightly goes on with the next frame. For those lengths the test now expects the entries without the omitted ones. Its inputs and its other expectations are unchanged.

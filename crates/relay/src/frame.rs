@@ -229,7 +229,12 @@ mod tests {
             body_bytes in prop_oneof![0..4000_u32, any::<u32>()],
             file_bytes in any::<Index>(),
         ) {
-            let (mut file, entries) = encode_file(SALT, &frames);
+            let (mut file, mut entries) = encode_file(SALT, &frames);
+            // A length that ends where one of the frame's entries starts is that of a valid frame with fewer entries.
+            let is_body_end = |entry: &Entry| entry.offset == FRAME_HEADER_BYTES + body_bytes as usize;
+            if let Some(entry_count) = entries[..frames[0].len()].iter().position(is_body_end) {
+                entries.drain(entry_count..frames[0].len());
+            }
             file[CHECKSUM_BYTES..][..4].copy_from_slice(&body_bytes.to_le_bytes());
             write_checksum(SALT, 0, &mut file[..FRAME_HEADER_BYTES]);
             file.truncate(file_bytes.index(file.len() + 1));
