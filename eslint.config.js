@@ -4,7 +4,7 @@ import globals from "globals";
 import typescript from "typescript-eslint";
 
 export default defineConfig(
-  globalIgnores(["target", "**/dist", "**/.venv", "**/.pindb"]),
+  globalIgnores(["target", "**/dist", "**/.venv", "**/.pindb", "crates/javascript/builtins/vendor/*.js"]),
   javascript.configs.recommended,
   typescript.configs.strict,
   {

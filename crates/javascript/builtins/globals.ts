@@ -7,47 +7,25 @@ import "./sparse-arrays.ts";
 import { processEnv } from "./classes.ts";
 import { formatStackTrace } from "./errors.ts";
 import { type LazyModules, loadModule } from "./host.ts";
+import { listLazyGlobals } from "./lazy-globals.ts";
 
 function defineGlobal(name: string, value: unknown): unknown {
   Object.defineProperty(globalThis, name, { value, configurable: true, enumerable: false, writable: true });
   return value;
 }
 
-function defineLazyGlobals<Name extends keyof LazyModules>(
-  moduleName: Name,
-  names: (keyof LazyModules[Name] & string)[],
-): void {
-  for (const name of names) {
-    Object.defineProperty(globalThis, name, {
-      configurable: true,
-      get: () => defineGlobal(name, loadModule(moduleName)[name]),
-      set: (value: unknown) => void defineGlobal(name, value),
-    });
-  }
+function loadGlobal(moduleName: string, name: string): unknown {
+  return defineGlobal(name, Reflect.get(loadModule(moduleName as keyof LazyModules), name));
 }
 
-defineLazyGlobals("clone", ["structuredClone"]);
-defineLazyGlobals("console", ["console"]);
-defineLazyGlobals("crypto", ["crypto"]);
-defineLazyGlobals("encoding", ["TextDecoder", "TextEncoder"]);
-defineLazyGlobals("events", [
-  "AbortController",
-  "AbortSignal",
-  "CloseEvent",
-  "CustomEvent",
-  "ErrorEvent",
-  "Event",
-  "EventTarget",
-  "MessageEvent",
-  "reportError",
-]);
-defineLazyGlobals("fetch", ["fetch"]);
-defineLazyGlobals("headers", ["Headers"]);
-defineLazyGlobals("http", ["Request", "Response"]);
-defineLazyGlobals("intl", ["Intl"]);
-defineLazyGlobals("timers", ["clearInterval", "clearTimeout", "scheduler", "setInterval", "setTimeout"]);
-defineLazyGlobals("url", ["URL", "URLSearchParams"]);
-defineLazyGlobals("web-socket", ["WebSocket", "WebSocketPair", "WebSocketRequestResponsePair"]);
+// A bound function is smaller than a closure.
+for (const [moduleName, names] of listLazyGlobals())
+  for (const name of names)
+    Object.defineProperty(globalThis, name, {
+      configurable: true,
+      get: loadGlobal.bind(undefined, moduleName, name),
+      set: defineGlobal.bind(undefined, name),
+    });
 
 // npm packages that are written for bundlers read these.
 defineGlobal("self", globalThis);

@@ -3,6 +3,15 @@
 import { host } from "./host.ts";
 import { convertToText, defineTag, requireArguments } from "./web-idl.ts";
 
+/** `src/host/url.rs`. */
+const urlHost = host.loadExtension("url") as {
+  parseUrl(input: string, base: string | undefined): string | undefined;
+  getUrlComponent(href: string, component: string): string;
+  setUrlComponent(href: string, component: string, value: string): string;
+  parseQuery(query: string): [string, string][];
+  encodeQueryComponent(text: string): string;
+};
+
 type Pair = [name: string, value: string];
 
 export type PairsSource = Iterable<Iterable<unknown>> | Record<string, unknown>;
@@ -51,7 +60,7 @@ export abstract class PairCollection {
 }
 
 function formatQuery(pairs: Pair[]): string {
-  return pairs.map((pair) => pair.map((text) => host.encodeQueryComponent(text)).join("=")).join("&");
+  return pairs.map((pair) => pair.map((text) => urlHost.encodeQueryComponent(text)).join("=")).join("&");
 }
 
 function createMatcher(name: unknown, value?: unknown): (pair: Pair) => boolean {
@@ -74,14 +83,14 @@ export class URLSearchParams extends PairCollection {
   constructor(source: PairsSource | string = "") {
     super();
     if (Object(source) === source) this.appendAll(source as PairsSource);
-    else this.#ownPairs = host.parseQuery(convertToText(source).replace(/^\?/, ""));
+    else this.#ownPairs = urlHost.parseQuery(convertToText(source).replace(/^\?/, ""));
   }
 
   get #pairs(): Pair[] {
     const owner = owners.get(this);
     if (owner && owner.href !== this.#parsedHref) {
       this.#parsedHref = owner.href;
-      this.#ownPairs = host.parseQuery(owner.search.slice(1));
+      this.#ownPairs = urlHost.parseQuery(owner.search.slice(1));
     }
     return this.#ownPairs;
   }
@@ -144,7 +153,7 @@ export class URLSearchParams extends PairCollection {
 }
 
 function parseHref(input: unknown, base?: unknown): string | undefined {
-  return host.parseUrl(convertToText(input), base === undefined ? undefined : convertToText(base));
+  return urlHost.parseUrl(convertToText(input), base === undefined ? undefined : convertToText(base));
 }
 
 function rejectUrl(input: unknown): never {
@@ -162,10 +171,10 @@ export class URL {
       Object.defineProperty(this.prototype, component, {
         configurable: true,
         get(this: URL): string {
-          return host.getUrlComponent(this.#href, component);
+          return urlHost.getUrlComponent(this.#href, component);
         },
         set(this: URL, value: unknown): void {
-          this.#href = host.setUrlComponent(this.#href, component, convertToText(value));
+          this.#href = urlHost.setUrlComponent(this.#href, component, convertToText(value));
         },
       });
     }
@@ -192,7 +201,7 @@ export class URL {
   }
 
   get origin(): string {
-    return host.getUrlComponent(this.#href, "origin");
+    return urlHost.getUrlComponent(this.#href, "origin");
   }
 
   get searchParams(): URLSearchParams {

@@ -1,5 +1,6 @@
 //! One application's modules: resolution, bytecode that all its isolates share, and source maps.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::fmt::Write;
 use std::sync::{Arc, OnceLock};
@@ -10,7 +11,9 @@ use rquickjs::module::WriteOptions;
 use rquickjs::{Ctx, Exception, Module};
 use serde_json::Value;
 
-use crate::builtins::{BUILTIN_PREFIX, BUILTINS, COMMONJS_MODULE, find_public_builtin};
+use crate::builtins::{
+    BUILTIN_PREFIX, COMMONJS_MODULE, find_builtin, find_public_builtin, resolve_builtin_import,
+};
 use crate::nesting::check_compilation;
 use crate::{Bundle, BundleError, ModuleFormat};
 
@@ -58,12 +61,6 @@ impl ModuleTable {
                 source_map_tokens: source_map.iter().flat_map(SourceMap::get_tokens).collect(),
             };
             entries.insert(name.clone(), entry);
-        }
-        for (name, source) in BUILTINS.iter() {
-            entries.insert(
-                (*name).to_owned(),
-                ModuleEntry { source: source.clone().into(), ..ModuleEntry::default() },
-            );
         }
         Self { entries: Arc::new(entries), keeps_source_text: false }
     }
@@ -127,7 +124,7 @@ impl ModuleTable {
 
     pub fn resolve_import(&self, ctx: &Ctx<'_>, importer: &str, specifier: &str) -> rquickjs::Result<String> {
         if importer.starts_with(BUILTIN_PREFIX) {
-            return Ok(specifier.replacen("./", BUILTIN_PREFIX, 1));
+            return Ok(resolve_builtin_import(importer, specifier));
         }
         let bundled_name = || Some(self.entries.get(importer)?.imports.get(specifier)?.as_str());
         find_public_builtin(specifier).or_else(bundled_name).map(str::to_owned).ok_or_else(|| {
@@ -190,16 +187,30 @@ impl Loader for ModuleTable {
         name: &str,
         _attributes: Option<ImportAttributes<'js>>,
     ) -> rquickjs::Result<Module<'js>> {
+        if let Some(builtin) = find_builtin(name) {
+            return load_module(ctx, name, &builtin.bytecode, false, || Some(builtin.transpile()));
+        }
         let entry = self.entries.get(name).ok_or_else(|| rquickjs::Error::new_loading(name))?;
         let needs_source_text = self.keeps_source_text && !name.starts_with("pindb:");
-        if let Some(bytecode) = entry.bytecode.get().filter(|_| !needs_source_text) {
-            // SAFETY: this process's QuickJS wrote the bytecode below, and the runtime's loader keeps it alive.
-            return unsafe { Module::load(ctx.clone(), bytecode) };
-        }
-        let source = entry.source.get().ok_or_else(|| rquickjs::Error::new_loading(name))?;
-        let module = Module::declare(ctx.clone(), name, source.as_str())?;
-        let bytecode = module.write(WriteOptions { strip_source: true, ..WriteOptions::default() })?;
-        entry.bytecode.get_or_init(|| bytecode);
-        Ok(module)
+        load_module(ctx, name, &entry.bytecode, needs_source_text, || entry.source.get().map(Cow::from))
     }
+}
+
+/// Loads the module from `bytecode`, or else compiles it and sets `bytecode`.
+fn load_module<'js, 'a>(
+    ctx: &Ctx<'js>,
+    name: &str,
+    bytecode: &OnceLock<Vec<u8>>,
+    needs_source_text: bool,
+    get_source: impl FnOnce() -> Option<Cow<'a, str>>,
+) -> rquickjs::Result<Module<'js>> {
+    if let Some(bytecode) = bytecode.get().filter(|_| !needs_source_text) {
+        // SAFETY: this process's QuickJS wrote the bytecode below. It is static, or the runtime's loader keeps it alive.
+        return unsafe { Module::load(ctx.clone(), bytecode) };
+    }
+    let source = get_source().ok_or_else(|| rquickjs::Error::new_loading(name))?;
+    let module = Module::declare(ctx.clone(), name, &*source)?;
+    let compiled = module.write(WriteOptions { strip_source: true, ..WriteOptions::default() })?;
+    bytecode.get_or_init(|| compiled);
+    Ok(module)
 }

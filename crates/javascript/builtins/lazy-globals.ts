@@ -1,0 +1,20 @@
+// The globals that are loaded when they are first read.
+
+/** Lists modules, by their path under `builtins/` without `.ts`, and their exports that are globals. */
+export function listLazyGlobals(): [moduleName: string, names: string[]][] {
+  return [
+    ["clone", ["structuredClone"]],
+    ["console", ["console"]],
+    ["crypto", ["crypto"]],
+    ["encoding", ["TextDecoder", "TextEncoder"]],
+    ["events", ["AbortController", "AbortSignal", "EventTarget", "reportError"]],
+    ["events", ["CloseEvent", "CustomEvent", "ErrorEvent", "Event", "MessageEvent"]],
+    ["fetch", ["fetch"]],
+    ["headers", ["Headers"]],
+    ["http", ["Request", "Response"]],
+    ["intl", ["Intl"]],
+    ["timers", ["clearInterval", "clearTimeout", "scheduler", "setInterval", "setTimeout"]],
+    ["url", ["URL", "URLSearchParams"]],
+    ["web-socket", ["WebSocket", "WebSocketPair", "WebSocketRequestResponsePair"]],
+  ];
+}

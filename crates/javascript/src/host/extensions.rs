@@ -1,0 +1,16 @@
+//! Groups of host functions that an isolate creates only when a built-in module asks for them.
+
+use rquickjs::{Ctx, Exception, Object, Result};
+
+use super::HostObject;
+
+pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    host.define("loadExtension", |ctx: Ctx<'js>, name: String| {
+        let extension = HostObject(Object::new(ctx.clone())?);
+        match name.as_str() {
+            "url" => super::url::install_functions(&extension),
+            _ => Err(Exception::throw_message(&ctx, &format!("there is no host extension {name:?}"))),
+        }?;
+        Ok::<_, rquickjs::Error>(extension.0)
+    })
+}
