@@ -652,6 +652,7 @@ paths:
       security: [{ token: [deploy] }]
       parameters:
         - { name: force, in: query, schema: { type: boolean }, description: "Accept code that lacks a class with entities, or has changed or removed one of its migrations." }
+        - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100 }, description: "Give the code only to this share of the entities." }
       requestBody:
         required: true
         content:
@@ -668,7 +669,27 @@ paths:
       security: [{ token: [deploy] }]
       parameters:
         - { name: id, in: query, schema: { type: integer }, description: "By default the latest deployment with other code that was not rolled back." }
-        - { name: force, in: query, schema: { type: boolean }, description: "Accept code that lacks a class with entities, or has changed or removed one of its migrations." }
+        - { name: force, in: query, schema: { type: boolean }, description: "Accept code that lacks a class with entities, or has changed or removed one of its migrations. The code then also serves the entities with later migrations." }
+      responses:
+        "200": { $ref: "#/components/responses/NewDeployment" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/deployments/promote:
+    post:
+      operationId: promoteDeployment
+      summary: Give the code of the partial deployment to every entity
+      security: [{ token: [deploy] }]
+      parameters:
+        - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100 }, description: "Give it only to this share of the entities." }
+      responses:
+        "200": { $ref: "#/components/responses/NewDeployment" }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/deployments/abort:
+    post:
+      operationId: abortDeployment
+      summary: Return the entities of the partial deployment to the previous code
+      security: [{ token: [deploy] }]
       responses:
         "200": { $ref: "#/components/responses/NewDeployment" }
         default: { $ref: "#/components/responses/Error" }
@@ -1321,6 +1342,7 @@ components:
         alarm_time_ms: { type: [integer, "null"] }
         applied_migration_count: { type: integer }
         deployed_migration_count: { type: [integer, "null"] }
+        deployment_id: { type: [integer, "null"], description: "The deployment whose code runs the entity's next call." }
         has_instance: { type: boolean }
         unanswered_call_count: { type: integer }
         web_socket_count: { type: integer }
@@ -1370,6 +1392,7 @@ components:
           type: object
           additionalProperties: { type: integer }
         rollback_to: { type: [integer, "null"] }
+        percent: { type: integer, description: "The share of the entities, if the deployment is partial." }
     Permissions:
       type: object
       required: [scopes]
@@ -1396,6 +1419,7 @@ components:
       type: object
       required: [node, is_isolated, partition_count, unowned_partition_count, nodes, loads, standbys, round_trips_ms, pins, slow_nodes, failovers]
       properties:
+        deployments: { type: array, items: { $ref: "#/components/schemas/Deployment" }, description: "The full deployment, followed by the partial one." }
         node: { type: string }
         is_isolated: { type: boolean, description: "No other node answered a probe, so the other fields may be outdated." }
         partition_count: { type: integer }

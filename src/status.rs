@@ -37,6 +37,9 @@ pub struct ClusterStatus {
     #[serde(default)]
     slow_nodes: Vec<SlowNode>,
     failovers: Vec<FailoverEvent>,
+    /// The full deployment, followed by the partial one.
+    #[serde(default)]
+    deployments: Vec<Value>,
 }
 
 impl ClusterStatus {
@@ -127,6 +130,14 @@ pub fn print_summary(status: &ClusterStatus) {
     let ready_count: usize = status.standbys.values().map(|standbys| standbys.ready_partition_count).sum();
     let lag_ms = status.standbys.values().map(|standbys| standbys.lag_ms).max().unwrap_or(0);
     println!("Standbys:   {ready_count} of {partition_count} ready, at most {lag_ms} ms behind");
+    match &status.deployments[..] {
+        [full] => println!("Deployment: {}", full["id"]),
+        [full, partial] => println!(
+            "Deployment: {} on {}% of the entities, {} on the others",
+            partial["id"], partial["percent"], full["id"]
+        ),
+        _ => {}
+    }
 }
 
 fn print_nodes(status: &ClusterStatus) {

@@ -242,6 +242,10 @@ test("application and token operations match the description", async () => {
   const body = { format_version: 1, main: "index.js", modules: { "index.js": { source } } };
   await checkOperation("createDeployment", { body }, 400);
   await checkOperation("createDeployment", { body, query: { force: "true" } });
+  await checkOperation("createDeployment", { body, query: { percent: "10" } });
+  await checkOperation("promoteDeployment", { query: { percent: "20" } });
+  await checkOperation("abortDeployment");
+  await checkOperation("promoteDeployment", {}, 404);
   await cluster.callMethod("Logger/a", "writeLog");
   assert.equal(
     (await checkOperation<{ entries: unknown[] }>("queryLogs", { body: { class: "Logger" } })).entries.length,

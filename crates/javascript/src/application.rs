@@ -27,9 +27,23 @@ struct JavaScriptApplication {
     classes: Vec<ClassDefinition>,
     pool: Arc<IsolatePool>,
     modules: ModuleTable,
-    /// A class that declares `instancePerCall` and is not stateless, so that its calls must not share an instance.
-    stateful_per_call_class: Option<String>,
+    /// A declaration of a class that nodes before protocol version 4 would refuse or misread.
+    new_declaration: Option<String>,
 }
+
+#[derive(serde::Deserialize)]
+#[serde(untagged)]
+enum Migration {
+    Sql(String),
+    Declared {
+        sql: String,
+        #[serde(default)]
+        compatible: bool,
+    },
+}
+
+/// A class's name, methods, durable methods and migrations.
+type RegisteredClass = (String, BTreeSet<String>, BTreeSet<String>, Vec<Migration>);
 
 impl Application for JavaScriptApplication {
     fn list_classes(&self) -> &[ClassDefinition] {
@@ -37,10 +51,8 @@ impl Application for JavaScriptApplication {
     }
 
     fn find_new_feature(&self, version: ProtocolVersion) -> Option<String> {
-        match &self.stateful_per_call_class {
-            Some(class) if version < ProtocolVersion::V4 => {
-                Some(format!("instancePerCall in {class}, which is not stateless"))
-            }
+        match &self.new_declaration {
+            Some(declaration) if version < ProtocolVersion::V4 => Some(declaration.clone()),
             _ => run_on_parser_stack(|| find_new_feature(&self.modules, version))
                 .unwrap_or_else(|error| Some(format!("modules that could not be checked ({error})"))),
         }
@@ -77,29 +89,40 @@ fn evaluate_program(mut program: Program) -> Result<JavaScriptApplication, Entit
     let descriptions: Vec<ClassDescription> = serde_json::from_str(&descriptions_json)?;
     let Classification { per_call_classes, mut shared_classes } =
         classify_classes(&descriptions, &program.modules);
-    let stateful_per_call_class =
-        per_call_classes.iter().find(|(_, is_stateless)| !**is_stateless).map(|(name, _)| name.clone());
+    let mut new_declaration = (per_call_classes.iter().find(|(_, is_stateless)| !**is_stateless))
+        .map(|(name, _)| format!("instancePerCall in {name}, which is not stateless"));
     program.per_call_classes = per_call_classes;
     let start_time = Instant::now();
     let (isolate, classes_json) = Isolate::create(&program)?;
     let startup_duration = start_time.elapsed();
     let mut classes = Vec::new();
     for (name, methods, durable_methods, migrations) in
-        serde_json::from_str::<Vec<(String, BTreeSet<String>, BTreeSet<String>, Vec<String>)>>(&classes_json)?
+        serde_json::from_str::<Vec<RegisteredClass>>(&classes_json)?
     {
         EntityKey::new(&name, "name")?;
         let (sharing_reason, plain_step_location) = (shared_classes.remove(&name))
             .map_or((None, None), |sharing| (Some(sharing.reason), sharing.plain_step_location));
+        let mut compatible_migrations = BTreeSet::new();
+        let read_migration = |(index, migration)| match migration {
+            Migration::Sql(sql) => sql,
+            Migration::Declared { sql, compatible } => {
+                new_declaration.get_or_insert_with(|| format!("an object as {name}.migrations[{index}]"));
+                compatible_migrations.extend(compatible.then_some(index));
+                sql
+            }
+        };
+        let migrations = migrations.into_iter().enumerate().map(read_migration).collect();
         classes.push(ClassDefinition {
             name,
             methods,
             durable_methods,
             migrations,
+            compatible_migrations,
             sharing_reason,
             plain_step_location,
         });
     }
     let modules = program.modules.clone();
     let pool = IsolatePool::new(program, isolate, startup_duration);
-    Ok(JavaScriptApplication { classes, pool, modules, stateful_per_call_class })
+    Ok(JavaScriptApplication { classes, pool, modules, new_declaration })
 }

@@ -18,6 +18,8 @@ pub struct ClassDefinition {
     pub durable_methods: BTreeSet<String>,
     /// SQL scripts. Each runs once per entity, in order and atomically, before the entity's next event.
     pub migrations: Vec<String>,
+    /// The indexes of the migrations after which code that lacks them still works.
+    pub compatible_migrations: BTreeSet<usize>,
     /// Why the calls of a JavaScript class share an instance, if they do. A deploy reports it.
     pub sharing_reason: Option<String>,
     /// The source position at which such a class uses plain `ctx.step`. A deploy refuses it.
@@ -44,12 +46,15 @@ pub struct MigrationEdits {
     pub replaced_hashes: BTreeSet<u64>,
     /// Whether version 0.2.0 deployed an edit, and no forced deployment has accepted it since.
     pub has_unconfirmed_edit: bool,
+    /// By index, the hashes of the deployed migrations after which code that lacks them still works.
+    pub compatible_hashes: BTreeMap<usize, u64>,
 }
 
 /// One class of one deployment.
 pub(crate) struct Class {
     pub definition: ClassDefinition,
     pub application: Arc<dyn Application>,
+    pub deployment_id: Option<u64>,
     /// Set once the migrations are known to give every entity the same database.
     pub initial_image: OnceLock<Arc<InitialImage>>,
     pub migration_hashes: Vec<u64>,
@@ -59,11 +64,45 @@ pub(crate) struct Class {
 }
 
 impl Class {
+    /// Whether an instance of this class also serves as one of `other`.
+    pub fn has_same_code(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.application, &other.application)
+    }
+
+    fn is_same_migration(&self, applied_hash: u64, expected_hash: u64) -> bool {
+        applied_hash == expected_hash
+            || applied_hash == UNKNOWN_HASH
+            || self.edits.replaced_hashes.contains(&applied_hash)
+    }
+
+    /// Fails if a database has a migration after those of this class that is not compatible.
+    pub fn check_later_migrations(&self, applied_hashes: &[u64]) -> Result<(), CallError> {
+        let known_count = self.migration_hashes.len();
+        let is_compatible = |index: usize| {
+            let expected_hash = self.edits.compatible_hashes.get(&index);
+            expected_hash.is_some_and(|hash| self.is_same_migration(applied_hashes[index], *hash))
+        };
+        if (known_count..applied_hashes.len()).all(is_compatible) {
+            return Ok(());
+        }
+        let message = format!(
+            "the entity has {} migrations, but the deployed class {} has only {known_count}",
+            applied_hashes.len(),
+            self.definition.name
+        );
+        Err(CallError::not_applied(ErrorCode::SchemaTooNew, message))
+    }
+
+    /// Whether this class runs on a database as it is, without a migration or an operator's confirmation.
+    pub fn is_schema_current(&self, applied_hashes: &[u64]) -> bool {
+        applied_hashes.starts_with(&self.migration_hashes)
+            && self.check_later_migrations(applied_hashes).is_ok()
+    }
+
     /// Fails if a database has applied another migration than this class has at the same index.
     pub fn check_applied_migrations(&self, applied_hashes: &[u64]) -> Result<(), CallError> {
-        let index = applied_hashes.iter().zip(&self.migration_hashes).position(|(applied, expected)| {
-            applied != expected && *applied != UNKNOWN_HASH && !self.edits.replaced_hashes.contains(applied)
-        });
+        let mut pairs = applied_hashes.iter().zip(&self.migration_hashes);
+        let index = pairs.position(|(applied, expected)| !self.is_same_migration(*applied, *expected));
         let Some(index) = index else { return Ok(()) };
         let message = format!(
             "the database has applied other SQL as migrations[{index}] than the deployed class {} has; \
@@ -82,16 +121,26 @@ impl Class {
     }
 }
 
-/// An application with its classes indexed by name.
-pub(crate) struct Deployment(BTreeMap<String, Arc<Class>>);
+/// The code that a host runs, with its classes indexed by name.
+pub struct DeployedCode {
+    classes: BTreeMap<String, Arc<Class>>,
+    /// A percentage of the entities, and the code that they run instead.
+    share: Option<(u8, Box<Self>)>,
+}
 
-impl Deployment {
-    pub fn new(application: &Arc<dyn Application>, get_edits: impl Fn(&str) -> MigrationEdits) -> Self {
+impl DeployedCode {
+    /// `get_edits(class)` describes the other migrations that the class's entities may have applied.
+    pub fn new(
+        application: &Arc<dyn Application>,
+        deployment_id: Option<u64>,
+        get_edits: impl Fn(&str) -> MigrationEdits,
+    ) -> Self {
         let classes = application.list_classes().iter().map(|definition| {
             let migration_hashes = hash_migrations(&definition.migrations);
             let class = Class {
                 definition: definition.clone(),
                 application: application.clone(),
+                deployment_id,
                 initial_image: OnceLock::new(),
                 edits: get_edits(&definition.name),
                 migration_digest: migration_hashes.iter().fold(0, |digest, hash| digest ^ hash),
@@ -99,10 +148,19 @@ impl Deployment {
             };
             (definition.name.clone(), Arc::new(class))
         });
-        Self(classes.collect())
+        Self { classes: classes.collect(), share: None }
     }
 
-    pub fn find_class(&self, name: &str) -> Result<Arc<Class>, CallError> {
-        self.0.get(name).cloned().ok_or_else(|| CallError::unknown_class(name))
+    /// Gives `percent` of the entities `code`. The entities of a share are in every larger one.
+    pub fn with_share(self, percent: u8, code: Self) -> Self {
+        Self { share: Some((percent, Box::new(code))), ..self }
+    }
+
+    pub(crate) fn find_class(&self, key: &EntityKey) -> Result<Arc<Class>, CallError> {
+        match &self.share {
+            // Partitions are ranges of the hash, so its remainder spreads the share over all of them.
+            Some((percent, code)) if key.partition_hash() % 100 < u64::from(*percent) => code.find_class(key),
+            _ => self.classes.get(key.class()).cloned().ok_or_else(|| CallError::unknown_class(key.class())),
+        }
     }
 }

@@ -12,7 +12,7 @@ use pindb_protocol::{CpuUsage, EntityKey};
 use pindb_storage::Storage;
 
 use crate::activation::BackgroundActivation;
-use crate::application::{Class, Deployment};
+use crate::application::{Class, DeployedCode};
 use crate::handlers::HandlerTable;
 use crate::host_metrics::HostMetrics;
 use crate::instance_cache::InstanceCache;
@@ -33,7 +33,7 @@ pub(crate) struct Host {
     pub environment: Arc<dyn Environment>,
     pub get_cluster_version: Box<dyn Fn() -> pindb_protocol::ProtocolVersion + Send + Sync>,
     pub tasks: TaskScope,
-    pub deployment: ArcSwapOption<Deployment>,
+    pub deployment: ArcSwapOption<DeployedCode>,
     pub router: ArcSwapOption<Arc<dyn Router>>,
     pub quarantine: ArcSwap<QuarantineList>,
     pub handlers: HandlerTable,
@@ -82,9 +82,10 @@ impl Host {
         self.environment.get_wall_time_ms().saturating_sub(time_ms) / 1000
     }
 
-    pub fn find_class(&self, name: &str) -> Result<Arc<Class>, CallError> {
+    /// Chooses the code that an entity runs.
+    pub fn find_class(&self, key: &EntityKey) -> Result<Arc<Class>, CallError> {
         match &*self.deployment.load() {
-            Some(deployment) => deployment.find_class(name),
+            Some(deployment) => deployment.find_class(key),
             None => Err(CallError::not_applied(
                 ErrorCode::Unavailable,
                 "no application is deployed, or this host has not loaded the current deployment",

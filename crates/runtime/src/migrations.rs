@@ -34,6 +34,11 @@ fn create_schema_table(session: &Session, applied_hashes: &[u64]) -> rusqlite::R
     session.prepare_internal("INSERT INTO _pindb_schema VALUES (?, ?, ?)")?.execute(row).map(drop)
 }
 
+fn replace_applied_hashes(session: &Session, applied_hashes: &[u64]) -> rusqlite::Result<()> {
+    session.prepare_internal("DROP TABLE _pindb_schema")?.execute([])?;
+    create_schema_table(session, applied_hashes)
+}
+
 pub(crate) fn create_internal_tables(session: &Session, applied_hashes: &[u64]) -> rusqlite::Result<()> {
     create_schema_table(session, applied_hashes)?;
     idempotency::create_table(session)
@@ -141,7 +146,7 @@ pub(crate) fn upgrade_entity_format(slot: &Arc<Slot>, stored: &mut StoredEntity)
     if stored.migration_digest.is_some() || !stored.read_existence(slot)? {
         return Ok(());
     }
-    let class = slot.get_host().find_class(slot.key.class())?;
+    let class = slot.get_host().find_class(&slot.key)?;
     commit_format_upgrade(&mut Store::open(slot, stored, &class, Duration::MAX, None)?)
 }
 
@@ -149,19 +154,12 @@ pub(crate) fn upgrade_entity_format(slot: &Arc<Slot>, stored: &mut StoredEntity)
 pub(crate) fn apply_pending_migrations(session: &Session, class: &Class) -> Result<(), CallError> {
     let mut hashes = read_applied_hashes(session)?;
     let (applied_count, known_count) = (hashes.len(), class.migration_hashes.len());
-    if applied_count > known_count {
-        let message = format!(
-            "the entity has {applied_count} migrations, but the deployed class {} has only {known_count}",
-            class.definition.name
-        );
-        return Err(CallError::not_applied(ErrorCode::SchemaTooNew, message));
-    }
+    class.check_later_migrations(&hashes)?;
     class.check_applied_migrations(&hashes)?;
     if applied_count < known_count {
         run_migrations(session, &class.definition.migrations, applied_count)?;
         hashes.extend(&class.migration_hashes[applied_count..]);
-        session.prepare_internal("DROP TABLE _pindb_schema")?.execute([])?;
-        create_schema_table(session, &hashes)?;
+        replace_applied_hashes(session, &hashes)?;
     }
     Ok(())
 }
@@ -197,7 +195,7 @@ fn has_current_schema(slot: &Slot, stored: &StoredEntity, class: &Class) -> Resu
     let session = slot.get_host().storage.open(&stored.database)?;
     session.begin()?;
     match stored.exists().then(|| read_schema_row(&session)) {
-        Some(Ok((FORMAT_VERSION, hashes))) => Ok(hashes == class.migration_hashes),
+        Some(Ok((FORMAT_VERSION, hashes))) => Ok(class.is_schema_current(&hashes)),
         _ => session.get_failure().map_or(Ok(false), |failure| Err(failure.into())),
     }
 }
@@ -256,7 +254,7 @@ pub(crate) fn migrate_if_possible(
 }
 
 /// Deletes everything that the application has stored, and runs its migrations again.
-pub(crate) fn reset_schema(session: &Session, migrations: &[String]) -> Result<(), CallError> {
+pub(crate) fn reset_schema(session: &Session, class: &Class) -> Result<(), CallError> {
     // Virtual tables go before the tables and views that hold their data. Statistics contain samples of rows.
     const LIST_OBJECTS: &str = "SELECT type, name FROM sqlite_schema \
         WHERE type <> 'index' AND (name NOT GLOB 'sqlite_*' OR name GLOB 'sqlite_stat*') AND name NOT GLOB '_pindb_*' \
@@ -272,7 +270,11 @@ pub(crate) fn reset_schema(session: &Session, migrations: &[String]) -> Result<(
             .execute_batch("PRAGMA foreign_keys = OFF; PRAGMA user_version = 0; PRAGMA application_id = 0")?;
         objects.iter().try_for_each(|(kind, name)| drop_object(session, kind, name))
     })?;
-    run_migrations(session, migrations, 0)
+    // The database may have had later migrations than `class`, which must run again when their code returns.
+    if read_applied_hashes(session)? != class.migration_hashes {
+        replace_applied_hashes(session, &class.migration_hashes)?;
+    }
+    run_migrations(session, &class.definition.migrations, 0)
 }
 
 fn drop_object(session: &Session, kind: &str, name: &str) -> rusqlite::Result<()> {

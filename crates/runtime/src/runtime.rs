@@ -18,7 +18,7 @@ use pindb_protocol::{
 use pindb_storage::{Storage, StorageConfig};
 use pindb_transport::NodeContext;
 
-use crate::application::{Deployment, MigrationEdits};
+use crate::application::{DeployedCode, MigrationEdits};
 use crate::arguments::CheckedArguments;
 use crate::gate::ReadPolicy;
 use crate::handlers::HandlerTable;
@@ -116,17 +116,12 @@ impl Runtime {
 
     /// Deploys `application`. Calls that have started finish on the code that they started with.
     pub fn set_application(&self, application: Arc<dyn Application>) {
-        self.set_edited_application(application, |_| MigrationEdits::default());
+        self.set_code(DeployedCode::new(&application, None, |_| MigrationEdits::default()));
     }
 
-    /// Like [`Self::set_application`], but also serves the entities of a class that have applied one of the migrations
-    /// that `get_edits(class)` has replaced instead of its current version.
-    pub fn set_edited_application(
-        &self,
-        application: Arc<dyn Application>,
-        get_edits: impl Fn(&str) -> MigrationEdits,
-    ) {
-        self.host.deployment.store(Some(Arc::new(Deployment::new(&application, get_edits))));
+    /// Like [`Self::set_application`]. An entity whose application remains the same object keeps its instance.
+    pub fn set_code(&self, code: DeployedCode) {
+        self.host.deployment.store(Some(Arc::new(code)));
     }
 
     /// Refuses all new work until the next [`Self::set_application`]. Calls that have started finish.

@@ -106,6 +106,12 @@ async fn a_node_without_the_object_store_gets_changes_from_its_peers() {
         send_request(cluster.build_request("node-2", Method::POST, "/v1/deployments").json(&bundle)).await;
     assert_eq!(body["pending_nodes"], json!({}));
     assert_eq!(add_site_event(&cluster).await["result"]["version"], 2);
+
+    let bundle =
+        pindb_javascript::bundle_application(write_application(&create_source(3, "")).path()).unwrap();
+    let request = cluster.build_request("node-2", Method::POST, "/v1/deployments?percent=100");
+    assert_eq!(send_request(request.json(&bundle)).await.1["pending_nodes"], json!({}));
+    assert_eq!(add_site_event(&cluster).await["result"]["version"], 3);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -2,6 +2,7 @@
 
 mod faults;
 mod instances;
+mod partial;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -92,7 +93,7 @@ async fn deployments_are_validated_and_drop_no_call() {
     cluster.run_command(&["rollback", "2"]).await.expect_failure("more migrations");
     cluster.run_command(&["rollback", "99"]).await.expect_failure("no such deployment");
     cluster.run_command(&["rollback", "2", "--force"]).await.expect_success();
-    assert_eq!(call_counter(&cluster, ENTITY_COUNT, "addEvent").await.1["error"]["code"], "schema_too_new");
+    expect_version(&cluster, 2).await;
     assert_eq!(cluster.run_command(&["deployments"]).await.expect_success().matches("Counter").count(), 5);
 }
 
@@ -104,7 +105,11 @@ async fn host_that_missed_a_deployment_loads_it_for_a_migrated_entity() {
     let path = format!("/v1/entities/Counter/site:{}:c/call/addEvent", owner.site);
     let add_event = async || send_request(cluster.build_request(&owner.id, Method::POST, &path)).await.1;
     assert_eq!(add_event().await["result"]["version"], 2);
-    cluster.run_command(&["rollback", "1", "--force"]).await.expect_success();
+    let first_version = write_application(&create_source(1, ""));
+    cluster
+        .run_command(&["deploy", first_version.path().to_str().unwrap(), "--force"])
+        .await
+        .expect_success();
     assert_eq!(add_event().await["error"]["code"], "schema_too_new");
 
     // The deploying node reaches the object store, but cannot announce the deployment.

@@ -9,7 +9,7 @@ use pindb_runtime::{Application, CallError, ErrorCode, hash_migrations};
 use tokio::time::Instant;
 
 use super::migration_history::{ClassMigrations, MigrationHistory};
-use super::{Deployment, DeploymentManifest, Deployments, HoldClasses};
+use super::{Deployment, DeploymentManifest, Deployments, HoldClasses, reject_request};
 use crate::node::Node;
 use crate::routes::find_first_entity;
 use crate::shared_manifest::convert_read_error;
@@ -83,7 +83,56 @@ async fn hold_empty_classes(
     result
 }
 
+/// Fails unless an entity can move between the full deployment and `application` in both directions.
+pub(super) fn check_partial_deployment(
+    manifest: &DeploymentManifest,
+    history: &MigrationHistory,
+    application: &dyn Application,
+) -> Result<(), CallError> {
+    let Some(full) = manifest.get_full_deployment() else {
+        return Err(reject_request("the first deployment cannot be partial"));
+    };
+    let refuse_change = |change: String| {
+        let message = format!(
+            "a partial deployment keeps the classes and migrations of deployment {}, and adds only compatible \
+             migrations, but {change}; deploy that change to all entities",
+            full.id
+        );
+        Err(CallError::not_applied(ErrorCode::IncompatibleDeployment, message))
+    };
+    let classes = hash_classes(application);
+    if let Some(name) = full.classes.keys().find(|name| !classes.contains_key(*name)) {
+        return refuse_change(format!("the code lacks the class {name}"));
+    }
+    for class in application.list_classes() {
+        let name = &class.name;
+        let Some(&deployed_count) = full.classes.get(name) else {
+            return refuse_change(format!("the class {name} is new"));
+        };
+        let is_changed = |index: &usize| classes[name].get(*index) != history.get_hashes(name).get(*index);
+        if let Some(index) = (0..deployed_count).find(is_changed) {
+            return refuse_change(format!("{name}.migrations[{index}] differs or is missing"));
+        }
+        let mut added_indexes = deployed_count..class.migrations.len();
+        if let Some(index) = added_indexes.find(|index| !class.compatible_migrations.contains(index)) {
+            return refuse_change(format!("{name}.migrations[{index}] is not {{ sql, compatible: true }}"));
+        }
+    }
+    Ok(())
+}
+
 impl Deployments {
+    pub(super) async fn read_migration_history(
+        &self,
+        manifest: &DeploymentManifest,
+        is_forced: bool,
+    ) -> Result<MigrationHistory, CallError> {
+        match &manifest.migration_history {
+            Some(history) => Ok(history.clone()),
+            None => Ok(self.rebuild_migration_history(manifest, is_forced).await?.0),
+        }
+    }
+
     /// Returns the migration history after `classes` have replaced the current deployment of `manifest`.
     ///
     /// A host that misses the hold may still create an entity. That fails the runtime's check of its own hashes, until
@@ -95,10 +144,7 @@ impl Deployments {
         classes: &ClassMigrations,
         is_forced: bool,
     ) -> Result<MigrationHistory, CallError> {
-        let mut history = match &manifest.migration_history {
-            Some(history) => history.clone(),
-            None => self.rebuild_migration_history(manifest, is_forced).await?.0,
-        };
+        let mut history = self.read_migration_history(manifest, is_forced).await?;
         if is_forced {
             history.accept_edits();
         } else if let Some(current) = manifest.deployments.last() {

@@ -1,11 +1,12 @@
 //! Switches this node to a deployment, and keeps a host that has missed one from running the previous code.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pindb_runtime::{CallError, ErrorCode};
+use pindb_runtime::{Application, CallError, DeployedCode, ErrorCode};
 
 use super::{Deployment, DeploymentManifest, Deployments};
 use crate::node::Node;
@@ -24,8 +25,55 @@ pub(super) struct LoadState {
     failed_version: u64,
     /// Whether the host runs no application, although one is deployed.
     is_suspended: bool,
-    /// The hash and the content of the loaded bundle.
-    bundle: Option<(String, Bytes)>,
+    /// The full deployment, followed by the partial one.
+    deployments: Vec<Deployment>,
+    /// The code of each of `deployments`, on a host.
+    bundles: Vec<LoadedBundle>,
+    /// The encrypted secrets with which `bundles` were loaded.
+    secrets: BTreeMap<String, String>,
+}
+
+#[derive(Clone)]
+struct LoadedBundle {
+    hash: String,
+    json: Bytes,
+    application: Arc<dyn Application>,
+}
+
+/// The bundles of the running deployments, as a peer sends them.
+#[derive(Default)]
+pub(crate) struct ReceivedBundles {
+    pub full: Option<Bytes>,
+    pub partial: Option<Bytes>,
+}
+
+impl LoadState {
+    fn find_bundle(&self, deployment: &Deployment) -> Option<&LoadedBundle> {
+        self.bundles.iter().find(|bundle| bundle.hash == deployment.bundle_hash)
+    }
+
+    /// The steps of a partial deployment leave the instances of the entities whose code they do not change.
+    fn find_reusable_bundle(
+        &self,
+        manifest: &DeploymentManifest,
+        deployment: &Deployment,
+    ) -> Option<LoadedBundle> {
+        let is_partial = self.deployments.len() > 1 || manifest.get_partial_deployment().is_some();
+        self.find_bundle(deployment).filter(|_| is_partial && self.secrets == manifest.secrets).cloned()
+    }
+}
+
+fn combine_bundles(manifest: &DeploymentManifest, bundles: &[LoadedBundle]) -> Option<DeployedCode> {
+    let history = manifest.migration_history.clone().unwrap_or_default();
+    let mut codes = manifest.list_running_deployments().zip(bundles).map(|(deployment, bundle)| {
+        let get_edits = |class: &str| history.get_edits(class);
+        (deployment.percent, DeployedCode::new(&bundle.application, Some(deployment.id), get_edits))
+    });
+    let (_, full_code) = codes.next()?;
+    Some(match codes.next() {
+        Some((Some(percent), partial_code)) => full_code.with_share(percent, partial_code),
+        _ => full_code,
+    })
 }
 
 impl Deployments {
@@ -44,18 +92,22 @@ impl Deployments {
     }
 
     pub(crate) fn get_cached_bundle(&self, deployment: Option<&Deployment>) -> Option<Bytes> {
-        let (hash, bundle_json) = self.load_state.borrow().bundle.clone()?;
-        (hash == deployment?.bundle_hash).then_some(bundle_json)
+        Some(self.load_state.borrow().find_bundle(deployment?)?.json.clone())
     }
 
-    /// Switches to the current deployment of `manifest`, unless a later version is loaded. `bundle_json` is its bundle,
-    /// if a peer has sent that. Returns the manifest with its migration history.
+    /// The full deployment that this node has loaded, followed by the partial one.
+    pub(crate) fn list_loaded_deployments(&self) -> Vec<Deployment> {
+        self.load_state.borrow().deployments.clone()
+    }
+
+    /// Switches to the current deployment of `manifest`, unless a later version is loaded. Returns the manifest with
+    /// its migration history.
     pub(crate) async fn apply_manifest(
         &self,
         mut manifest: DeploymentManifest,
-        bundle_json: Option<Bytes>,
+        received: ReceivedBundles,
     ) -> Result<DeploymentManifest, CallError> {
-        let result = self.switch_deployment(&mut manifest, bundle_json).await;
+        let result = self.switch_deployment(&mut manifest, received).await;
         if result.as_ref().is_err_and(|error| error.code != ErrorCode::Unavailable) {
             self.load_state.send_modify(|state| {
                 state.failed_version = manifest.version.max(state.failed_version);
@@ -68,38 +120,50 @@ impl Deployments {
     async fn switch_deployment(
         &self,
         manifest: &mut DeploymentManifest,
-        bundle_json: Option<Bytes>,
+        received: ReceivedBundles,
     ) -> Result<(), CallError> {
         let version = manifest.version;
         let deployment = manifest.deployments.last().filter(|_| !self.is_native).cloned();
         let Some(deployment) = deployment.filter(|_| version > self.get_loaded_version()) else {
             return Ok(());
         };
-        let mut loaded = None;
+        let mut bundles = Vec::new();
         let _guard;
         if self.runtime.is_some() {
             // No request to the object store runs under the lock, since a load from a peer must not wait for one.
-            let bundle_json = match bundle_json {
-                Some(bundle_json) => bundle_json,
-                None => self.fetch_bundle(manifest, &deployment).await?,
-            };
+            let mut contents = Vec::new();
+            for (running, json) in manifest.list_running_deployments().zip([received.full, received.partial])
+            {
+                contents.push(match json {
+                    Some(json) => json,
+                    None => self.fetch_bundle(manifest, running).await?,
+                });
+            }
             if manifest.migration_history.is_none() {
                 self.restore_migration_history(manifest).await?;
             }
             _guard = self.load_lock.lock().await;
-            if version > self.get_loaded_version() {
-                loaded = Some((self.load_bundle(bundle_json.clone(), manifest).await?, bundle_json));
+            if version <= self.get_loaded_version() {
+                return Ok(());
+            }
+            for (running, json) in manifest.list_running_deployments().zip(contents) {
+                let reusable = self.load_state.borrow().find_reusable_bundle(manifest, running);
+                let application = match reusable {
+                    Some(bundle) => bundle.application,
+                    None => self.load_bundle(json.clone(), manifest).await?,
+                };
+                bundles.push(LoadedBundle { hash: running.bundle_hash.clone(), json, application });
             }
         }
         self.load_state.send_if_modified(|state| {
             if version <= state.version {
                 return false;
             }
-            if let Some((runtime, (application, bundle_json))) = self.runtime.as_ref().zip(loaded) {
-                let history = manifest.migration_history.clone().unwrap_or_default();
-                runtime.set_edited_application(application, |class| history.get_edits(class));
-                state.bundle = Some((deployment.bundle_hash, bundle_json));
+            if let Some((runtime, code)) = self.runtime.as_ref().zip(combine_bundles(manifest, &bundles)) {
+                runtime.set_code(code);
             }
+            state.deployments = manifest.list_running_deployments().cloned().collect();
+            (state.bundles, state.secrets) = (bundles, manifest.secrets.clone());
             (state.version, state.is_suspended) = (version, false);
             *self.class_names.write() = Some(deployment.classes.into_keys().collect());
             self.loaded_id.store(deployment.id, Ordering::Release);

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use pindb_runtime::{MigrationEdits, UNKNOWN_HASH};
+use pindb_runtime::{ClassDefinition, MigrationEdits, UNKNOWN_HASH};
 use serde::{Deserialize, Serialize};
 
 const MAX_DISCARDED_HASHES: usize = 256;
@@ -24,6 +24,9 @@ struct ClassHistory {
     /// Whether version 0.2.0 deployed an edit, and no forced deployment has accepted it since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_unconfirmed_edit: bool,
+    /// The indexes in `hashes` of the migrations after which code that lacks them still works.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    compatible_indexes: BTreeSet<usize>,
 }
 
 /// It keeps a class that was removed by force, because its entities return with it.
@@ -32,16 +35,45 @@ pub(super) struct MigrationHistory(BTreeMap<String, ClassHistory>);
 
 impl MigrationHistory {
     pub fn get_edits(&self, class: &str) -> MigrationEdits {
-        let ClassHistory { mut replaced_hashes, has_unconfirmed_edit, .. } =
+        let ClassHistory { hashes, mut replaced_hashes, has_unconfirmed_edit, compatible_indexes, .. } =
             self.0.get(class).cloned().unwrap_or_default();
         let is_accepted = replaced_hashes.remove(&UNKNOWN_HASH) || replaced_hashes.is_empty();
-        MigrationEdits { replaced_hashes, has_unconfirmed_edit: has_unconfirmed_edit || !is_accepted }
+        let indexed_hashes = hashes.into_iter().enumerate();
+        MigrationEdits {
+            replaced_hashes,
+            has_unconfirmed_edit: has_unconfirmed_edit || !is_accepted,
+            compatible_hashes: indexed_hashes
+                .filter(|(index, _)| compatible_indexes.contains(index))
+                .collect(),
+        }
+    }
+
+    pub fn get_hashes(&self, class: &str) -> &[u64] {
+        self.0.get(class).map_or(&[], |history| &history.hashes)
+    }
+
+    /// Records which migrations of a deployed class are compatible. `accepts_later` also declares so those that the
+    /// class lacks.
+    pub fn record_compatibility(&mut self, class: &ClassDefinition, accepts_later: bool) {
+        let ClassHistory { hashes, compatible_indexes, .. } = self.0.entry(class.name.clone()).or_default();
+        compatible_indexes.retain(|index| *index >= class.migrations.len());
+        compatible_indexes.extend(&class.compatible_migrations);
+        if accepts_later {
+            compatible_indexes.extend(class.migrations.len()..hashes.len());
+        }
     }
 
     /// For a class that has no entity.
     pub fn discard_class(&mut self, class: &str) {
         let Some(history) = self.0.get_mut(class) else { return };
-        let ClassHistory { hashes, replaced_hashes, discarded_hashes, has_unconfirmed_edit } = history;
+        let ClassHistory {
+            hashes,
+            replaced_hashes,
+            discarded_hashes,
+            has_unconfirmed_edit,
+            compatible_indexes,
+        } = history;
+        compatible_indexes.clear();
         *has_unconfirmed_edit = false;
         discarded_hashes.extend(std::mem::take(replaced_hashes).into_iter().chain(hashes.drain(..)));
         discarded_hashes.drain(..discarded_hashes.len().saturating_sub(MAX_DISCARDED_HASHES));
@@ -88,7 +120,7 @@ impl MigrationHistory {
                      keep exporting it (after a rename: `export {{ NewName as {class} }}`), or delete its entities"
                 ));
             };
-            let applied_hashes = self.0.get(class).map_or(&[][..], |history| &history.hashes);
+            let applied_hashes = self.get_hashes(class);
             if let Some(index) = hashes.iter().zip(applied_hashes).position(|(new, applied)| new != applied) {
                 return Some(format!(
                     "{class}.migrations[{index}] differs from the one that was deployed at that index, and entities that \
@@ -96,9 +128,14 @@ impl MigrationHistory {
                 ));
             }
             let deployed_count = current_counts.get(class).copied().unwrap_or(applied_hashes.len());
-            (hashes.len() < deployed_count).then(|| format!(
-                "class {class} was deployed with more migrations ({deployed_count}) than the code has ({}), so its migrated \
-                 entities would refuse calls with schema_too_new; deploy the code with all those migrations",
+            let is_compatible = |index: &usize| {
+                self.0.get(class).is_some_and(|history| history.compatible_indexes.contains(index))
+            };
+            let index = (hashes.len()..deployed_count).find(|index| !is_compatible(index))?;
+            Some(format!(
+                "class {class} was deployed with more migrations ({deployed_count}) than the code has ({}), and \
+                 migrations[{index}] is not declared compatible; keep it in the list, or, if the code works on the \
+                 migrated entities, serve them with `pindb rollback --force`",
                 hashes.len()
             ))
         };

@@ -22,7 +22,7 @@ pub(super) fn select_rollback_target(
 fn find_rollback_target(history: &[Deployment]) -> Option<&Deployment> {
     // The bundles that led to the current one, each at its latest position.
     let mut lineage: Vec<&Deployment> = Vec::new();
-    for deployment in history {
+    for deployment in history.iter().filter(|deployment| deployment.percent.is_none()) {
         let index = lineage.iter().position(|earlier| earlier.bundle_hash == deployment.bundle_hash);
         match (deployment.rollback_to, index) {
             (Some(_), Some(index)) => lineage.truncate(index),
@@ -41,7 +41,8 @@ mod tests {
 
     #[test]
     fn an_abandoned_bundle_is_never_the_default_target() {
-        // Each word is a bundle's name, followed by the target's id if it is a rollback. The ids start at 1.
+        // Each word is a bundle's name, followed by the target's id if it is a rollback, or by % if it is partial.
+        // The ids start at 1.
         for (history, expected) in [
             ("a", None),
             ("a b b", Some("a")),
@@ -54,6 +55,9 @@ mod tests {
             ("a b c d b2", Some("a")),
             ("a b a1 b2", Some("a")),
             ("b c a0", None),
+            ("a b% b% b", Some("a")),
+            ("a b c% b2", Some("a")),
+            ("a b% c", Some("a")),
         ] {
             let create_deployment = |(id, word): (u64, &str)| Deployment {
                 id,
@@ -61,6 +65,7 @@ mod tests {
                 bundle_hash: word[..1].into(),
                 classes: Default::default(),
                 rollback_to: word[1..].parse().ok(),
+                percent: word.ends_with('%').then_some(10),
             };
             let deployments: Vec<_> = (1..).zip(history.split(' ')).map(create_deployment).collect();
             let target = find_rollback_target(&deployments);

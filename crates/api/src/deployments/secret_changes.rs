@@ -64,18 +64,19 @@ impl Deployments {
         before: &DeploymentManifest,
         after: &DeploymentManifest,
     ) -> Result<(), CallError> {
-        let Some(deployment) = before.deployments.last().filter(|_| !self.is_native) else { return Ok(()) };
-        let bundle_json = self.fetch_bundle(before, deployment).await?;
-        match self.load_bundle(bundle_json.clone(), after).await {
-            Err(error) if self.load_bundle(bundle_json, before).await.is_ok() => {
+        for deployment in before.list_running_deployments().filter(|_| !self.is_native) {
+            let bundle_json = self.fetch_bundle(before, deployment).await?;
+            if let Err(error) = self.load_bundle(bundle_json.clone(), after).await
+                && self.load_bundle(bundle_json, before).await.is_ok()
+            {
                 let message = format!(
                     "the change is refused, because deployment {} needs the secrets as they are; first deploy code \
                      that loads with the change: {}",
                     deployment.id, error.message
                 );
-                Err(CallError { message, ..error })
+                return Err(CallError { message, ..error });
             }
-            _ => Ok(()),
         }
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ use super::error::ApiResult;
 use super::extractors::{Deployer, PathParameters, QueryParameters};
 use super::request_body::{JsonBody, RequestBody};
 use crate::Secret;
-use crate::deployments::{BundleSource, DeploymentManifest};
+use crate::deployments::{BundleSource, DeploymentManifest, DeploymentOptions};
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest::Deployments;
 
@@ -21,6 +21,8 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/v1/deployments", get(list_deployments).post(create_deployment))
         .route("/v1/deployments/rollback", post(roll_back))
+        .route("/v1/deployments/promote", post(promote_deployment))
+        .route("/v1/deployments/abort", post(abort_deployment))
         .route("/v1/secrets", get(list_secrets))
         .route("/v1/secrets/{name}", put(set_secret).delete(delete_secret))
 }
@@ -35,24 +37,32 @@ async fn list_deployments(State(node): State<Arc<Node>>, _: Deployer) -> ApiResu
     Ok(Json(json!({ "deployments": read_propagated_manifest(&node).await?.deployments })))
 }
 
+async fn deploy_code(
+    node: Arc<Node>,
+    source: BundleSource,
+    options: DeploymentOptions,
+) -> ApiResult<Json<Value>> {
+    apply_shared_change(node.clone(), Deployments, async move {
+        Ok(json!(node.deployments.create_deployment(&node, source, options).await?))
+    })
+    .await
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct DeploymentQuery {
     #[serde(default)]
     force: bool,
+    percent: Option<u8>,
 }
 
 async fn create_deployment(
     State(node): State<Arc<Node>>,
     _: Deployer,
-    QueryParameters(query): QueryParameters<DeploymentQuery>,
+    QueryParameters(DeploymentQuery { force, percent }): QueryParameters<DeploymentQuery>,
     body: RequestBody,
 ) -> ApiResult<Json<Value>> {
-    apply_shared_change(node.clone(), Deployments, async move {
-        let source = BundleSource::Upload(body.bytes);
-        Ok(json!(node.deployments.create_deployment(&node, source, query.force).await?))
-    })
-    .await
+    deploy_code(node, BundleSource::Upload(body.bytes), DeploymentOptions { is_forced: force, percent }).await
 }
 
 #[derive(Deserialize)]
@@ -66,13 +76,34 @@ struct RollbackQuery {
 async fn roll_back(
     State(node): State<Arc<Node>>,
     _: Deployer,
-    QueryParameters(query): QueryParameters<RollbackQuery>,
+    QueryParameters(RollbackQuery { id, force }): QueryParameters<RollbackQuery>,
 ) -> ApiResult<Json<Value>> {
-    apply_shared_change(node.clone(), Deployments, async move {
-        let source = BundleSource::Rollback(query.id);
-        Ok(json!(node.deployments.create_deployment(&node, source, query.force).await?))
-    })
-    .await
+    deploy_code(node, BundleSource::Rollback(id), DeploymentOptions { is_forced: force, percent: None }).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct PromotionQuery {
+    percent: Option<u8>,
+}
+
+async fn promote_deployment(
+    State(node): State<Arc<Node>>,
+    _: Deployer,
+    QueryParameters(PromotionQuery { percent }): QueryParameters<PromotionQuery>,
+) -> ApiResult<Json<Value>> {
+    deploy_code(node, BundleSource::Promotion, DeploymentOptions { is_forced: false, percent }).await
+}
+
+async fn abort_deployment(State(node): State<Arc<Node>>, _: Deployer) -> ApiResult<Json<Value>> {
+    deploy_code(node, BundleSource::Abort, DeploymentOptions::default()).await
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct SecretQuery {
+    #[serde(default)]
+    force: bool,
 }
 
 async fn list_secrets(State(node): State<Arc<Node>>, _: Deployer) -> ApiResult<Json<Value>> {
@@ -90,7 +121,7 @@ async fn set_secret(
     State(node): State<Arc<Node>>,
     _: Deployer,
     PathParameters(name): PathParameters<String>,
-    QueryParameters(query): QueryParameters<DeploymentQuery>,
+    QueryParameters(query): QueryParameters<SecretQuery>,
     JsonBody(body): JsonBody<SecretBody>,
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
@@ -103,7 +134,7 @@ async fn delete_secret(
     State(node): State<Arc<Node>>,
     _: Deployer,
     PathParameters(name): PathParameters<String>,
-    QueryParameters(query): QueryParameters<DeploymentQuery>,
+    QueryParameters(query): QueryParameters<SecretQuery>,
 ) -> ApiResult<Json<Value>> {
     apply_shared_change(node.clone(), Deployments, async move {
         node.deployments.delete_secret(&name, query.force).await.map(|()| json!({}))

@@ -67,6 +67,7 @@ async fn get_status(State(node): State<Arc<Node>>, _: Administrator) -> Json<Val
         "standbys": standbys,
         "round_trips_ms": round_trips_ms,
         "pins": pins,
+        "deployments": node.deployments.list_loaded_deployments(),
         "slow_nodes": cluster.list_slow_nodes(),
         "failovers": cluster.list_failovers(),
     }))

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::SharedManifest;
-use crate::deployments::DeploymentManifest;
+use crate::deployments::{DeploymentManifest, ReceivedBundles};
 use crate::node::Node;
 use crate::node_queries::{NodeQuery, QueryReplies, query_node};
 use crate::quarantine::QuarantineManifest;
@@ -54,8 +54,9 @@ pub(crate) struct LoadedManifests([watch::Sender<Option<Arc<ManifestBody>>>; Sha
 #[derive(Serialize, Deserialize)]
 struct ManifestCopy {
     body: ManifestBody,
-    /// The current bundle, if the manifest is that of the deployments and the sender is a host.
+    /// The full deployment's bundle, if the manifest is that of the deployments and the sender is a host.
     bundle_json: Option<String>,
+    partial_bundle_json: Option<String>,
 }
 
 /// Loads the version in the object store. It is the only such query of protocol versions 1 and 2.
@@ -99,14 +100,16 @@ impl NodeQuery for GetManifest {
     async fn answer(self, node: Arc<Node>) -> Result<Self::Reply, CallError> {
         let body = node.loaded_manifests.0[self.manifest as usize].borrow().clone();
         Ok(body.filter(|body| body.get_version() >= self.min_version).map(|body| {
-            let bundle = match &*body {
+            let deployments = match &*body {
                 ManifestBody::Deployments(manifest) => {
-                    node.deployments.get_cached_bundle(manifest.deployments.last())
+                    [manifest.get_full_deployment(), manifest.get_partial_deployment()]
                 }
-                _ => None,
+                _ => [None, None],
             };
-            let bundle_json = bundle.and_then(|bundle| String::from_utf8(bundle.into()).ok());
-            ManifestCopy { body: Arc::unwrap_or_clone(body), bundle_json }
+            let [bundle_json, partial_bundle_json] = deployments.map(|deployment| {
+                String::from_utf8(node.deployments.get_cached_bundle(deployment)?.into()).ok()
+            });
+            ManifestCopy { body: Arc::unwrap_or_clone(body), bundle_json, partial_bundle_json }
         }))
     }
 }
@@ -131,7 +134,7 @@ impl SharedManifest {
         runtime: Option<&Runtime>,
     ) -> Result<(), CallError> {
         let load_deployment = async {
-            match deployments.apply_manifest(deployments.read_manifest().await?, None).await {
+            match deployments.apply_manifest(deployments.read_manifest().await?, Default::default()).await {
                 Err(error) if error.code == ErrorCode::Unavailable => return Err(error),
                 Err(error) => {
                     tracing::error!(%error, "this host is drained until it can load the application")
@@ -157,16 +160,17 @@ impl SharedManifest {
             Self::Tokens => ManifestBody::Tokens(self.read_body(&node.archive).await?),
             Self::Quarantine => ManifestBody::Quarantine(self.read_body(&node.archive).await?),
         };
-        self.apply_copy(node, ManifestCopy { body, bundle_json: None }).await
+        self.apply_copy(node, ManifestCopy { body, bundle_json: None, partial_bundle_json: None }).await
     }
 
     /// Returns the version of `copy`.
     async fn apply_copy(self, node: &Node, copy: ManifestCopy) -> Result<u64, CallError> {
-        let ManifestCopy { mut body, bundle_json } = copy;
+        let ManifestCopy { mut body, bundle_json, partial_bundle_json } = copy;
         match &mut body {
             ManifestBody::Deployments(manifest) => {
-                *manifest =
-                    node.deployments.apply_manifest(manifest.clone(), bundle_json.map(Bytes::from)).await?;
+                let [full, partial] = [bundle_json, partial_bundle_json].map(|json| json.map(Bytes::from));
+                let received = ReceivedBundles { full, partial };
+                *manifest = node.deployments.apply_manifest(manifest.clone(), received).await?;
             }
             ManifestBody::Tokens(manifest) => node.tokens.apply_manifest(manifest.clone()),
             ManifestBody::Quarantine(manifest) => manifest.apply_to(node.runtime.as_deref()),

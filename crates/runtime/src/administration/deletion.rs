@@ -91,7 +91,7 @@ impl Deletion {
                 }
             }
             Step::EraseDatabaseResults(cursor) => {
-                let class = slot.get_host().find_class(slot.key.class())?;
+                let class = slot.get_host().find_class(&slot.key)?;
                 migrations::upgrade_entity_format(slot, stored)?;
                 let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
                 erase_database_results(&mut store, cursor)?.map(Step::EraseDatabaseResults)

@@ -140,7 +140,7 @@ impl Runtime {
         mut options: ImportOptions,
     ) -> Result<Response, CallError> {
         let slot = self.get_slot(key)?;
-        self.host.find_class(key.class())?;
+        self.host.find_class(key)?;
         let memory = slot.reserve_transfer_memory(UPLOAD_BUFFER_BYTES)?;
         let (mut import, mut chunks) = (self.host.storage.begin_import(), pin!(chunks));
         let (mut hasher, mut size_bytes) = (Xxh3Default::new(), 0);
@@ -225,7 +225,7 @@ impl Runtime {
             pending_keys.retain(|key| key.strong_count() > 0);
             pending_keys.push(Arc::downgrade(&pending_key));
         }
-        let (class, storage) = (self.host.find_class(key.class())?, self.host.storage.clone());
+        let (class, storage) = (self.host.find_class(key)?, self.host.storage.clone());
         let prepare = move || (load_database(&storage, &class, &mut options), options);
         let (source, options) = self.host.scheduler.run_closure(prepare).await;
         let source = match source {

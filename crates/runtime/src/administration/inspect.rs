@@ -29,6 +29,8 @@ pub struct EntityDescription {
     pub applied_migration_count: u32,
     /// `None` if the class is not deployed.
     pub deployed_migration_count: Option<usize>,
+    /// The deployment whose code runs the entity's next call. `None` for an application that is compiled in.
+    pub deployment_id: Option<u64>,
     pub has_instance: bool,
     pub unanswered_call_count: usize,
     pub web_socket_count: usize,
@@ -56,6 +58,7 @@ impl EntityState {
                 })?
                 .collect::<Result<_, _>>()?;
         }
+        let class = host.find_class(&slot.key).ok();
         Ok(EntityDescription {
             exists: stored.exists(),
             sequence: stored.metadata.sequence.0,
@@ -64,10 +67,8 @@ impl EntityState {
             commit_time_ms: stored.metadata.commit_time_ms,
             alarm_time_ms: stored.read_alarm_time_ms(slot)?,
             applied_migration_count,
-            deployed_migration_count: host
-                .find_class(slot.key.class())
-                .ok()
-                .map(|class| class.definition.migrations.len()),
+            deployed_migration_count: class.as_ref().map(|class| class.definition.migrations.len()),
+            deployment_id: class.and_then(|class| class.deployment_id),
             has_instance: self.instance.is_some(),
             unanswered_call_count: self.instance.as_ref().map_or(0, |instance| instance.activity.calls.len()),
             web_socket_count: self.web_sockets.list_ids(None).len(),

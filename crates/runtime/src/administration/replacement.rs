@@ -106,7 +106,7 @@ fn create_source_snapshot(
 ) -> Result<Snapshot, CallError> {
     let mut snapshot = slot.get_host().storage.open(&source)?.create_snapshot()?;
     let Some(fingerprint) = fingerprint else { return Ok(snapshot) };
-    let class = slot.get_host().find_class(slot.key.class())?;
+    let class = slot.get_host().find_class(&slot.key)?;
     let mut source = StoredEntity::new(source, Default::default());
     // The result depends on the file's size, which its row may increase.
     loop {
@@ -135,7 +135,7 @@ fn open_replacement(
     // An upload's size has been checked, and a past commit stays restorable, however many keys are added to either.
     source.remove_size_limit();
     let mut source = StoredEntity::new(source, Default::default());
-    let class = slot.get_host().find_class(slot.key.class())?;
+    let class = slot.get_host().find_class(&slot.key)?;
     copy_keys(stored, &mut Store::open(slot, &mut source, &class, Duration::MAX, None)?)?;
     let snapshot = create_source_snapshot(slot, source.database, stored, options.fingerprint)?;
     let summary = create_summary(stored, snapshot.get_size_bytes());

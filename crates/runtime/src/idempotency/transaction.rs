@@ -139,7 +139,7 @@ impl Fingerprint {
         if !stored.read_existence(slot)? {
             return find_result(None);
         }
-        let class = slot.get_host().find_class(slot.key.class())?;
+        let class = slot.get_host().find_class(&slot.key)?;
         let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
         find_result(Some(&mut store)).map_err(|error| store.abort(error))
     }

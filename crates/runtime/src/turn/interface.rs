@@ -210,7 +210,7 @@ impl Turn for ActiveTurn<'_> {
         self.check_effect("delete its data")?;
         self.begin_savepoint()?;
         let session = &self.store.session;
-        let result = migrations::reset_schema(session, &self.store.class.definition.migrations);
+        let result = migrations::reset_schema(session, self.store.class);
         match result.and_then(|()| begin_erasure(&mut self.store)) {
             Ok(()) => self.release_savepoint(),
             Err(error) => self.roll_back_savepoint().and(Err(error.into())),

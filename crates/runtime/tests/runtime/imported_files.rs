@@ -149,7 +149,7 @@ async fn a_database_without_hashes_is_refused_until_an_edit_is_confirmed() {
             let edited = create_application(create_counter_class().with_migration(edited_migration));
             let edits =
                 |_: &str| pindb_runtime::MigrationEdits { has_unconfirmed_edit, ..Default::default() };
-            host.runtime.set_edited_application(edited, edits);
+            host.runtime.set_code(pindb_runtime::DeployedCode::new(&edited, None, edits));
         };
         deploy_edit(true);
         let message = assert_refused(call_counter(&host, "get", json!([])).await, ErrorCode::MigrationFailed);

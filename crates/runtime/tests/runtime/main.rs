@@ -19,6 +19,7 @@ mod memory_limits;
 mod migrations;
 mod output_gate;
 mod overload;
+mod partial_deployments;
 mod purges;
 mod random_faults;
 mod sql_batches;

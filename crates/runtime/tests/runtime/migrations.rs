@@ -137,10 +137,9 @@ async fn an_entity_with_another_migration_at_the_same_index_refuses_calls() {
     assert!(message.contains("migrations[1]"), "{message}");
 
     let hashes = pindb_runtime::hash_migrations(&[SCHEMA.into(), SECOND_MIGRATION.into()]);
-    host.runtime.set_edited_application(edited, |_| pindb_runtime::MigrationEdits {
-        replaced_hashes: [hashes[1]].into(),
-        ..Default::default()
-    });
+    host.runtime.set_code(pindb_runtime::DeployedCode::new(&edited, None, |_| {
+        pindb_runtime::MigrationEdits { replaced_hashes: [hashes[1]].into(), ..Default::default() }
+    }));
     assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 1);
 }
 

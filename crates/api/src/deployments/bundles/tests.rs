@@ -12,7 +12,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use super::*;
-use crate::deployments::{MAX_HISTORY_LENGTH, try_update_manifest};
+use crate::deployments::manifest::MAX_HISTORY_LENGTH;
+use crate::deployments::try_update_manifest;
 
 const DEPLOYER_COUNT: u64 = 4;
 const ATTEMPTS_PER_DEPLOYER: usize = 90;
@@ -51,6 +52,15 @@ async fn read_manifest(archive: &Archive) -> DeploymentManifest {
 
 /// Makes the requests of one attempt of `Deployments::create_deployment`.
 async fn deploy_bundle(archive: &Archive, bundle_json: Bytes, cluster_version: ProtocolVersion) {
+    deploy_share(archive, bundle_json, cluster_version, None).await;
+}
+
+async fn deploy_share(
+    archive: &Archive,
+    bundle_json: Bytes,
+    cluster_version: ProtocolVersion,
+    percent: Option<u8>,
+) {
     let manifest = read_manifest(archive).await;
     let deployment = Deployment {
         id: manifest.get_next_id(),
@@ -58,6 +68,7 @@ async fn deploy_bundle(archive: &Archive, bundle_json: Bytes, cluster_version: P
         bundle_hash: hash_bundle(&bundle_json),
         classes: BTreeMap::new(),
         rollback_to: None,
+        percent,
     };
     put_bundle(archive, &deployment, bundle_json, cluster_version).await.unwrap();
     let append = |current: &mut DeploymentManifest| current.append_deployment(deployment.clone());
@@ -131,6 +142,22 @@ async fn collectors_delete_every_expired_bundle_and_no_other() {
 async fn a_collector_that_ignores_pending_puts_is_caught() {
     let problems = run_seed(0, Collector::DeleteUnnamedObjects).await;
     assert!(problems.iter().any(|problem| problem.contains(BUNDLE_DIRECTORY)), "{problems:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn both_running_bundles_outlast_any_number_of_partial_deployments() {
+    let archive = &open_archive(&Arc::default(), ThrottleConfig::default());
+    for index in 0..3 * MAX_HISTORY_LENGTH {
+        let percent = (index > 5).then_some(10);
+        deploy_share(archive, format!("bundle {index}").into(), ProtocolVersion::V4, percent).await;
+        delete_expired_bundles(archive).await.unwrap();
+    }
+    let (manifest, mut bundles) = (read_manifest(archive).await, Vec::new());
+    for deployment in manifest.list_running_deployments() {
+        bundles.push(read_bundle(archive, &manifest, deployment).await.unwrap());
+    }
+    assert_eq!(bundles, ["bundle 5", "bundle 299"]);
+    assert_eq!(manifest.deployments.len(), MAX_HISTORY_LENGTH);
 }
 
 #[tokio::test(start_paused = true)]
