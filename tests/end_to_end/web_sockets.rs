@@ -76,6 +76,47 @@ async fn committed_messages_precede_the_close_frame_of_a_failed_handler() {
 }
 
 #[tokio::test]
+async fn a_web_socket_works_over_http2_through_every_node() {
+    let cluster = start_cluster().await;
+    for node_id in ["node-1", "node-2"] {
+        let path = "/v1/entities/Room/a/websocket";
+        let template = cluster.build_request(node_id, Method::GET, path).build().unwrap();
+        let socket = tokio::net::TcpStream::connect(template.url().authority()).await.unwrap();
+        let (mut client, session) = h2::client::handshake(socket).await.unwrap();
+        tokio::spawn(session);
+        let mut send_connect = |status: u16| {
+            let request = axum::http::Request::connect(format!("{}?status={status}", template.url()))
+                .extension(h2::ext::Protocol::from_static("websocket"))
+                .header("authorization", &template.headers()["authorization"])
+                .header("sec-websocket-version", "13");
+            client.send_request(request.body(()).unwrap(), false).unwrap()
+        };
+        for (status, expected_status) in [(403, 403), (200, 400)] {
+            let (response, _input) = send_connect(status);
+            let mut response = response.await.unwrap();
+            assert_eq!(response.status(), expected_status);
+            assert_eq!(response.body_mut().data().await.unwrap().unwrap(), "refused");
+        }
+
+        let (response, mut input) = send_connect(101);
+        let mut response = response.await.unwrap();
+        assert_eq!(response.status(), 200);
+        // The replies to 20 text frames exceed the client's initial window. The last frame makes the handler throw.
+        let messages = [b"\x81\x81\0\0\0\x001".repeat(20), b"\x81\x81\0\0\0\x002".to_vec()].concat();
+        input.send_data(messages.into(), false).unwrap();
+        let (expected_frames, mut frames) = (b"\x81\x01x".repeat(20 * 2000), Vec::new());
+        while frames.len() < expected_frames.len() + 4 {
+            let bytes = response.body_mut().data().await.unwrap().unwrap();
+            response.body_mut().flow_control().release_capacity(bytes.len()).unwrap();
+            frames.extend(bytes);
+        }
+        let close = frames.split_off(expected_frames.len());
+        assert_eq!(frames, expected_frames);
+        assert_eq!((close[0], u16::from_be_bytes([close[2], close[3]])), (0x88, 1011));
+    }
+}
+
+#[tokio::test]
 async fn ping_is_answered_while_a_message_handler_waits() {
     let cluster = start_cluster().await;
     let mut socket = request_upgrade(&cluster, "node-1", 101).await.upgrade().await.unwrap();

@@ -6,28 +6,25 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use anyhow::Context;
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::http::{Method, Request, Uri, header};
+use axum::http::{Method, Request, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
 use http_body_util::BodyExt;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use pindb_client::{parse_certificates, strip_byte_order_marks};
 use pindb_executor::permit_combined_wakeups;
 use pindb_flow_control::MemoryBudget;
 use pindb_runtime::CallError;
-use pindb_transport::{ClusterAuthority, IssuedCertificate};
-use rustls::pki_types::pem::{self, PemObject};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tower_service::Service;
 
 use self::admission::{ANONYMOUS_BUDGET_BYTES, is_repeatable};
+pub use self::certificates::create_tls_acceptor;
+pub(crate) use self::certificates::{load_on_certificate_change, read_certificate_file};
 pub(crate) use self::connection::{Connection, MeteredStream};
 use self::handoff_delay::HandoffDelay;
 pub(crate) use self::limits::ConnectionLimits;
@@ -35,7 +32,6 @@ use self::limits::ConnectionPermit;
 pub use self::startup_server::StartupServer;
 pub(crate) use self::unpaced_body::UnpacedBody;
 use self::unpaced_body::buffer_body;
-use crate::SecurityConfig;
 use crate::draining_body::{ClientBody, DrainingBody};
 use crate::node::Node;
 use crate::request_log::{REQUEST_ID, RequestIdentity};
@@ -45,6 +41,7 @@ use crate::routes::{
 };
 
 mod admission;
+mod certificates;
 mod connection;
 mod handoff_delay;
 mod http2;
@@ -76,42 +73,6 @@ pub struct HttpServer {
     read_timeout: Duration,
     idle_timeout: Duration,
     anonymous_memory: Arc<MemoryBudget>,
-}
-
-pub(crate) fn read_certificate_file(path: &std::path::Path) -> anyhow::Result<Vec<CertificateDer<'static>>> {
-    let certificates = std::fs::read(path).map_err(pem::Error::Io).and_then(|pem| parse_certificates(&pem));
-    certificates.context("cannot read security.certificate_file")
-}
-
-pub fn create_tls_acceptor(
-    config: &SecurityConfig,
-    authority: &ClusterAuthority,
-    url: &str,
-) -> anyhow::Result<TlsAcceptor> {
-    let certificate = match (&config.certificate_file, &config.private_key_file) {
-        (Some(certificate_file), Some(private_key_file)) => IssuedCertificate {
-            chain: read_certificate_file(certificate_file)?,
-            private_key: std::fs::read(private_key_file)
-                .map_err(pem::Error::Io)
-                .and_then(|pem| PrivateKeyDer::from_pem_slice(&strip_byte_order_marks(&pem)))
-                .context("cannot read security.private_key_file")?,
-        },
-        _ => {
-            let uri: Uri = url.parse().with_context(|| format!("the node's URL {url:?} is invalid"))?;
-            let host = uri.host().with_context(|| format!("the node's URL {url:?} has no host"))?;
-            authority.issue_certificate(
-                [host.trim_matches(['[', ']']), "localhost", "127.0.0.1"].map(String::from).into(),
-            )?
-        }
-    };
-    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-    let mut tls_config = rustls::ServerConfig::builder_with_provider(provider)
-        .with_safe_default_protocol_versions()?
-        .with_no_client_auth()
-        .with_single_cert(certificate.chain, certificate.private_key)
-        .context("invalid security.certificate_file or security.private_key_file")?;
-    tls_config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
-    Ok(Arc::new(tls_config).into())
 }
 
 impl HttpServer {

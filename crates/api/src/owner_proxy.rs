@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 use std::task::Poll;
 
+use arc_swap::ArcSwap;
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::{HeaderValue, StatusCode, Version, header};
@@ -28,7 +29,7 @@ use rustls::{ClientConfig, RootCertStore};
 use rustls_platform_verifier::Verifier;
 
 use self::response_body::forward_chunks;
-use crate::http_server::{MeteredStream, read_certificate_file};
+use crate::http_server::{MeteredStream, load_on_certificate_change, read_certificate_file};
 use crate::routes::ApiError;
 use crate::web_socket_codec::DRAIN_TIMEOUT;
 use crate::{Node, SecurityConfig};
@@ -43,7 +44,7 @@ pub(crate) const NODE_ID_HEADER: &str = "pindb-node";
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 /// Not `reqwest`, whose URL parser would rewrite the entity names `.` and `..` and so address another entity.
-pub struct OwnerProxy(Client<HttpsConnector<HttpConnector<OwnerResolver>>, Body>);
+pub struct OwnerProxy(Arc<ArcSwap<Client<HttpsConnector<HttpConnector<OwnerResolver>>, Body>>>);
 
 #[derive(Clone)]
 struct OwnerResolver;
@@ -63,10 +64,9 @@ impl tower_service::Service<Name> for OwnerResolver {
 }
 
 /// Trusts the cluster's authority and, with a `security.certificate_file`, its authorities and the system's.
-fn create_tls_config(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<ClientConfig> {
+fn create_tls_config(config: &SecurityConfig, authority_pem: &str) -> anyhow::Result<ClientConfig> {
     let cluster_certificates: Vec<_> =
-        CertificateDer::pem_slice_iter(authority.get_certificate_pem().as_bytes())
-            .collect::<Result<_, _>>()?;
+        CertificateDer::pem_slice_iter(authority_pem.as_bytes()).collect::<Result<_, _>>()?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let builder =
         ClientConfig::builder_with_provider(provider.clone()).with_safe_default_protocol_versions()?;
@@ -84,19 +84,23 @@ fn create_tls_config(config: &SecurityConfig, authority: &ClusterAuthority) -> a
 
 impl OwnerProxy {
     pub fn new(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<Self> {
-        let mut connector = HttpConnector::new_with_resolver(OwnerResolver);
-        connector.enforce_http(false);
-        connector.set_nodelay(true);
-        connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let connector = HttpsConnector::from((connector, create_tls_config(config, authority)?));
-        // Without pooled connections, a dead owner fails the connect, which is known to have had no effect.
-        Ok(Self(Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(connector)))
+        let (security, authority_pem) = (config.clone(), authority.get_certificate_pem());
+        let create_client = move || {
+            let mut connector = HttpConnector::new_with_resolver(OwnerResolver);
+            connector.enforce_http(false);
+            connector.set_nodelay(true);
+            connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+            let connector = HttpsConnector::from((connector, create_tls_config(&security, &authority_pem)?));
+            // Without pooled connections, a dead owner fails the connect, which is known to have had no effect.
+            Ok(Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(connector))
+        };
+        load_on_certificate_change(config, create_client).map(Self)
     }
 
     /// Whether `node_id` itself answers at `url`, and not a load balancer or a node that has taken over its address.
     pub(crate) async fn is_node_answering(&self, node_id: &NodeId, url: &str) -> bool {
         let Ok(uri) = format!("{url}/healthz").parse() else { return false };
-        let Ok(Ok(reply)) = tokio::time::timeout(CONNECT_TIMEOUT, self.0.get(uri)).await else {
+        let Ok(Ok(reply)) = tokio::time::timeout(CONNECT_TIMEOUT, self.0.load_full().get(uri)).await else {
             return false;
         };
         reply.headers().get(NODE_ID_HEADER).is_some_and(|value| value == node_id.as_str())
@@ -139,7 +143,7 @@ impl OwnerProxy {
         let mut replacement = Box::pin(replacement);
         let reply = tokio::select! {
             biased;
-            reply = self.0.request(Request::from_parts(parts, body)) => reply.map_err(convert_error)?,
+            reply = self.0.load_full().request(Request::from_parts(parts, body)) => reply.map_err(convert_error)?,
             () = &mut replacement => return Err(CallError::unknown(ErrorCode::NoOwner, "the owner did not reply")),
         };
         let mut head = (reply.status(), reply.headers().clone());

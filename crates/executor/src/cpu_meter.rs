@@ -1,5 +1,6 @@
 //! Measures how many of the cores on which this process may run are idle.
 
+use std::path::Path;
 use std::time::{Duration, Instant};
 
 use pindb_protocol::CpuUsage;
@@ -9,6 +10,18 @@ use rustix::time::{ClockId, clock_gettime};
 /// The cores that the process may use, by its affinity and its cgroup's quota.
 pub fn count_cores() -> usize {
     std::thread::available_parallelism().map_or(1, Into::into)
+}
+
+/// The lowest CPU quota of the process's cgroup (v2) and its ancestors, in cores. [`count_cores`] rounds it down, to at
+/// least 1. `cgroups` is the content of `/proc/self/cgroup`.
+fn read_quota_cores(mount_directory: &Path, cgroups: &str) -> Option<f64> {
+    let cgroup = Path::new(cgroups.lines().find_map(|line| line.strip_prefix("0::/"))?);
+    let read_quota = |path| {
+        let text = std::fs::read_to_string(mount_directory.join(path).join("cpu.max")).ok()?;
+        let (quota_us, period_us) = text.trim().split_once(' ')?;
+        Some(quota_us.parse::<f64>().ok()? / period_us.parse::<f64>().ok()?)
+    };
+    cgroup.ancestors().filter_map(read_quota).reduce(f64::min)
 }
 
 /// Cumulative times in seconds.
@@ -28,7 +41,11 @@ pub struct CpuMeter {
 impl CpuMeter {
     /// Returns `None` if the kernel does not provide the statistics.
     pub fn start() -> Option<Self> {
-        let core_count = std::thread::available_parallelism().ok()?.get() as f64;
+        let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+        let core_count = match read_quota_cores(Path::new("/sys/fs/cgroup"), &cgroups) {
+            Some(quota_cores) => quota_cores.min(sched_getaffinity(None).ok()?.count().into()),
+            None => count_cores() as f64,
+        };
         Some(Self { core_count, start: read_cpu_times()?, start_time: Instant::now() })
     }
 
@@ -80,6 +97,19 @@ mod tests {
         cores.set(1);
         let statistics = "cpu  2 0 2 900 90 0\ncpu0 1 0 1 700 40 0\ncpu1 1 0 1 200 50 0\nintr 1 2 3 4 5 6\n";
         assert_eq!(parse_idle_seconds(statistics, &cores), 2.5);
+    }
+
+    #[test]
+    fn the_lowest_quota_applies_without_rounding() {
+        let directory = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(directory.path().join("a/b/c")).unwrap();
+        for (cgroup, quota) in [("a", "190000"), ("a/b", "max"), ("a/b/c", "50000")] {
+            std::fs::write(directory.path().join(cgroup).join("cpu.max"), format!("{quota} 100000\n"))
+                .unwrap();
+        }
+        let quotas =
+            ["0::/\n", "0::/a/b\n", "0::/a/b/c\n"].map(|text| read_quota_cores(directory.path(), text));
+        assert_eq!(quotas, [None, Some(1.9), Some(0.5)]);
     }
 
     #[test]

@@ -17,6 +17,7 @@ use crate::ConfigError;
 use crate::config_ranges::check_ranges;
 
 const MIN_SECRET_BYTES: usize = 16;
+const MIN_DISK_MIB: u64 = 1024;
 const MIN_MEMORY_MIB: u64 = 256;
 const MAX_IDENTIFIER_BYTES: usize = 64;
 
@@ -63,6 +64,9 @@ pub struct ProcessConfig {
     /// The memory budget for caches, JavaScript heaps, requests and unsent output. 0 selects three quarters of the
     /// machine's memory or of the cgroup's limit.
     pub memory_mib: u64,
+    /// The disk space for the data directory, if that is less than its file system, as under a Kubernetes `emptyDir.sizeLimit`.
+    /// 0 selects the whole file system.
+    pub disk_mib: u64,
 }
 
 impl Default for ProcessConfig {
@@ -79,6 +83,7 @@ impl Default for ProcessConfig {
             peer_advertise_address: None,
             io_threads: 0,
             memory_mib: 0,
+            disk_mib: 0,
         }
     }
 }
@@ -156,6 +161,11 @@ impl NodeConfig {
             node.memory_mib == 0 || node.memory_mib >= MIN_MEMORY_MIB,
             "node.memory_mib",
             format!("expected 0 or at least {MIN_MEMORY_MIB}"),
+        )?;
+        require(
+            node.disk_mib == 0 || node.disk_mib >= MIN_DISK_MIB,
+            "node.disk_mib",
+            format!("expected 0 or at least {MIN_DISK_MIB}"),
         )?;
         check_ranges(self)?;
         require(

@@ -1,4 +1,4 @@
-//! Derives the limits of the spill files and of the disk cache from the size of the data directory's file system.
+//! Derives the limits of the spill files and of the disk cache from the disk space of the data directory.
 
 use crate::NodeConfig;
 
@@ -11,10 +11,24 @@ const MIN_SPILL_LIMIT_MIB: u64 = 32 << 10;
 
 /// Replaces the limits that are 0. `node.memory_mib` must have its final value.
 pub(crate) fn apply_disk_budget(config: &mut NodeConfig) {
+    if config.node.disk_mib > 0 {
+        return divide_quota(config);
+    }
     let usage = rustix::fs::statvfs(&config.node.data_directory).ok();
     let disk_mib =
         usage.map(|usage| (usage.f_blocks * usage.f_frsize) >> 20).filter(|&size_mib| size_mib > 0);
     divide_disk(config, disk_mib.unwrap_or(ASSUMED_DISK_MIB));
+}
+
+/// The free space does not show a quota, so the limits cannot overlap. An eighth remains for imports and exports.
+fn divide_quota(config: &mut NodeConfig) {
+    let quota_mib = config.node.disk_mib;
+    config.relay.max_disk_mib = config.relay.max_disk_mib.min(quota_mib / 4);
+    let share_mib = (quota_mib - quota_mib / 8 - config.relay.max_disk_mib) / 2;
+    divide_disk(config, quota_mib);
+    for limit_mib in [&mut config.archive.disk_cache_mib, &mut config.host.spill_mib] {
+        *limit_mib = share_mib.min(*limit_mib);
+    }
 }
 
 fn divide_disk(config: &mut NodeConfig, disk_mib: u64) {
@@ -31,6 +45,17 @@ fn divide_disk(config: &mut NodeConfig, disk_mib: u64) {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_limits_fit_a_quota_together() {
+        for (quota_gib, expected_gib) in [(16, [4, 5, 5]), (64, [8, 24, 24])] {
+            let mut config = NodeConfig::default();
+            config.node.disk_mib = quota_gib << 10;
+            apply_disk_budget(&mut config);
+            let limits = [config.relay.max_disk_mib, config.archive.disk_cache_mib, config.host.spill_mib];
+            assert_eq!(limits.map(|limit_mib| limit_mib >> 10), expected_gib);
+        }
+    }
 
     #[test]
     fn the_limits_follow_the_disk_and_the_memory() {

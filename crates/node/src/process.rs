@@ -119,6 +119,14 @@ fn abort_on_panic() {
 
 /// Ends the process after `EXIT_TIMEOUT_SECONDS`, in case its last messages block on standard error.
 pub fn limit_exit_time() {
-    // SAFETY: alarm(2) has no preconditions.
-    unsafe { libc::alarm(EXIT_TIMEOUT_SECONDS) };
+    // Linux ignores the signal's default action in the first process of a container.
+    extern "C" fn exit_process(signal: libc::c_int) {
+        // SAFETY: _exit(2) is async-signal-safe.
+        unsafe { libc::_exit(128 + signal) }
+    }
+    // SAFETY: The handler has the signature that signal(2) expects, and alarm(2) has no preconditions.
+    unsafe {
+        libc::signal(libc::SIGALRM, exit_process as *const () as libc::sighandler_t);
+        libc::alarm(EXIT_TIMEOUT_SECONDS);
+    }
 }

@@ -360,7 +360,11 @@ async fn wait_until_ok(
         server.check_running()?;
         peers.iter().try_for_each(ChildProcess::check_running)?;
         let last_result = match http_client.get(url).timeout(POLL_TIMEOUT).send().await {
-            Ok(response) if response.status().is_success() => return Ok(()),
+            Ok(response) if response.status().is_success() => match response.text().await {
+                // A node is ready before its first deployment, but the cluster is not.
+                Ok(text) if text.contains("no application") => text,
+                _ => return Ok(()),
+            },
             Ok(response) => read_error(response).await.1,
             Err(error) => error.to_string(),
         };

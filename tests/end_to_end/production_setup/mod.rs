@@ -1,6 +1,7 @@
 //! An operator's path without `pindb dev`: `pindb cluster init`, `pindb node` and TLS.
 
 mod bucket_copies;
+mod certificates;
 mod secret_rotation;
 
 use std::path::Path;

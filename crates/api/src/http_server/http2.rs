@@ -15,6 +15,7 @@ use axum::response::Response;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use h2::ext::Protocol;
 use h2::server::SendResponse;
 use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
 use http_body_util::BodyExt;
@@ -37,6 +38,7 @@ use crate::draining_body::DrainingBody;
 use crate::request_log::{REQUEST_ID, RequestIdentity};
 use crate::routes::{ApiError, count_error};
 
+mod extended_connect;
 mod read_lag;
 
 /// A client that runs out of streams queues requests where their delay is invisible, so the memory budget binds first.
@@ -61,6 +63,7 @@ impl HttpServer {
             .max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize)
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .initial_window_size(CONNECTION_WINDOW_BYTES / 8)
+            .enable_connect_protocol()
             .handshake::<_, Bytes>(stream);
         let Ok(Ok(mut session)) = tokio::time::timeout(self.read_timeout, handshake).await else { return };
         let ping_pong = session.ping_pong().expect("the first call returns the handle");
@@ -158,6 +161,15 @@ impl HttpServer {
         } else {
             is_read.then(|| connection.reads.charge_bytes(REQUEST_BYTES))
         };
+        if request.method() == Method::CONNECT
+            && request.extensions().get::<Protocol>().is_some()
+            && !is_refused
+        {
+            let account = if is_anonymous { &connection.anonymous } else { &connection.output };
+            let exchange =
+                self.serve_extended_connect(request, responder, connection, account, request_charge);
+            return exchange.boxed().await.map_err(|_| Reason::CANCEL.into());
+        }
         let is_head = request.method() == Method::HEAD;
         let declared_bytes =
             request.headers().get(header::CONTENT_LENGTH).and_then(|value| value.to_str().ok()?.parse().ok());

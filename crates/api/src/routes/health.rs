@@ -49,8 +49,6 @@ async fn check_readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) 
         "the node is shutting down"
     } else if node.deployments.is_suspended() {
         "the host has not loaded the current deployment; its log has the reason"
-    } else if !node.deployments.has_application() {
-        "no application is deployed"
     } else if !node.was_ready.load(Ordering::Relaxed) && !node.cluster.is_ready() {
         "some partitions have no serving owner"
     } else if !node.memory.has_space(2 * MemoryBudget::REQUEST_OVERHEAD_BYTES, 0) {
@@ -64,7 +62,9 @@ async fn check_readiness(State(node): State<Arc<Node>>) -> (StatusCode, String) 
     } else {
         // A later failover anywhere in the cluster must not take every node out of a load balancer.
         node.was_ready.store(true, Ordering::Relaxed);
-        return (StatusCode::OK, "ready\n".into());
+        // The first deploy needs a ready node to pass a load balancer.
+        let suffix = if node.deployments.has_application() { "" } else { ", but no application is deployed" };
+        return (StatusCode::OK, format!("ready{suffix}\n"));
     };
     (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n"))
 }

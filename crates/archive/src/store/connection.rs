@@ -231,6 +231,8 @@ impl ObjectStoreConfig {
             .with_http_connector(ListingCheckConnector(ReqwestConnector::default()))
             // The archive applies its own timeouts and retries, since a conditional put needs a read in between.
             .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() })
+            // A bucket with a default Object Lock retention requires a checksum. The signature needs this one anyway.
+            .with_checksum_algorithm(object_store::aws::Checksum::SHA256)
             .with_endpoint(&self.endpoint)
             .with_bucket_name(&self.bucket)
             .with_region(&self.region);
