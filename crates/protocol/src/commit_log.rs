@@ -80,6 +80,10 @@ pub trait CommitLog: Send + Sync + 'static {
         self.has_lease(None)
     }
 
+    /// The time since the start of the latest round that a quorum has acknowledged. No other host had taken the log's
+    /// partitions over by then (L3).
+    fn get_quorum_age(&self) -> Option<Duration>;
+
     /// `on_confirmed` succeeds once a quorum has acknowledged a message that was sent after this call (R6).
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback);
 }

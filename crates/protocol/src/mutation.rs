@@ -54,6 +54,14 @@ pub enum Mutation {
     ReadPastGroup,
     ReleaseBroadcastAtOnce,
     KeepBroadcasterRunning,
+    L1SkipPreservedPages,
+    L1ServeUnconfirmedSnapshot,
+    L1KeepPagesWithoutHistory,
+    L2IgnoreMinSequence,
+    L3IgnoreQuorumAge,
+    L3IgnoreLaterCommits,
+    L3IgnoreTransitTime,
+    L4KeepUnusedReplicas,
     RaiseVersionBeforeLastUpgrade,
 }
 

@@ -22,7 +22,7 @@ use bytes::Bytes;
 
 pub use self::checksum::{PageChecksum, compute_image_checksum, compute_page_checksum, verify_image};
 pub use self::compact::shorten_checksums;
-pub use self::merge::{merge_deltas, merge_deltas_into_chunks};
+pub use self::merge::{merge_deltas, merge_deltas_into_chunks, merge_selected_deltas};
 use crate::PAGE_BYTES;
 use crate::commit_events::split_events;
 

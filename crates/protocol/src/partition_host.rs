@@ -36,6 +36,11 @@ pub trait PageSource: Send + Sync + 'static {
     fn is_local(&self) -> bool {
         false
     }
+
+    /// Whether the source reads the page cache itself, so that keeping a copy of a page there gains nothing.
+    fn is_cache(&self) -> bool {
+        false
+    }
 }
 
 #[derive(Clone)]

@@ -195,7 +195,7 @@ impl HostLog {
     fn defer_update(&self, input: impl FnOnce(&mut Writer)) {
         let mut writer = self.writer.lock();
         input(&mut writer);
-        self.lease.set_end(writer.get_lease_end());
+        self.lease.set_times(writer.get_confirmed_round_time()..writer.get_lease_end());
         drop(writer);
         self.wakeup.schedule_now();
     }
@@ -212,7 +212,7 @@ impl HostLog {
         let (completions, other_actions): (Vec<_>, Vec<_>) = std::iter::from_fn(|| writer.poll_action(now))
             .partition(|action| matches!(action, Action::Complete { .. }));
         // An action may rely on a shortened lease, so readers must see that first.
-        self.lease.set_end(writer.get_lease_end());
+        self.lease.set_times(writer.get_confirmed_round_time()..writer.get_lease_end());
         self.completions.push_actions(completions);
         self.other_actions.push_actions(other_actions);
         let (timeout, heartbeat_time) = (writer.poll_timeout(), writer.get_heartbeat_time());
@@ -360,6 +360,10 @@ impl CommitLog for HostLog {
 
     fn has_recent_quorum(&self) -> bool {
         self.lease.was_valid_within(&*self.context.environment, MAX_LEASE_GAP)
+    }
+
+    fn get_quorum_age(&self) -> Option<Duration> {
+        self.lease.get_age(&*self.context.environment)
     }
 
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {

@@ -17,6 +17,7 @@ use crate::cache::{Cache, Origin, PageTable, convert_to_bytes};
 use crate::error::{Result, StorageError};
 use crate::layout::Layout;
 use crate::page_group::PageGroup;
+use crate::page_version::PageVersion;
 use crate::purge::ChangedPages;
 use crate::schema_key::SchemaKey;
 use crate::snapshot::PreservedPages;
@@ -35,6 +36,20 @@ const PAGE_IN_STRIPE_COUNT: u32 = 48;
 /// A handle to one entity's database. It has no file descriptor, thread or SQLite connection.
 #[derive(Clone)]
 pub struct Database(Arc<SharedDatabase>);
+
+/// A handle that does not keep the database in the cache.
+#[derive(Clone, Default)]
+pub struct WeakDatabase(Weak<SharedDatabase>);
+
+impl WeakDatabase {
+    pub fn upgrade(&self) -> Option<Database> {
+        self.0.upgrade().map(Database)
+    }
+
+    pub(crate) fn is_alive(&self) -> bool {
+        self.0.strong_count() > 0
+    }
+}
 
 struct SharedDatabase {
     id: u64,
@@ -74,6 +89,9 @@ pub(crate) struct DatabaseState {
     pub delta_bytes_per_commit: u32,
     pub counters: ChangeCounters,
     pub snapshots: Vec<Weak<PreservedPages>>,
+    pub versions: Vec<Weak<PageVersion>>,
+    /// Whether the pages are changing, and so may match neither `checksum` nor the next one.
+    pub is_publishing: bool,
     /// The `CommitFlags::PURGE` that another database gets if this one replaces it.
     pub purge_flags: CommitFlags,
     /// Belongs to the purge that is sweeping the pages, if there is one.
@@ -125,6 +143,10 @@ impl Database {
             metadata.checksum,
             metadata.flags & CommitFlags::PURGE,
         ))
+    }
+
+    pub fn downgrade(&self) -> WeakDatabase {
+        WeakDatabase(Arc::downgrade(&self.0))
     }
 
     /// The size of the SQLite file. Before the first session after a restore or replacement, an upper bound.
@@ -195,8 +217,10 @@ impl Database {
         }
     }
 
-    /// Fails every `Snapshot`, because the entity has been deleted or replaced.
+    /// Fails every `Snapshot` and `PageVersion`, because the entity has been deleted or replaced.
     pub fn fail_snapshots(&self) {
+        let versions = self.lock_state().list_versions();
+        versions.iter().for_each(|version| version.invalidate());
         self.list_snapshots().iter().for_each(|snapshot| snapshot.fail(StorageError::DatabaseReplaced));
     }
 
@@ -328,7 +352,9 @@ impl Database {
             metrics::counter!("pindb_cache_page_fetches_total").increment(1);
             self.get_cache().run_blocking(|| block_on(read))
         })?;
-        self.store_fetched_pages(&pages);
+        if !source.is_cache() {
+            self.store_fetched_pages(&pages);
+        }
         let (_, page) = pages.iter().find(|(index, _)| *index == page_index).ok_or_else(create_error)?;
         page.to_vec().try_into().map_err(|_| create_error())
     }
@@ -345,12 +371,21 @@ impl Database {
 
     /// Makes a commit visible. This does no I/O and cannot fail.
     pub(crate) fn publish(&self, commit: StagedCommit) -> DatabaseVersion {
+        let mut state = self.lock_state();
+        let (versions, is_truncation) = (state.begin_publishing(), commit.page_count < state.page_count);
+        drop(state);
+        if is_truncation {
+            versions.iter().for_each(|version| version.invalidate());
+        } else {
+            self.preserve_pages(&versions, || commit.pages.list_page_indexes());
+        }
         match commit.pages {
             StagedPages::Whole(pages) => pages.move_into(&self.0.pages),
             StagedPages::Deltas(table, deltas) => table.apply_deltas(&deltas),
         }
         let mut state = self.lock_state();
-        if commit.page_count < state.page_count {
+        state.is_publishing = false;
+        if is_truncation {
             self.0.pages.truncate(commit.page_count);
         }
         (state.page_count, state.checksum, state.layout) =

@@ -22,6 +22,9 @@ pub enum StorageError {
     /// A deletion, import or restore ended a snapshot. A new snapshot shows the new database.
     #[error("the database was replaced while its snapshot was being read")]
     DatabaseReplaced,
+    /// A commit could not preserve the pages of a [`crate::PageVersion`], or its database has left the cache.
+    #[error("the pages of the snapshot are no longer available")]
+    VersionInvalid,
     #[error("the database is damaged: {0}")]
     Corrupt(String),
     #[error("the database, or a temporary file for it, would exceed the size limit of {limit_bytes} bytes")]

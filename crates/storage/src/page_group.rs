@@ -123,8 +123,10 @@ impl Database {
         let mut commit =
             PreparedCommit { page_count: state.page_count, checksum: state.checksum, ..Default::default() };
         let Some(group) = state.group.take() else { return commit };
+        let versions = state.begin_publishing();
         drop(state);
         let PageGroup { pages, layout, flags, commit_count } = *group;
+        self.preserve_pages(&versions, || pages.iter().map(|page| page.page_index).collect());
         let table = PinnedTable::new(self.get_page_table());
         let mut builder = DeltaBuilder::with_capacity(pages.len() * INITIAL_DELTA_BYTES_PER_PAGE);
         let encode_page = |WrittenPage { page_index, frame, base_checksum }| {
@@ -144,6 +146,7 @@ impl Database {
         (commit.deltas, commit.page_count, commit.flags) = (builder.finish(), layout.get_file_end(), flags);
         let mut state = self.lock_state();
         (state.page_count, state.checksum, state.layout) = (commit.page_count, commit.checksum, Some(layout));
+        state.is_publishing = false;
         drop(state);
         self.record_prepared_commit(&commit, commit_count);
         commit

@@ -67,6 +67,13 @@ impl PendingPages {
         }
     }
 
+    pub fn list_page_indexes(&self) -> Vec<u32> {
+        match self {
+            Self::Small(frames) => frames.iter().map(|entry| entry.0).collect(),
+            Self::Large(table) => table.list_pages().into_iter().map(|entry| entry.0).collect(),
+        }
+    }
+
     pub fn read_page<T>(&self, page_index: u32, reader: impl FnOnce(&Page, u64) -> T) -> Result<Option<T>> {
         match self {
             Self::Small(frames) => {

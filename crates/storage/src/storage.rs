@@ -4,12 +4,13 @@ use std::hash::RandomState;
 use std::io;
 use std::sync::Arc;
 
+use pindb_protocol::page_delta::Page;
 use pindb_protocol::{CommitFlags, RestoredEntity};
 
 use crate::cache::{Cache, PageTable};
 use crate::error::Result;
 use crate::sqlite::{ConnectionPool, configure_library};
-use crate::{BlockingObserver, Database, Import, Session, StorageConfig};
+use crate::{BlockingObserver, Database, Import, Session, SharedPage, StorageConfig};
 
 #[derive(Clone)]
 pub struct Storage(pub(crate) Arc<SharedStorage>);
@@ -77,6 +78,15 @@ impl Storage {
     /// The sum of [`Database::get_small_database_bytes`], with the same for small transactions and temporary files.
     pub fn get_small_database_bytes(&self) -> u64 {
         self.0.cache.get_small_table_bytes()
+    }
+
+    pub fn create_shared_page(&self, page_index: u32, page: &Page) -> SharedPage {
+        SharedPage::new(&self.0.cache, page_index, page)
+    }
+
+    /// The memory of all `SharedPage`s.
+    pub fn get_shared_page_bytes(&self) -> u64 {
+        self.0.cache.get_shared_page_bytes()
     }
 
     pub fn get_usage(&self) -> StorageUsage {

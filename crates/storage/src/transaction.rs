@@ -40,6 +40,17 @@ pub(crate) enum StagedPages {
     Deltas(PinnedTable, Bytes),
 }
 
+impl StagedPages {
+    pub fn list_page_indexes(&self) -> Vec<u32> {
+        match self {
+            Self::Whole(pages) => pages.list_page_indexes(),
+            Self::Deltas(_, deltas) => iterate_deltas(deltas)
+                .map(|delta| delta.expect("the commit's own deltas are valid").page_index)
+                .collect(),
+        }
+    }
+}
+
 /// What `Database::publish` needs.
 pub(crate) struct StagedCommit {
     pub pages: StagedPages,

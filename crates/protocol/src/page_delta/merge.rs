@@ -24,8 +24,24 @@ pub fn merge_deltas_into_chunks<'a>(
     page_count: u32,
     chunk_pages: u32,
 ) -> Result<Vec<(u32, Bytes)>, DeltaError> {
+    merge_pages(commits, |page_index| page_index < page_count, chunk_pages)
+}
+
+/// Like `merge_deltas`, for the pages whose index `is_selected`.
+pub fn merge_selected_deltas<'a>(
+    commits: impl IntoIterator<Item = &'a [u8]>,
+    is_selected: impl Fn(u32) -> bool,
+) -> Result<Bytes, DeltaError> {
+    Ok(merge_pages(commits, is_selected, u32::MAX)?.pop().unwrap_or_default().1)
+}
+
+fn merge_pages<'a>(
+    commits: impl IntoIterator<Item = &'a [u8]>,
+    is_selected: impl Fn(u32) -> bool,
+    chunk_pages: u32,
+) -> Result<Vec<(u32, Bytes)>, DeltaError> {
     let mut deltas = commits.into_iter().flat_map(iterate_deltas).collect::<Result<Vec<_>, _>>()?;
-    deltas.retain(|delta| delta.page_index < page_count);
+    deltas.retain(|delta| is_selected(delta.page_index));
     // The sort is stable, so each page's entries stay in commit order.
     deltas.sort_by_key(|delta| delta.page_index);
     let (mut chunks, mut builder, mut ranges) = (Vec::new(), DeltaBuilder::default(), Vec::new());

@@ -22,6 +22,12 @@ impl<T> LogWriter<T> {
         round.send_time + Duration::from_millis(self.config.get_usable_lease_ms())
     }
 
+    /// The send time of the latest round that a quorum has acknowledged, or zero without one.
+    pub fn get_confirmed_round_time(&self) -> Duration {
+        let round = self.get_confirmed_round();
+        if round.number == 0 || self.state >= State::Closing { Duration::ZERO } else { round.send_time }
+    }
+
     /// Completes `token` once a quorum has acknowledged a round that is sent after this call.
     pub fn request_quorum(&mut self, token: T) {
         if self.state >= State::Closing {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use pindb_protocol::{AppendRefusal, CommitLog, ConfirmCallback, EntityKey, LogEnded, LogId, LogRecord};
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 
 #[derive(Default)]
 struct LogState {
@@ -18,6 +19,8 @@ struct LogState {
     throttle_delay: Duration,
     reserved_bytes: u64,
     accepts_reservations: Option<bool>,
+    /// Since when the log has been paused or sealed.
+    silence_time: Option<Instant>,
     is_paused: bool,
     is_throughput_unknown: bool,
     is_lease_expired: bool,
@@ -60,6 +63,8 @@ impl MemoryLog {
     fn update_state<T>(&self, update: impl FnOnce(&mut LogState) -> T) -> T {
         let mut state = self.state.lock();
         let output = update(&mut state);
+        let is_silent = state.is_sealed || state.is_paused;
+        state.silence_time = is_silent.then(|| state.silence_time.unwrap_or_else(Instant::now));
         while (state.is_sealed || !state.is_paused) && self.complete_first(&mut state) {}
         output
     }
@@ -190,6 +195,10 @@ impl CommitLog for MemoryLog {
     fn has_lease(&self, _: Option<u64>) -> bool {
         let state = self.state.lock();
         !state.is_lease_expired && !state.is_sealed
+    }
+
+    fn get_quorum_age(&self) -> Option<Duration> {
+        Some(self.state.lock().silence_time.map_or(Duration::ZERO, |time| time.elapsed()))
     }
 
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {

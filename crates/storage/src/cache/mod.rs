@@ -10,6 +10,7 @@ mod extent_allocator;
 mod frame;
 mod page_table;
 mod resident_page;
+mod shared_page;
 mod shortage;
 mod slot;
 mod spill;
@@ -25,6 +26,7 @@ use pindb_protocol::PAGE_BYTES;
 
 pub(crate) use self::frame::{Frame, copy_to_frame};
 pub(crate) use self::page_table::{PageTable, PinnedTable};
+pub use self::shared_page::SharedPage;
 pub(crate) use self::slot::Origin;
 use self::{evictor::EvictorHandle, shortage::Shortage, spill::SpillStore, staging::StagingLimit};
 use crate::error::{Result, StorageError};
@@ -54,6 +56,8 @@ pub(crate) struct Cache {
     resident_bytes: AtomicI64,
     /// The memory and spill space of the small tables.
     small_table_bytes: AtomicI64,
+    /// The part of `resident_bytes` that belongs to `SharedPage`s.
+    shared_page_bytes: AtomicI64,
     /// The result of `count_resident_pages` above which the eviction thread prefaults more frames.
     prefault_threshold_pages: AtomicI64,
     spill: SpillStore,
@@ -79,6 +83,7 @@ impl Cache {
             budget_pages: (config.cache_bytes / PAGE_BYTES as u64) as i64,
             resident_bytes: AtomicI64::new(0),
             small_table_bytes: AtomicI64::new(0),
+            shared_page_bytes: AtomicI64::new(0),
             prefault_threshold_pages: AtomicI64::new(PREFAULT_STEP_PAGES),
             spill: SpillStore::create(&config)?,
             evictor: handle,
@@ -120,6 +125,10 @@ impl Cache {
 
     pub fn get_small_table_bytes(&self) -> u64 {
         self.small_table_bytes.load(Relaxed).max(0) as u64
+    }
+
+    pub fn get_shared_page_bytes(&self) -> u64 {
+        self.shared_page_bytes.load(Relaxed).max(0) as u64
     }
 
     /// The memory of the resident pages, in whole pages.

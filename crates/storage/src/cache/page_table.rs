@@ -102,6 +102,16 @@ impl PageTable {
             .map(|slot| slot.checksum)
     }
 
+    /// Returns a page and its checksum, if that needs no I/O.
+    pub fn copy_resident_page(&self, page_index: u32) -> Option<(Frame, u64)> {
+        let mut state = self.state.lock();
+        let slot = state.slots.get_mut(page_index).filter(|slot| slot.has_content())?;
+        match &slot.frame {
+            Some(frame) => Some((frame.read_content(copy_to_frame), slot.checksum)),
+            None => (slot.checksum == 0).then(|| (copy_to_frame(&ZERO_PAGE), 0)),
+        }
+    }
+
     /// The index and checksum of each page, in ascending order.
     pub fn list_pages(&self) -> Vec<(u32, u64)> {
         self.state

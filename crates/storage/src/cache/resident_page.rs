@@ -27,6 +27,8 @@ pub(super) struct ResidentPage {
 
 // SAFETY: The value owns the bytes that `lines` points to.
 unsafe impl Send for ResidentPage {}
+// SAFETY: Only methods that take `&mut self` change those bytes.
+unsafe impl Sync for ResidentPage {}
 
 /// Returns a bit for each line that is not all zero, unless the page needs a frame.
 fn find_sparse_mask(page_index: u32, page: &Page) -> Option<u64> {

@@ -178,6 +178,10 @@ impl CommitLog for ObservedLog {
         self.log.has_lease(sender_time_ms)
     }
 
+    fn get_quorum_age(&self) -> Option<Duration> {
+        self.log.get_quorum_age()
+    }
+
     fn confirm_quorum(&self, on_confirmed: ConfirmCallback) {
         self.log.confirm_quorum(self.observer.register_callback(on_confirmed));
     }
