@@ -6,6 +6,8 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::BoxStream;
 use pindb_flow_control::{MemoryBudget, MemoryCharge};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -13,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::gate::{Output, ReadPolicy};
 use crate::handlers::compute_handler_id;
+use crate::host::Host;
 use crate::instance::Instance;
 use crate::job::{Job, WebSocketJob};
 use crate::slot::Slot;
@@ -26,7 +29,7 @@ use crate::{
 pub const RECONNECT_CLOSE_CODE: u16 = 1012;
 /// "Try Again Later".
 const BACKLOG_CLOSE_CODE: u16 = 1013;
-const ABNORMAL_CLOSE_CODE: u16 = 1006;
+pub(crate) const ABNORMAL_CLOSE_CODE: u16 = 1006;
 /// The memory of a queued frame besides its payload.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 /// `wait_for_replies` doubles its polling interval from the first of these to the second.
@@ -44,7 +47,7 @@ pub enum WebSocketFrame {
     },
 }
 
-fn get_message_bytes(message: &WebSocketMessage) -> usize {
+pub(crate) fn get_message_bytes(message: &WebSocketMessage) -> usize {
     FRAME_OVERHEAD_BYTES
         + match message {
             WebSocketMessage::Text(text) => text.len(),
@@ -112,7 +115,7 @@ impl WebSockets {
         self.0.iter().filter(|(_, (_, state))| has_tag(state)).map(|(socket_id, _)| *socket_id).collect()
     }
 
-    fn get_state(&mut self, socket_id: WebSocketId) -> Option<&mut WebSocketState> {
+    pub fn get_state(&mut self, socket_id: WebSocketId) -> Option<&mut WebSocketState> {
         self.0.get_mut(&socket_id).map(|(_, state)| state)
     }
 
@@ -210,19 +213,22 @@ pub struct WebSocketInput {
 pub struct WebSocketOutput {
     /// The entity's response to [`WebSocketEvent::Open`].
     pub open_result: Bytes,
-    frames: mpsc::UnboundedReceiver<ChargedFrame>,
+    source: FrameSource,
     /// The charge of the frame that is being sent.
     charge: Option<MemoryCharge>,
     pub memory: Arc<MemoryBudget>,
-    backlog_bytes: Arc<AtomicUsize>,
 }
 
-pub(crate) async fn open_web_socket(
-    slot: Arc<Slot>,
-    url: String,
-    headers: Vec<(String, String)>,
-) -> Result<(WebSocketInput, WebSocketOutput), CallError> {
-    let host = slot.get_host();
+enum FrameSource {
+    Queue {
+        frames: mpsc::UnboundedReceiver<ChargedFrame>,
+        backlog_bytes: Arc<AtomicUsize>,
+    },
+    /// The frames of a socket on another node.
+    Stream(BoxStream<'static, WebSocketFrame>),
+}
+
+pub(crate) fn create_frame_channel(host: &Host) -> (WebSocketSender, WebSocketOutput) {
     let (frame_sender, frames) = mpsc::unbounded_channel();
     let backlog_bytes = Arc::<AtomicUsize>::default();
     let sender = WebSocketSender {
@@ -232,6 +238,17 @@ pub(crate) async fn open_web_socket(
         memory: host.memory.clone(),
         has_sent_close: false,
     };
+    let source = FrameSource::Queue { frames, backlog_bytes };
+    (sender, WebSocketOutput { open_result: Bytes::new(), source, charge: None, memory: host.memory.clone() })
+}
+
+pub(crate) async fn open_web_socket(
+    slot: Arc<Slot>,
+    url: String,
+    headers: Vec<(String, String)>,
+) -> Result<(WebSocketInput, WebSocketOutput), CallError> {
+    let host = slot.get_host();
+    let (sender, output) = create_frame_channel(host);
     host.metrics.web_sockets.increment(1);
     let socket_id = WebSocketId(host.allocate_id());
     let input = WebSocketInput {
@@ -242,8 +259,7 @@ pub(crate) async fn open_web_socket(
         call_id_bound: AtomicU64::new(0),
     };
     let open_result = input.deliver_event(WebSocketEvent::Open { url, headers }, Some(sender), 0).await?.body;
-    let memory = input.slot.get_host().memory.clone();
-    Ok((input, WebSocketOutput { open_result, frames, charge: None, memory, backlog_bytes }))
+    Ok((input, WebSocketOutput { open_result, ..output }))
 }
 
 impl WebSocketInput {
@@ -379,19 +395,37 @@ impl Drop for WebSocketInput {
 }
 
 impl WebSocketOutput {
+    pub fn from_stream(frames: BoxStream<'static, WebSocketFrame>, memory: Arc<MemoryBudget>) -> Self {
+        Self {
+            open_result: Bytes::new(),
+            source: FrameSource::Stream(frames.fuse().boxed()),
+            charge: None,
+            memory,
+        }
+    }
+
     /// Refuses later frames. [`Self::receive_frame`] still returns the queued ones, and then a close frame.
     pub fn close(&mut self) {
-        self.frames.close();
+        match &mut self.source {
+            FrameSource::Queue { frames, .. } => frames.close(),
+            FrameSource::Stream(frames) => *frames = futures::stream::empty().boxed(),
+        }
     }
 
     /// Returns the next frame. It is cancel safe.
     pub async fn receive_frame(&mut self) -> WebSocketFrame {
         self.charge = None;
-        let (frame, charge) = self.frames.recv().await.unzip();
-        self.charge = charge.flatten();
-        if let Some(WebSocketFrame::Message(message)) = &frame {
-            self.backlog_bytes.fetch_sub(get_message_bytes(message), Ordering::Relaxed);
-        }
+        let frame = match &mut self.source {
+            FrameSource::Stream(frames) => frames.next().await,
+            FrameSource::Queue { frames, backlog_bytes } => {
+                let (frame, charge) = frames.recv().await.unzip();
+                self.charge = charge.flatten();
+                if let Some(WebSocketFrame::Message(message)) = &frame {
+                    backlog_bytes.fetch_sub(get_message_bytes(message), Ordering::Relaxed);
+                }
+                frame
+            }
+        };
         frame.unwrap_or_else(|| WebSocketFrame::Close {
             code: RECONNECT_CLOSE_CODE,
             reason: "the entity has moved".into(),

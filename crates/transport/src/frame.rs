@@ -11,7 +11,7 @@ use crate::{MAX_MESSAGE_BYTES, Service};
 pub(crate) const HEADER_BYTES: usize = 14;
 
 /// Indexed by a service's discriminant, which is its code on the wire.
-pub(crate) const SERVICES: [Service; 7] = [
+pub(crate) const SERVICES: [Service; 8] = [
     Service::Relay,
     Service::LogWriter,
     Service::Recovery,
@@ -19,6 +19,7 @@ pub(crate) const SERVICES: [Service; 7] = [
     Service::Cluster,
     Service::Forwarding,
     Service::Administration,
+    Service::Streams,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

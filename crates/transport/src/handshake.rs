@@ -163,7 +163,7 @@ impl Handshaker {
     fn move_to_lane_runtime(&self, stream: &mut TlsStream<Socket>, lane: Lane) -> io::Result<TaskScope> {
         let tasks = match lane {
             Lane::Lease => self.tasks.to_lease_scope(),
-            Lane::Calls => self.tasks.select_call_scope(),
+            Lane::Calls | Lane::Streams => self.tasks.select_call_scope(),
             Lane::Log if matches!(stream, TlsStream::Server(_)) => self.tasks.to_relay_scope(),
             Lane::Control | Lane::Log | Lane::Bulk => self.tasks.clone(),
         };

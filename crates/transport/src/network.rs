@@ -25,6 +25,8 @@ pub enum Service {
     Cluster,
     Forwarding,
     Administration,
+    /// It needs protocol version 4.
+    Streams,
 }
 
 /// Each lane has its own connection and queue, so that one never waits behind another.
@@ -40,10 +42,13 @@ pub enum Lane {
     Bulk,
     /// A log's heartbeats, seals and probes.
     Lease,
+    /// The application's streamed bodies and WebSockets. It needs protocol version 4.
+    Streams,
 }
 
 /// Indexed by a lane's discriminant, which is its code on the wire.
-pub(crate) const LANES: [Lane; 5] = [Lane::Control, Lane::Log, Lane::Calls, Lane::Bulk, Lane::Lease];
+pub(crate) const LANES: [Lane; 6] =
+    [Lane::Control, Lane::Log, Lane::Calls, Lane::Bulk, Lane::Lease, Lane::Streams];
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PeerAddress {

@@ -63,7 +63,7 @@ impl SimulatedConditions {
         match (lane, direction) {
             (Lane::Log | Lane::Lease, Direction::Outgoing) => round_trip,
             (Lane::Log | Lane::Lease, Direction::Incoming) => Duration::ZERO,
-            (Lane::Control | Lane::Calls | Lane::Bulk, _) => round_trip / 2,
+            (Lane::Control | Lane::Calls | Lane::Bulk | Lane::Streams, _) => round_trip / 2,
         }
     }
 

@@ -50,12 +50,16 @@ pub trait Task: Send + Sync + 'static {
     }
 }
 
-struct ClosureTask<F>(Mutex<Option<F>>);
+struct ClosureTask<F>(Mutex<Option<F>>, Flow);
 
 impl<F: FnOnce() + Send + 'static> Task for ClosureTask<F> {
     fn run_slice(self: Arc<Self>, _: Instant) -> bool {
         self.0.lock().take().expect("a closure runs once")();
         false
+    }
+
+    fn get_flow(&self) -> Flow {
+        self.1
     }
 }
 
@@ -148,13 +152,23 @@ impl Scheduler {
     }
 
     pub fn submit_closure(&self, group: Group, closure: impl FnOnce() + Send + 'static) {
-        self.submit(group, Arc::new(ClosureTask(Mutex::new(Some(closure)))));
+        self.submit(group, Arc::new(ClosureTask(Mutex::new(Some(closure)), Flow::default())));
     }
 
     /// Runs one step of a long request. `closure` should call [`yield_if_long`].
     pub async fn run_closure<T: Send + 'static>(&self, closure: impl FnOnce() -> T + Send + 'static) -> T {
+        self.run_flow_closure(Group::Busy, Flow::default(), closure).await
+    }
+
+    /// Runs `closure` as one slice of `flow`.
+    pub async fn run_flow_closure<T: Send + 'static>(
+        &self,
+        group: Group,
+        flow: Flow,
+        closure: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.submit_closure(Group::Busy, move || _ = sender.send(closure()));
+        self.submit(group, Arc::new(ClosureTask(Mutex::new(Some(move || _ = sender.send(closure()))), flow)));
         receiver.await.expect("the scheduler runs every task")
     }
 

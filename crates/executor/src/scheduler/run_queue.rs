@@ -18,10 +18,12 @@ pub enum Group {
     Activation,
     /// Work that no caller waits for.
     Maintenance,
+    /// The code in front of the entities, which anyone can make a node run.
+    Public,
 }
 
 /// Indexed by [`Group`].
-const TASK_GROUP_SHARES: [u32; 4] = [16, 8, 4, 1];
+const TASK_GROUP_SHARES: [u32; 5] = [16, 8, 4, 1, 4];
 const TASK_GROUP_COUNT: usize = TASK_GROUP_SHARES.len();
 /// Long slices are grouped into levels by the CPU time that they have used, and each level has this share. A slice of
 /// a few milliseconds therefore does not wait for endless loops, and equally long slices finish in their order.
