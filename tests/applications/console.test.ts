@@ -296,10 +296,61 @@ test("a slow query ends at a short timeout or on Cancel, on a local or remote ow
     await page.evaluate("document.querySelector('select').add(new Option('', '3600000', true, true))");
     await page.getByRole("button", { name: "Run" }).click();
     await waitUntil("the query blocks calls", async () => (await tryWrite(name, 300)) !== 200);
+    await page.getByText("The query is running…").waitFor();
     await page.getByRole("button", { name: "Cancel" }).click();
     await page.getByText("The query was cancelled.").waitFor();
     await cluster.callMethod(`Flight/${name}`, "addSeats", 1);
   }
+});
+
+test("a long name wraps on a narrow screen", async (context) => {
+  const name = "W".repeat(400);
+  await cluster.callMethod(`Flight/${name}`, "addSeats", 1);
+  const page = await createPage(context);
+  await openView(page, { view: "entities", prefix: "WW" });
+  await page.getByRole("link", { name }).waitFor();
+  const measureOverflow = (selector: string): Promise<number> =>
+    page.evaluate(
+      `(({ scrollWidth, clientWidth }) => scrollWidth - clientWidth)(document.querySelector("${selector}"))`,
+    );
+  await page.setViewportSize({ width: 700, height: 800 });
+  assert.equal(await measureOverflow(".table"), 0);
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.getByRole("link", { name }).click();
+  await page.getByLabel("Statement").waitFor();
+  assert.equal(await measureOverflow("html"), 0);
+});
+
+test("a token with a curly quote or an invisible space is refused by name", async (context) => {
+  const page = await createPage(context);
+  for (const token of [`“${cluster.getToken()}”`, `${cluster.getToken()}\u200b`]) {
+    await page.goto("/console/");
+    await page.getByLabel("Token").fill(token);
+    await page.keyboard.press("Enter");
+    await page.getByText("The token is invalid").waitFor();
+  }
+});
+
+test("the editor shows each statement's result, and keeps its text when the user returns", async (context) => {
+  const page = await createPage(context);
+  await openView(page, { view: "entity", class: "Flight", name: MARKUP });
+  const script = `SELECT 'a;''b' AS [c;d]; -- e;\nSELECT 2 AS "f;" /* ; */; -- end`;
+  await page.getByLabel("Statement").fill(script);
+  await page.keyboard.press("Control+Enter");
+  await waitForCount(page.getByText("1 row at sequence"), 2);
+  assert.deepEqual(await page.locator("th, td").allTextContents(), ["c;d", "a;'b", "f;", "2"]);
+  await page.getByRole("link", { name: "Nodes" }).click();
+  await page.getByLabel("Statement").waitFor({ state: "detached" });
+  await page.goBack();
+  assert.equal(await page.getByLabel("Statement").inputValue(), script);
+});
+
+test("a listing names an object store that does not answer", async (context) => {
+  const page = await createPage(context);
+  await cluster.setFaults("object-store", { latency_ms: 60_000 });
+  await openView(page, { view: "entities" });
+  await page.getByText(/object store/).waitFor();
+  await cluster.setFaults("object-store", {});
 });
 
 test("stalled writes, failing requests and a failed object store each get a banner", async (context) => {

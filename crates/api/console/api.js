@@ -43,9 +43,16 @@ export class ResponseError extends Error {
  * @returns {Promise<string>}
  */
 async function sendRequest(path, signal, headers = {}, body = undefined) {
+  const token = sessionStorage.getItem(TOKEN_KEY) ?? "";
+  if (/[^ -~]/.test(token)) {
+    const message =
+      "The token is invalid: it has a character outside ASCII, such as a curly quote or an invisible space.";
+    signOut(message);
+    throw new ResponseError({ code: "unauthorized", message });
+  }
   const request = new Request(path, {
     method: body === undefined ? "GET" : "POST",
-    headers: { Authorization: `Bearer ${sessionStorage.getItem(TOKEN_KEY)}`, ...headers },
+    headers: { Authorization: `Bearer ${token}`, ...headers },
     cache: "no-store",
     body,
   });
@@ -68,12 +75,13 @@ async function sendRequest(path, signal, headers = {}, body = undefined) {
  * @param {string} path
  * @param {AbortSignal} signal
  * @param {Record<string, string | null>} [parameters] Empty values are omitted.
+ * @param {Record<string, string>} [headers]
  * @returns {Promise<T>}
  */
-export async function fetchJson(path, signal, parameters = {}) {
+export async function fetchJson(path, signal, parameters = {}, headers = {}) {
   const query = new URLSearchParams();
   for (const [name, value] of Object.entries(parameters)) if (value) query.set(name, value);
-  return JSON.parse(await sendRequest(query.size ? `${path}?${query}` : path, signal));
+  return JSON.parse(await sendRequest(query.size ? `${path}?${query}` : path, signal, headers));
 }
 
 /**
@@ -116,6 +124,18 @@ export async function fetchEntityJson(key, route, signal) {
 }
 
 /**
+ * Splits at semicolons outside quotes and comments. Only a trigger has others, and a query cannot create one.
+ * @param {string} script
+ * @returns {string[]} At least one statement, so that the server reports an empty script.
+ */
+function splitStatements(script) {
+  const comment = /--.*|\/\*[^]*?(?:\*\/|$)/g;
+  const statement = new RegExp(`(?:${comment.source}|'[^']*'|"[^"]*"|\`[^\`]*\`|\\[[^\\]]*\\]|[^;])+`, "g");
+  const statements = script.match(statement)?.filter((sql) => sql.replace(comment, "").trim());
+  return statements?.length ? statements : [script];
+}
+
+/**
  * @param {EntityKey} key
  * @param {string} sql
  * @param {number} timeoutMs
@@ -124,7 +144,7 @@ export async function fetchEntityJson(key, route, signal) {
  */
 export async function runReadOnlySql(key, sql, timeoutMs, signal) {
   const headers = { "Pindb-Timeout-Ms": String(timeoutMs), "Pindb-Cancellable": "true" };
-  const body = JSON.stringify({ statements: [{ sql }] });
+  const body = JSON.stringify({ statements: splitStatements(sql).map((sql) => ({ sql })) });
   return JSON.parse(
     await sendRequest(`${formatEntityPath(key)}/query`, signal, headers, body),
     preserveDigits,

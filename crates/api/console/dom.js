@@ -147,10 +147,11 @@ export function createForm(handleSubmit, ...children) {
 /**
  * Returns an element that shows `content` once it resolves, or its error.
  * @param {Promise<Content[]>} content
+ * @param {string} [pendingText]
  * @returns {HTMLElement}
  */
-export function createAsyncElement(content) {
-  const element = createElement("div", { class: "stack" }, createNote("Loading…"));
+export function createAsyncElement(content, pendingText = "Loading…") {
+  const element = createElement("div", { class: "stack" }, createNote(pendingText));
   content.then(
     (children) => element.replaceChildren(...children),
     (error) => element.replaceChildren(createAlert(error)),

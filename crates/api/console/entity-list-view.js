@@ -15,6 +15,7 @@ import { createMonitor } from "./monitor.js";
 import { fetchNodes } from "./serving-node.js";
 
 const PAGE_SIZE = 50;
+const LIST_TIMEOUT_MS = 8000;
 
 /** @type {ViewFactory} */
 export function createEntityListView(parameters, signal) {
@@ -53,8 +54,11 @@ export function createEntityListView(parameters, signal) {
  * @returns {Promise<Content[]>}
  */
 async function loadPage(filter, cursor, signal) {
+  const parameters = { ...filter, cursor, limit: String(PAGE_SIZE) };
   /** @type {EntityPage} */
-  const page = await fetchJson("/v1/entities", signal, { ...filter, cursor, limit: String(PAGE_SIZE) });
+  const page = await fetchJson("/v1/entities", signal, parameters, {
+    "Pindb-Timeout-Ms": String(LIST_TIMEOUT_MS),
+  });
   const table = createTable(
     [
       { title: "Class", renderCell: (entity) => entity.class },

@@ -41,8 +41,11 @@ export function createEntityView(parameters, signal) {
       if (!(error instanceof ResponseError)) throw error;
       problems[0] ??= `Cannot read the entity: ${error.message}`;
     };
+    // A poll would wait behind the query, as the entity's calls do.
+    if (editor.isRunning()) return problems;
     // The first request corrects the serving node's route, which the second one reports.
     const entity = (await fetchEntityJson(key, "", pollSignal).catch(recordProblem))?.result;
+    if (editor.isRunning()) return [];
     const [reportedLocation, nodes] = await Promise.all([
       fetchEntityJson(key, "/location", pollSignal).catch(recordProblem),
       fetchNodes(pollSignal),

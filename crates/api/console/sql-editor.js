@@ -20,7 +20,7 @@ const TIMEOUTS_MS = [1000, 5000, 30_000];
 /**
  * @param {EntityKey} key
  * @param {AbortSignal} signal
- * @returns {{element: HTMLElement, runSql: (sql: string) => void}}
+ * @returns {{element: HTMLElement, runSql: (sql: string) => void, isRunning: () => boolean}}
  */
 export function createSqlEditor(key, signal) {
   const input = createElement("textarea", {
@@ -29,6 +29,10 @@ export function createSqlEditor(key, signal) {
     "aria-label": "Statement",
     placeholder: "SELECT …",
   });
+  // The text belongs to the page's history entry, so it survives going back and a reload.
+  input.value = history.state?.sql ?? "";
+  const saveText = () => history.replaceState({ sql: input.value }, "");
+  input.addEventListener("change", saveText);
   const timeoutOptions = TIMEOUTS_MS.map(
     (timeoutMs) => new Option(formatMilliseconds(timeoutMs), String(timeoutMs)),
   );
@@ -42,10 +46,11 @@ export function createSqlEditor(key, signal) {
     const controller = (queryController = new AbortController());
     const timeoutMs = Number(timeoutSelect.value);
     cancelButton.disabled = false;
+    saveText();
     try {
-      return renderResult(
-        await runReadOnlySql(key, input.value, timeoutMs, AbortSignal.any([signal, controller.signal])),
-      );
+      const querySignal = AbortSignal.any([signal, controller.signal]);
+      const { results, sequence } = await runReadOnlySql(key, input.value, timeoutMs, querySignal);
+      return results.flatMap((result) => renderResult(result, sequence.digits));
     } catch (error) {
       if (controller.signal.aborted) return [createNote("The query was cancelled.")];
       if (error instanceof ResponseError && error.code === "deadline_exceeded")
@@ -56,7 +61,7 @@ export function createSqlEditor(key, signal) {
     }
   };
   const form = createForm(
-    () => output.replaceChildren(createAsyncElement(executeQuery())),
+    () => output.replaceChildren(createAsyncElement(executeQuery(), "The query is running…")),
     input,
     createElement("button", { class: "primary", title: "Ctrl+Enter" }, "Run"),
     cancelButton,
@@ -74,6 +79,7 @@ export function createSqlEditor(key, signal) {
   });
   return {
     element: createPanel("Read-only SQL", form, output),
+    isRunning: () => !cancelButton.disabled,
     runSql(sql) {
       input.value = sql;
       form.requestSubmit();
@@ -82,10 +88,11 @@ export function createSqlEditor(key, signal) {
 }
 
 /**
- * @param {SqlResponse} response
+ * @param {SqlResponse["results"][number]} result
+ * @param {string} sequence
  * @returns {Content[]}
  */
-function renderResult({ results: [{ columns, rows }], sequence }) {
+function renderResult({ columns, rows }, sequence) {
   /** @type {Column<SqlValue[]>[]} */
   const tableColumns = columns.map((title, index) => ({
     title,
@@ -93,7 +100,7 @@ function renderResult({ results: [{ columns, rows }], sequence }) {
   }));
   const prefix = rows.length > MAX_ROW_COUNT ? `The first ${MAX_ROW_COUNT} of ` : "";
   return [
-    createNote(`${prefix}${formatCount(rows.length, "row")} at sequence ${sequence.digits}`),
+    createNote(`${prefix}${formatCount(rows.length, "row")} at sequence ${sequence}`),
     createElement("div", { class: "result" }, createTable(tableColumns, rows.slice(0, MAX_ROW_COUNT), "")),
   ];
 }

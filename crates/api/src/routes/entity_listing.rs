@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::routing::get;
 use axum::{Json, Router};
 use pindb_protocol::{EntityKey, NodeId, PartitionId, PlacementGroup};
@@ -66,6 +67,7 @@ async fn list_entities(
     State(node): State<Arc<Node>>,
     Caller(permissions): Caller,
     QueryParameters(parameters): QueryParameters<ListParameters>,
+    headers: HeaderMap,
 ) -> ApiResult<Json<Value>> {
     // Migrating a class needs its list.
     permissions.require_scope(Scope::Deploy).or_else(|_| permissions.require_scope(Scope::SqlRead))?;
@@ -82,7 +84,15 @@ async fn list_entities(
     let mut query = ListQuery { class, name_prefix, after, limit: host_limit };
     let mut entities = BTreeMap::new();
     // An entity that exists now is in one of these groups.
-    let groups = Vec::from_iter(node.cluster.read_placement_groups().await.map_err(convert_read_error)?);
+    let deadline = node.router.compute_deadline(super::extractors::parse_timeout_ms(&headers)?);
+    let groups =
+        tokio::time::timeout_at(deadline, node.cluster.read_placement_groups()).await.map_err(|_| {
+            ApiError::new(
+                ErrorCode::DeadlineExceeded,
+                "the object store did not answer before the request's deadline",
+            )
+        })?;
+    let groups = Vec::from_iter(groups.map_err(convert_read_error)?);
     loop {
         query.after = collect_round(&node, &query, &groups, &mut entities).await?;
         if query.after.is_none() || entities.len() > limit {
