@@ -1,10 +1,12 @@
 //! `pindb dev`: runs a local cluster in the foreground.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::Context;
 use pindb_local_cluster::{ApplicationSource, LocalCluster, LocalClusterOptions, Topology};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+use tokio::sync::Notify;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -35,6 +37,9 @@ pub struct Arguments {
     /// Override a configuration key on every node, such as host.cache_mib=64
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+    /// Also stop when standard input closes, as it does when the program that started the cluster dies
+    #[arg(long)]
+    stop_with_stdin: bool,
 }
 
 impl Arguments {
@@ -54,23 +59,35 @@ impl Arguments {
 struct StopSignals {
     interrupt: Signal,
     terminate: Signal,
+    stdin_closed: Arc<Notify>,
 }
 
 impl StopSignals {
-    fn install() -> std::io::Result<Self> {
-        Ok(Self { interrupt: signal(SignalKind::interrupt())?, terminate: signal(SignalKind::terminate())? })
+    fn install(stops_with_stdin: bool) -> std::io::Result<Self> {
+        let stdin_closed = Arc::new(Notify::new());
+        if stops_with_stdin {
+            let sender = stdin_closed.clone();
+            std::thread::spawn(move || {
+                _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+                sender.notify_one();
+            });
+        }
+        let (interrupt, terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+        Ok(Self { interrupt, terminate, stdin_closed })
     }
 
     async fn wait_for_signal(&mut self) {
         tokio::select! {
             _ = self.interrupt.recv() => {}
             _ = self.terminate.recv() => {}
+            () = self.stdin_closed.notified() => {}
         }
     }
 }
 
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
-    let mut stop_signals = StopSignals::install().context("cannot install the signal handlers")?;
+    let mut stop_signals =
+        StopSignals::install(arguments.stop_with_stdin).context("cannot install the signal handlers")?;
     let options = LocalClusterOptions {
         executable: std::env::current_exe().context("cannot find this program's path")?,
         data_directory: arguments.data_directory.clone(),

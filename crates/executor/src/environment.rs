@@ -1,12 +1,13 @@
 //! Clocks, randomness and CPU load, injected so that a simulation can replay a seed exactly.
 
 use std::sync::atomic::{AtomicI64, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::{CpuMeter, Timer};
+use crate::{CpuMeter, TestClock, Timer};
 
 /// The kernel counts idle time in units of 10 ms, so a shorter interval would give imprecise shares.
 const MIN_CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(400);
@@ -21,6 +22,16 @@ pub trait Environment: Send + Sync + 'static {
     /// The same clock in microseconds.
     fn get_wall_time_us(&self) -> u64 {
         self.get_wall_time_ms() * 1000
+    }
+
+    /// Only a node of a local cluster can have one.
+    fn get_test_clock(&self) -> Option<&Arc<TestClock>> {
+        None
+    }
+
+    /// The wall time of application code: of `Date`, SQL, alarms and delayed messages.
+    fn get_application_time_ms(&self) -> u64 {
+        self.get_wall_time_ms() + self.get_test_clock().map_or(0, |clock| clock.get_offset_ms())
     }
 
     fn generate_random(&self) -> u64;
@@ -41,6 +52,7 @@ pub trait Environment: Send + Sync + 'static {
 pub struct SystemEnvironment {
     wall_clock_offset_ms: AtomicI64,
     cpu_sample: Mutex<CpuSample>,
+    test_clock: OnceLock<Arc<TestClock>>,
 }
 
 #[derive(Default)]
@@ -51,6 +63,11 @@ struct CpuSample {
 }
 
 impl SystemEnvironment {
+    /// Only the first call has an effect.
+    pub fn install_test_clock(&self, offset_ms: u64) {
+        _ = self.test_clock.set(TestClock::new(offset_ms));
+    }
+
     /// Shifts the wall clock, for fault injection.
     pub fn set_wall_clock_offset_ms(&self, offset_ms: i64) {
         self.wall_clock_offset_ms.store(offset_ms, Ordering::Relaxed);
@@ -71,6 +88,10 @@ impl Environment for SystemEnvironment {
         let time_us = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64;
         let offset_us = self.wall_clock_offset_ms.load(Ordering::Relaxed).saturating_mul(1000);
         time_us.saturating_add(offset_us).max(0) as u64
+    }
+
+    fn get_test_clock(&self) -> Option<&Arc<TestClock>> {
+        self.test_clock.get()
     }
 
     fn generate_random(&self) -> u64 {

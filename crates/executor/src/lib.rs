@@ -10,6 +10,7 @@ mod runtime_thread;
 mod scheduler;
 mod seeded_environment;
 mod task_scope;
+mod test_clock;
 mod time_slice;
 mod timer;
 
@@ -23,5 +24,6 @@ pub use scheduler::{
 };
 pub use seeded_environment::SeededEnvironment;
 pub use task_scope::{TaskGate, TaskScope};
+pub use test_clock::{ApplicationSleep, DueWork, TestClock};
 pub use time_slice::lengthen_time_slice;
 pub use timer::{Timer, arm_timer};

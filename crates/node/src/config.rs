@@ -105,6 +105,8 @@ impl ProcessConfig {
 pub struct SimulationConfig {
     /// A JSON file of faults, read at start-up and on `POST /simulation/reload`.
     pub fault_file: PathBuf,
+    /// Lets a test advance the time of application code.
+    pub has_test_clock: bool,
     /// The round trip from this node to each site.
     pub round_trip_ms: BTreeMap<String, f64>,
 }

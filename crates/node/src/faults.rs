@@ -1,7 +1,7 @@
 //! Injects latency and faults into a node that has a `[simulation]` section.
 
 use std::io::ErrorKind;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +12,7 @@ use pindb_executor::SystemEnvironment;
 use pindb_protocol::NodeId;
 use pindb_relay::LocalDisk;
 use pindb_transport::{NetworkFaults, SimulatedConditions};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 use tokio::sync::watch;
 
@@ -50,6 +51,19 @@ fn convert_milliseconds(milliseconds: f64) -> Duration {
     Duration::from_secs_f64(milliseconds / 1000.0)
 }
 
+/// The file with the test clock's offset in milliseconds, which a node reads when it starts.
+pub fn get_clock_path(fault_file: &Path) -> PathBuf {
+    fault_file.with_file_name("clock.json")
+}
+
+fn read_optional_json<T: DeserializeOwned + Default>(path: &Path) -> anyhow::Result<T> {
+    let value = match std::fs::read(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(T::default()),
+        content => content.and_then(|content| Ok(serde_json::from_slice(&content)?)),
+    };
+    value.with_context(|| format!("cannot read {}", path.display()))
+}
+
 pub(crate) struct FaultInjector {
     fault_file: PathBuf,
     pub network_conditions: Arc<SimulatedConditions>,
@@ -68,6 +82,9 @@ impl FaultInjector {
             .round_trip_ms
             .iter()
             .map(|(site, &time_ms)| (site.as_str().into(), convert_milliseconds(time_ms)));
+        if config.has_test_clock {
+            environment.install_test_clock(read_optional_json(&get_clock_path(&config.fault_file))?);
+        }
         let injector = Self {
             fault_file: config.fault_file.clone(),
             network_conditions: Arc::new(SimulatedConditions::new(round_trips.collect())?),
@@ -80,11 +97,7 @@ impl FaultInjector {
     }
 
     pub fn load_fault_file(&self) -> anyhow::Result<()> {
-        let faults = match std::fs::read(&self.fault_file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Ok(NodeFaults::default()),
-            content => content.and_then(|content| Ok(serde_json::from_slice(&content)?)),
-        };
-        let faults = faults.with_context(|| format!("cannot read {}", self.fault_file.display()))?;
+        let faults: NodeFaults = read_optional_json(&self.fault_file)?;
         self.network_conditions.set_faults(NetworkFaults {
             is_isolated: faults.isolated,
             blocked_nodes: faults.blocked_nodes,

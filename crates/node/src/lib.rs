@@ -33,7 +33,7 @@ pub use backup::{
 };
 pub use config::{NodeConfig, ProcessConfig, SimulationConfig};
 pub use config_loader::{ConfigError, SECRET_KEYS};
-pub use faults::NodeFaults;
+pub use faults::{NodeFaults, get_clock_path};
 pub use fork::BucketFork;
 pub use identity::{check_bucket_version, initialize_bucket};
 pub use pindb_api::{
@@ -41,5 +41,6 @@ pub use pindb_api::{
     Scope, Secret, SecurityConfig, create_application_log_layer,
 };
 pub use pindb_replication::find_relay_progress_problems;
+pub use pindb_runtime::TestActivity;
 pub use process::{limit_exit_time, run_node};
 pub use supersession::SupersededError;

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use parking_lot::Mutex;
+use pindb_executor::DueWork;
 use pindb_protocol::{EntityKey, RestoreError};
 use tokio::sync::{Notify, Semaphore};
 
@@ -87,6 +88,14 @@ impl AlarmQueue {
         self.index.lock().by_key.len()
     }
 
+    pub fn get_next_time_ms(&self) -> Option<u64> {
+        self.index.lock().by_time.first().map(|(time_ms, _)| *time_ms)
+    }
+
+    pub fn wake_dispatcher(&self) {
+        self.earliest_time_changed.notify_one();
+    }
+
     pub fn schedule(&self, key: &EntityKey, time_ms: Option<u64>) {
         let mut index = self.index.lock();
         if let Some(alarm) = index.by_key.remove(key) {
@@ -153,7 +162,7 @@ impl Slot {
     pub fn schedule_alarm_retry(&self) {
         let (host, queue) = (self.get_host(), &self.partition.alarms);
         let (now_ms, first_delay_ms) =
-            (host.environment.get_wall_time_ms(), host.config.alarm_retry_delay_ms);
+            (host.environment.get_application_time_ms(), host.config.alarm_retry_delay_ms);
         // Without attempts, the entry is that of a later alarm.
         let retry_time_ms = queue.index.lock().by_key.get_mut(&self.key).map(|alarm| {
             alarm.attempts.as_mut().map_or(now_ms, |attempts| attempts.start_backoff(now_ms, first_delay_ms))
@@ -214,14 +223,24 @@ fn forget_distant_alarms(partition: &Partition, horizon_ms: u64) {
     by_key.shrink_to(2 * by_key.len());
 }
 
-async fn advance_horizon(partition: Arc<Partition>) {
+/// Tells a test clock that an alarm may be due although the queue does not show it.
+fn register_test_work(partition: &Partition) -> Option<DueWork> {
+    partition.host.environment.get_test_clock().map(|clock| clock.register_work(Duration::ZERO))
+}
+
+async fn advance_horizon(partition: Arc<Partition>, mut first_load: Option<DueWork>) {
     let (mut horizon_ms, mut sweep_time_ms) = (0, 0);
+    // A test clock can advance past any horizon at once.
+    let distance_ms = if first_load.is_some() { u64::MAX / 4 } else { HORIZON_MS };
     loop {
         let (now_ms, mut delay) =
-            (partition.host.environment.get_wall_time_ms(), Duration::from_millis(MAX_SLEEP_MS));
+            (partition.host.environment.get_application_time_ms(), Duration::from_millis(MAX_SLEEP_MS));
         if horizon_ms < now_ms + HORIZON_MS / 2 {
-            match load_archived_alarms(&partition, horizon_ms..now_ms + HORIZON_MS).await {
-                Ok(()) => horizon_ms = now_ms + HORIZON_MS,
+            match load_archived_alarms(&partition, horizon_ms..now_ms + distance_ms).await {
+                Ok(()) => {
+                    horizon_ms = now_ms + distance_ms;
+                    first_load.take();
+                }
                 Err(error) => {
                     tracing::warn!(partition = %partition.owned.partition, %error, "cannot read the alarms of dormant entities");
                     delay = LOAD_RETRY_DELAY;
@@ -239,7 +258,7 @@ async fn advance_horizon(partition: Arc<Partition>) {
 
 /// Loads the archived alarms and dispatches each alarm when it is due.
 pub(crate) fn start_alarms(partition: &Arc<Partition>) {
-    partition.tasks.spawn(advance_horizon(partition.clone()));
+    partition.tasks.spawn(advance_horizon(partition.clone(), register_test_work(partition)));
     partition.tasks.spawn(dispatch_alarms(partition.clone()));
 }
 
@@ -248,8 +267,11 @@ async fn dispatch_alarms(partition: Arc<Partition>) {
     let permits = Arc::new(Semaphore::new(MAX_WAITING_ALARMS));
     loop {
         let permit = tokio::time::timeout(PERMIT_TIMEOUT, permits.clone().acquire_owned()).await;
-        let now_ms = host.environment.get_wall_time_ms();
-        match queue.take_due_key(now_ms, host.config.alarm_retry_delay_ms) {
+        let now_ms = host.environment.get_application_time_ms();
+        let test_work = register_test_work(&partition);
+        let due_key = queue.take_due_key(now_ms, host.config.alarm_retry_delay_ms);
+        let _dispatch = test_work.filter(|_| due_key.is_ok());
+        match due_key {
             Ok(key) => match partition.get_slot(&key) {
                 Ok(slot) => slot.enqueue_alarm(permit.ok().and_then(Result::ok)),
                 Err(_) => return,

@@ -79,7 +79,7 @@ impl Runtime {
             cache_bytes: config.get_cache_mib() << 20,
             spill_bytes: config.get_spill_mib() << 20,
             max_database_bytes: config.max_database_mib << 20,
-            wall_clock: Arc::new(move || clock.get_wall_time_ms()),
+            wall_clock: Arc::new(move || clock.get_application_time_ms()),
             ..Default::default()
         };
         let host = Arc::new(Host {

@@ -122,6 +122,10 @@ impl Slot {
         &self.partition.host
     }
 
+    pub fn is_scheduled(&self) -> bool {
+        self.inbox.lock().is_scheduled
+    }
+
     pub fn enqueue_at(self: &Arc<Self>, time: Instant, job: Job) -> JoinHandle<Option<()>> {
         let slot = self.clone();
         self.partition.tasks.spawn(async move {

@@ -336,6 +336,7 @@ async fn start_fault_server(
             .map(|store| store.url.clone())
             .collect(),
         nodes: cluster_file.nodes.iter().map(build_target).collect(),
+        clock_offset_ms: Default::default(),
     });
     let address = ports.get_fault_address();
     let listener = tokio::net::TcpListener::bind(address).await.map_err(|error| {

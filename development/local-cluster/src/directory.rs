@@ -84,6 +84,7 @@ impl ClusterDirectory {
         let directory = Self { root, _lock: lock };
         // Its presence means that the cluster is serving.
         remove_file_if_present(&directory.get_cluster_file_path())?;
+        remove_file_if_present(&pindb_node::get_clock_path(&directory.get_fault_path("node")))?;
         Ok(directory)
     }
 

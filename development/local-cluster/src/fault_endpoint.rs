@@ -9,13 +9,14 @@ use axum::extract::{Path, Request, State};
 use axum::http::{Method, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
-use axum::routing::put;
+use axum::routing::{post, put};
 use axum::{Json, Router};
 use bytes::Bytes;
 use pindb_node::NodeFaults;
 use serde_json::{Value, json};
 use subtle::ConstantTimeEq;
 
+use crate::clock_endpoint::advance_clock;
 use crate::directory::write_private_json;
 
 /// How long a `PUT` waits for a node to apply its faults. A paused node applies them when it resumes.
@@ -26,6 +27,7 @@ pub(crate) struct FaultTargets {
     pub http_client: reqwest::Client,
     pub object_store_urls: Vec<String>,
     pub nodes: BTreeMap<String, NodeTarget>,
+    pub clock_offset_ms: tokio::sync::Mutex<u64>,
 }
 
 pub(crate) struct NodeTarget {
@@ -33,14 +35,14 @@ pub(crate) struct NodeTarget {
     pub fault_path: PathBuf,
 }
 
-struct FaultError {
+pub(crate) struct FaultError {
     status: StatusCode,
     code: &'static str,
     message: String,
 }
 
 impl FaultError {
-    fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
+    pub fn new(status: StatusCode, code: &'static str, message: impl ToString) -> Self {
         Self { status, code, message: message.to_string() }
     }
 }
@@ -58,6 +60,7 @@ pub(crate) fn build_fault_router(targets: FaultTargets) -> Router {
     Router::new()
         .route("/object-store", put(forward_to_all_object_stores).get(forward_to_all_object_stores))
         .route("/object-store/{index}", put(forward_to_object_store).get(forward_to_object_store))
+        .route("/clock", post(advance_clock))
         .route("/nodes/{id}", put(set_node_faults))
         .layer(middleware::from_fn_with_state(targets.clone(), require_token))
         .with_state(targets)

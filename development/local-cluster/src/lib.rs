@@ -1,6 +1,7 @@
 //! A cluster of local processes in simulated sites, with fault injection.
 
 mod application;
+mod clock_endpoint;
 mod cluster;
 mod configuration;
 mod directory;

@@ -43,6 +43,7 @@ mod quarantine;
 mod recoveries;
 mod request_body;
 mod startup_wait;
+mod test_clock;
 mod tokens;
 mod web_socket_handshake;
 mod web_sockets;
@@ -60,6 +61,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(entities::create_routes(node))
         .merge(batch::create_routes())
         .merge(deployments::create_routes())
+        .merge(test_clock::create_routes(node))
         .merge(tokens::create_routes())
         .merge(partition_routes::create_routes())
         .merge(placement::create_routes())

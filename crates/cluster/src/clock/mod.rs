@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_archive::{Archive, ArchiveError};
-use pindb_executor::{Environment, Timer};
+use pindb_executor::{Environment, TestClock, Timer};
 use tokio::sync::{Notify, SetOnce};
 
 use self::offset_bounds::OffsetBounds;
@@ -98,6 +98,10 @@ impl Environment for ClusterClock {
 
     fn get_wall_time_us(&self) -> u64 {
         (self.get_monotonic_time().as_micros() as u64).saturating_add_signed(self.get_offset_us())
+    }
+
+    fn get_test_clock(&self) -> Option<&Arc<TestClock>> {
+        self.local.get_test_clock()
     }
 
     fn generate_random(&self) -> u64 {

@@ -28,7 +28,7 @@ impl Turn for ActiveTurn<'_> {
     }
 
     fn get_wall_time_ms(&self) -> u64 {
-        self.store.slot.get_host().environment.get_wall_time_ms()
+        self.store.slot.get_host().environment.get_application_time_ms()
     }
 
     fn get_interrupt(&self) -> &Interrupt {
@@ -294,16 +294,14 @@ impl Turn for ActiveTurn<'_> {
 
     fn start_timer(&mut self, delay: Duration) -> Result<OperationId, EntityError> {
         let operation_id = self.allocate_operation_id()?;
-        let operation = async move {
-            tokio::time::sleep(delay).await;
-            OperationOutput::Timer
-        };
+        let sleep = pindb_executor::ApplicationSleep::new(&*self.store.slot.get_host().environment, delay);
+        let operation = sleep.clone().wait().map(|()| OperationOutput::Timer);
         let task = self.register_operation(operation_id, OperationKind::Timer, operation);
         self.activity
             .operations
             .entry(operation_id)
             .and_modify(|timer| timer.due_time = Instant::now().checked_add(delay));
-        self.store.slot.partition.tasks.spawn(task);
+        self.store.slot.partition.tasks.spawn(task.map(move |()| drop(sleep)));
         Ok(operation_id)
     }
 
