@@ -11,9 +11,28 @@ const OUTPUT_DIRECTORY = join(ROOT_DIRECTORY, "crates/javascript/builtins/vendor
 
 /** The source of each output module, by its name. */
 const ENTRY_SOURCES = {
+  events: 'export { default as EventEmitter } from "events/events.js";',
+  inspect: 'export { default as formatter } from "node-inspect-extracted";',
+  path: 'export { default as path } from "path-browserify";',
+  querystring: 'export * from "unenv/node/querystring"; export { default } from "unenv/node/querystring";',
+  "readable-stream": 'export { default as Stream } from "readable-stream/lib/stream.js";',
+  string_decoder: 'export { StringDecoder } from "string_decoder/lib/string_decoder.js";',
+  url: 'export * from "unenv/node/url"; export { default } from "unenv/node/url";',
   "urlpattern-polyfill": 'export { URLPattern } from "urlpattern-polyfill/urlpattern";',
   "web-streams-polyfill": 'export * from "web-streams-polyfill";',
 };
+
+/**
+ * The Node.js modules that an output module gets from `builtins/node/`, and not from a package.
+ * @type {Record<string, string[]>}
+ */
+const REQUIRED_BUILTINS = {
+  "readable-stream": ["buffer", "events", "process", "string_decoder"],
+  string_decoder: ["buffer"],
+};
+
+const BANNER = "// Third-party code, built by scripts/vendor-builtins.mjs. See LICENSES.txt.";
+const REQUIRE_IMPORT = 'import { require } from "../node/internal/require.ts";';
 
 /**
  * @param {string} directory
@@ -35,9 +54,9 @@ for (const [name, contents] of Object.entries(ENTRY_SOURCES)) {
   const { outputFiles, metafile } = buildSync({
     absWorkingDir: ROOT_DIRECTORY,
     stdin: { contents, resolveDir: ROOT_DIRECTORY },
-    banner: { js: "// Third-party code, built by scripts/vendor-builtins.mjs. See LICENSES.txt." },
+    banner: { js: name in REQUIRED_BUILTINS ? `${BANNER}\n${REQUIRE_IMPORT}` : BANNER },
     bundle: true,
-    external: ["node:*"],
+    external: ["node:*", ...(REQUIRED_BUILTINS[name] ?? [])],
     format: "esm",
     legalComments: "none",
     metafile: true,

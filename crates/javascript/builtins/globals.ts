@@ -4,7 +4,6 @@ import "./locale-methods.ts";
 import "./normalization.ts";
 import "./sparse-arrays.ts";
 
-import { processEnv } from "./classes.ts";
 import { formatStackTrace } from "./errors.ts";
 import { type LazyModules, loadModule } from "./host.ts";
 import { listLazyGlobals } from "./lazy-globals.ts";
@@ -30,7 +29,6 @@ for (const [moduleName, names] of listLazyGlobals())
 // npm packages that are written for bundlers read these.
 defineGlobal("self", globalThis);
 defineGlobal("global", globalThis);
-defineGlobal("process", { env: processEnv });
 
 Object.assign(Error, { stackTraceLimit: 16, prepareStackTrace: formatStackTrace });
 

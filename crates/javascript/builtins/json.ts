@@ -30,13 +30,18 @@ function reviveValue(_key: string, value: unknown, context?: { source: string })
   return value;
 }
 
-export function replaceValue(_key: string, value: unknown): unknown {
+export function replaceValue(this: unknown, key: string, value: unknown): unknown {
   if (typeof value === "number" && !Number.isFinite(value)) return { $float: String(value) };
   // Without an exponent, clients would read such a double as an exact integer, and its last digits are not exact.
   if (Number.isInteger(value) && !Number.isSafeInteger(value))
     return createRawJson((value as number).toExponential());
   if (typeof value !== "object") return typeof value === "bigint" ? createRawJson(String(value)) : value;
-  if (value === null || value.constructor === Object) return value;
+  if (value === null) return value;
+  if (value.constructor === Object) {
+    // `JSON.stringify` has already called the `toJSON` of a `Buffer`.
+    const original = (value as { type?: unknown }).type === "Buffer" && Object(this)[key];
+    return original instanceof Uint8Array ? replaceValue.call(this, key, original) : value;
+  }
   if (value instanceof ArrayBuffer || ArrayBuffer.isView(value))
     return { $base64: viewBytes(value).toBase64() };
   // `JSON.stringify` would write `{}` for these.

@@ -61,7 +61,7 @@ export class EntityNamespace {
 
   newUniqueId(options?: { jurisdiction?: string }): EntityId {
     if (options?.jurisdiction) throw new Error("jurisdictions are not supported");
-    return this.idFromName(new Uint8Array(host.generateRandomBytes(16)).toHex());
+    return this.idFromName(loadModule("crypto").crypto.getRandomValues(new Uint8Array(16)).toHex());
   }
 
   getByName(name: string): object {

@@ -10,6 +10,7 @@ mod builtins;
 mod bundle;
 mod bundler;
 mod config;
+mod crypto;
 mod dispatch;
 mod engine;
 mod heap_budget;

@@ -122,12 +122,17 @@ impl ModuleTable {
         self.entries[&format!("{FACADE_PREFIX}{name}")].source.get_or_init(|| source);
     }
 
+    pub fn find_bundled_import(&self, importer: &str, specifier: &str) -> Option<&str> {
+        self.entries.get(importer)?.imports.get(specifier).map(String::as_str)
+    }
+
     pub fn resolve_import(&self, ctx: &Ctx<'_>, importer: &str, specifier: &str) -> rquickjs::Result<String> {
         if importer.starts_with(BUILTIN_PREFIX) {
             return Ok(resolve_builtin_import(importer, specifier));
         }
-        let bundled_name = || Some(self.entries.get(importer)?.imports.get(specifier)?.as_str());
-        find_public_builtin(specifier).or_else(bundled_name).map(str::to_owned).ok_or_else(|| {
+        // A bundle can have a package under the name of a Node.js module.
+        let bundled_name = self.find_bundled_import(importer, specifier);
+        bundled_name.or_else(|| find_public_builtin(specifier)).map(str::to_owned).ok_or_else(|| {
             Exception::throw_message(
                 ctx,
                 &format!("cannot find the module {specifier:?}, which {importer} imports"),

@@ -7,6 +7,7 @@ use oxc::ast_visit::Visit;
 use oxc::span::{SourceType, Span};
 use pindb_protocol::ProtocolVersion;
 
+use crate::builtins::find_node_module;
 use crate::bundler::parse_script;
 use crate::module_table::ModuleTable;
 
@@ -23,7 +24,8 @@ pub(crate) fn find_new_feature(modules: &ModuleTable, version: ProtocolVersion) 
     }
     modules.list_application_modules().into_iter().filter(|name| modules.is_compilable(name)).find_map(
         |name| {
-            let (allocator, mut finder) = (Allocator::default(), FeatureFinder { version, first_use: None });
+            let (allocator, mut finder) =
+                (Allocator::default(), FeatureFinder { modules, name, version, first_use: None });
             finder.visit_program(
                 &parse_script(&allocator, name, modules.get_source(name)?, SourceType::mjs()).ok()?.program,
             );
@@ -33,20 +35,41 @@ pub(crate) fn find_new_feature(modules: &ModuleTable, version: ProtocolVersion) 
     )
 }
 
-struct FeatureFinder {
+struct FeatureFinder<'a> {
+    modules: &'a ModuleTable,
+    name: &'a str,
     version: ProtocolVersion,
     first_use: Option<(&'static str, Span)>,
 }
 
-impl FeatureFinder {
+impl FeatureFinder<'_> {
+    /// An `import()` is exempt, because packages catch its failure.
+    fn check_node_import(&mut self, node: AstKind<'_>) {
+        let source = match node {
+            AstKind::ImportDeclaration(import) => Some(&import.source),
+            AstKind::ExportFromDeclaration(export) => Some(&export.source),
+            AstKind::ExportAllDeclaration(export) => Some(&export.source),
+            AstKind::CallExpression(call) => call.common_js_require(),
+            _ => None,
+        };
+        if let Some(source) = source
+            && self.version < ProtocolVersion::V4
+            && find_node_module(&source.value).is_some()
+            && self.modules.find_bundled_import(self.name, &source.value).is_none()
+        {
+            self.first_use.get_or_insert(("a Node.js module", source.span));
+        }
+    }
+
     fn check_name(&mut self, features: &[(&'static str, ProtocolVersion)], name: &str, span: Span) {
         let feature = features.iter().find(|(feature, version)| *feature == name && *version > self.version);
         self.first_use = self.first_use.or(feature.map(|(feature, _)| (*feature, span)));
     }
 }
 
-impl<'a> Visit<'a> for FeatureFinder {
+impl<'a> Visit<'a> for FeatureFinder<'_> {
     fn enter_node(&mut self, node: AstKind<'a>) {
+        self.check_node_import(node);
         match node {
             AstKind::StaticMemberExpression(member) => {
                 self.check_name(&METHODS, &member.property.name, member.span)

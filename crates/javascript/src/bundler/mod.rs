@@ -23,7 +23,7 @@ use self::analysis::ImportKind;
 use self::manifest::Manifest;
 pub use self::manifest::load_development_secrets;
 pub(crate) use self::transpile::{ClassFields, parse_script, strip_types};
-use crate::builtins::find_public_builtin;
+use crate::builtins::{find_public_builtin, list_node_modules};
 use crate::{Bundle, BundleModule, ModuleFormat};
 
 /// The module for an import that a package's `browser` field maps to `false`.
@@ -97,7 +97,9 @@ pub fn bundle_application_with_inputs(
         for import in imports {
             let resolver =
                 if import.kind == ImportKind::Require { &require_resolver } else { &import_resolver };
-            if find_public_builtin(&import.specifier).is_some() {
+            let is_builtin = find_public_builtin(&import.specifier).is_some();
+            // The application may have installed a package under the name of a Node.js module. A package means the module.
+            if is_builtin && (import.specifier.contains(':') || name.contains("node_modules/")) {
                 continue;
             }
             if import.specifier == DECORATORS_SPECIFIER {
@@ -127,6 +129,7 @@ pub fn bundle_application_with_inputs(
                         BundleModule { format: ModuleFormat::CommonJs, ..BundleModule::default() };
                     modules.insert(EMPTY_MODULE_NAME.to_owned(), empty_module);
                 }
+                Err(_) if is_builtin => {}
                 // Packages probe for optional dependencies inside `try`, so these fail only when they run.
                 Err(_) if import.kind != ImportKind::Static && name.contains("node_modules/") => {}
                 Err(error) => {
@@ -173,11 +176,12 @@ fn is_node_module(resolver: &Resolver, path: &Path) -> bool {
 }
 
 fn describe_resolve_error(specifier: &str, error: &ResolveError) -> String {
-    // An installed package or a `browser` field takes precedence over a Node.js module of the same name.
+    // An installed package or a `browser` field can replace a Node.js module that is absent.
     let node_resolver = Resolver::new(ResolveOptions { builtin_modules: true, ..ResolveOptions::default() });
     match error {
         _ if matches!(node_resolver.resolve("/", specifier), Err(ResolveError::Builtin { .. })) => {
-            format!("{specifier:?} is a Node.js module, which entities cannot use")
+            let names = list_node_modules().join(", ");
+            format!("{specifier:?} is a Node.js module that pindb lacks; it has {names}")
         }
         ResolveError::NotFound(_) if !specifier.starts_with(['.', '/']) => {
             format!("cannot find the package {specifier:?}; install it with npm")

@@ -3,6 +3,7 @@
 //! `rquickjs` counts a reference to the context for each value, classifies values through a chain of C calls, and
 //! reaches a Rust function through six frames. All other code uses it. See journal/call-cost.md.
 
+mod binary;
 mod function;
 mod heap_vec;
 mod value;
