@@ -34,8 +34,7 @@ pub fn parse_argument(text: &str) -> anyhow::Result<RawJson> {
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let values =
         arguments.arguments.iter().map(|text| parse_argument(text)).collect::<anyhow::Result<Vec<_>>>()?;
-    let entity =
-        arguments.connection.connect()?.get_entity(&arguments.entity.class, &arguments.entity.name)?;
+    let entity = arguments.entity.get_entity(&arguments.connection.connect()?)?;
     let response: CallResponse<RawJson> = entity
         .call_with_options(&arguments.method, values, &arguments.entity.build_request_options())
         .await?;

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use pindb_client::{Client, ClientConfig, ClusterFile, Idempotency, RequestOptions};
+use pindb_client::{Client, ClientConfig, ClusterFile, Entity, Idempotency, RequestOptions};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Connection")]
@@ -95,12 +95,30 @@ pub struct EntityOptions {
     /// Confirm a read with the relays, as by default, even if host.quorum_reads is off
     #[arg(long)]
     quorum_read: bool,
+    /// Only read, from a state that may lack the writes of this many milliseconds
+    #[arg(long, value_name = "MS", conflicts_with_all = ["idempotency_key", "quorum_read"])]
+    max_staleness_ms: Option<u64>,
+    /// The state of such a read includes the commit with this sequence
+    #[arg(long, value_name = "SEQUENCE", requires = "max_staleness_ms")]
+    min_sequence: Option<u64>,
 }
 
 impl EntityOptions {
+    pub fn is_stale_read(&self) -> bool {
+        self.max_staleness_ms.is_some()
+    }
+
+    pub fn get_entity(&self, client: &Client) -> anyhow::Result<Entity> {
+        let entity = client.get_entity(&self.class, &self.name)?;
+        entity.record_sequence(self.min_sequence.unwrap_or(0));
+        Ok(entity.with_max_staleness(Duration::from_millis(self.max_staleness_ms.unwrap_or(0))))
+    }
+
     pub fn build_request_options(&self) -> RequestOptions {
+        let default_idempotency =
+            if self.is_stale_read() { Idempotency::ReadOnly } else { Idempotency::None };
         RequestOptions {
-            idempotency: self.idempotency_key.clone().map_or(Idempotency::None, Idempotency::Key),
+            idempotency: self.idempotency_key.clone().map_or(default_idempotency, Idempotency::Key),
             timeout: Some(Duration::from_millis(self.timeout_ms)),
             is_quorum_read: self.quorum_read,
         }

@@ -28,6 +28,7 @@ mod object_store;
 mod output;
 mod placement;
 mod quarantine;
+mod query;
 mod recovery;
 #[cfg(test)]
 mod reference_pages;
@@ -60,6 +61,8 @@ enum Command {
     Call(call::Arguments),
     /// Run SQL on an entity's database
     Sql(sql::Arguments),
+    /// Run a read-only statement on every entity of a class
+    Query(query::Arguments),
     #[command(flatten)]
     Deploy(deploy::Command),
     /// Manage the application's secrets
@@ -109,6 +112,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Dev(arguments) => run_async(dev::run(arguments)),
         Command::Call(arguments) => run_async(call::run(arguments)),
         Command::Sql(arguments) => run_async(sql::run(arguments)),
+        Command::Query(arguments) => run_async(query::run(arguments)),
         Command::Deploy(command) => run_async(deploy::run(command)),
         Command::Secret(arguments) => run_async(secret::run(arguments)),
         Command::Token(arguments) => run_async(token::run(arguments)),

@@ -7,11 +7,10 @@ use std::time::Duration;
 use anyhow::ensure;
 use futures::TryStreamExt;
 use indicatif::{ProgressBar, ProgressStyle};
-use pindb_client::{Client, Error};
+use pindb_client::{Client, Error, ListQuery, ListedEntity};
 use tokio::time::MissedTickBehavior;
 
 use crate::connection::ConnectionOptions;
-use crate::entity::{ListedEntity, stream_entities};
 
 const MAX_CONCURRENT_MIGRATIONS: usize = 64;
 const MIGRATION_TIMEOUT: Duration = Duration::from_secs(90);
@@ -36,7 +35,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         tokio::time::interval((Duration::from_secs(1) / arguments.rate.get()).max(Duration::from_micros(1)));
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let interval = &tokio::sync::Mutex::new(interval);
-    let results = stream_entities(client.clone(), Some(arguments.class.clone()), arguments.prefix)
+    let results = client
+        .list_entities(ListQuery { class: Some(arguments.class.clone()), prefix: arguments.prefix })
         .map_ok(|entity| async move {
             interval.lock().await.tick().await;
             Ok((migrate_entity(client, &entity).await, entity.name))

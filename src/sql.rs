@@ -13,7 +13,7 @@ use reader::read_script;
 use script::split_statements;
 
 pub mod dump;
-mod output;
+pub mod output;
 mod reader;
 mod script;
 mod shell;
@@ -47,6 +47,11 @@ fn parse_parameter(text: &str) -> anyhow::Result<SqlValue> {
     })
 }
 
+pub fn parse_parameters(texts: &[String]) -> anyhow::Result<Vec<SqlValue>> {
+    let describe_error = |text| format!("the parameter {text} is not an SQL value");
+    texts.iter().map(|text| parse_parameter(text).with_context(|| describe_error(text))).collect()
+}
+
 fn parse_script(script: &str, parameters: &[String]) -> anyhow::Result<Vec<Statement>> {
     let (complete, remainder) = split_statements(script);
     let texts = complete.into_iter().chain(remainder.filter(|sql| split_first_statement(sql).is_some()));
@@ -59,10 +64,8 @@ fn parse_script(script: &str, parameters: &[String]) -> anyhow::Result<Vec<State
     let mut queries: Vec<_> =
         statements.iter_mut().filter(|statement| has_printed_result(&statement.sql)).collect();
     anyhow::ensure!(parameters.is_empty() || queries.len() == 1, "parameters need a single statement");
-    for text in parameters {
-        let value =
-            parse_parameter(text).with_context(|| format!("the parameter {text} is not an SQL value"))?;
-        queries[0].params.push(value);
+    if let [query] = &mut queries[..] {
+        query.params = parse_parameters(parameters)?;
     }
     Ok(statements)
 }
@@ -78,6 +81,10 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
                 idempotency_key.is_none(),
                 "--idempotency-key applies to one request, not to a shell"
             );
+            anyhow::ensure!(
+                !arguments.entity.is_stale_read(),
+                "--max-staleness-ms applies to one request, not to a shell"
+            );
             let stream = stream::Stream::new(client, format_entity_path(class, name)?, options);
             return shell::run_shell(stream, arguments.format, &format!("{class}/{}", name.escape_debug()))
                 .await;
@@ -85,7 +92,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         None => read_script(std::io::stdin()).context("cannot read SQL from standard input")?,
     };
     let statements = parse_script(&script, &arguments.parameters)?;
-    let result = client.get_entity(class, name)?.execute_sql_with_options(&statements, &options).await;
+    let result = arguments.entity.get_entity(&client)?.execute_sql_with_options(&statements, &options).await;
     // The dumps of the `sqlite3` shell and of Python open their transaction with exactly this text.
     if result.is_err() && statements.iter().take(2).any(|statement| statement.sql == "BEGIN TRANSACTION;") {
         eprintln!("If the script is the dump of a whole database, load it with `pindb entity import`.");

@@ -15,7 +15,7 @@ export interface DriverConfig {
   use_direct_routing: boolean;
 }
 
-/** A call to an entity of the class `Flight`, unless it has `sql` or `page_limits`. */
+/** A call to an entity of the class `Flight`, unless it has `sql`, `page_limits`, `query` or `list_prefix`. */
 export interface Operation {
   name?: string;
   method?: string;
@@ -24,6 +24,11 @@ export interface Operation {
   sql?: string;
   /** Follows the change feed with this limit, for this many pages. Their cursors are the result. */
   page_limits?: [limit: number, pageCount: number];
+  /** A query across the class, which is cancelled after `max_page_count`. The result has `columns`, `rows` and `entity_count`. */
+  query?: { sql: string; prefix?: string; reduce?: string; max_page_count?: number };
+  /** Lists the class. The result has each entity's name and sequence. */
+  list_prefix?: string;
+  max_staleness_ms?: number;
   idempotency_key?: string;
   read_only?: boolean;
   quorum_read?: boolean;

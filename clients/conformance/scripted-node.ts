@@ -31,6 +31,8 @@ interface CallFields {
   timeout_ms?: number;
   read_only?: boolean;
   quorum_read?: boolean;
+  max_staleness_ms?: number;
+  min_sequence?: number;
 }
 
 export interface Call extends CallFields {
@@ -59,6 +61,10 @@ export function failWith(status: number, fields: object = {}): Handler {
 /** Uses `handlers` in order, and then repeats the last. */
 export function answerInOrder(...handlers: Handler[]): Handler {
   return (call) => (handlers.length > 1 ? handlers.shift() : handlers[0])?.(call);
+}
+
+function parseNumber(header: unknown): number | undefined {
+  return header === undefined ? undefined : Number(header);
 }
 
 async function listenOnFreePort(server: Server): Promise<number> {
@@ -198,6 +204,8 @@ export class ScriptedNode {
       timeout_ms: Number(headers["pindb-timeout-ms"]),
       read_only: headers["pindb-read-only"] === "true",
       quorum_read: headers["pindb-read"] === "quorum",
+      max_staleness_ms: parseNumber(headers["pindb-max-staleness-ms"]),
+      min_sequence: parseNumber(headers["pindb-min-sequence"]),
     };
     const entries = isBatch
       ? (body as { calls: CallFields[] }).calls

@@ -43,41 +43,44 @@ fn quote_csv_field(text: &str) -> String {
     }
 }
 
-fn write_table(output: &mut impl Write, result: &StatementResult) -> io::Result<()> {
-    if result.columns.is_empty() {
-        return writeln!(output, "rows affected: {}", result.rows_affected);
-    }
+pub fn write_table(output: &mut impl Write, columns: &[String], rows: &[Vec<SqlValue>]) -> io::Result<()> {
     let mut table = Table::new();
     table.load_style(comfy_table::presets::UTF8_FULL_CONDENSED);
-    table.set_header(result.columns.iter().map(|name| escape_control_characters(name)));
+    table.set_header(columns.iter().map(|name| escape_control_characters(name)));
     table.add_rows(
-        result.rows.iter().map(|row| row.iter().map(|value| escape_control_characters(&format_value(value)))),
+        rows.iter().map(|row| row.iter().map(|value| escape_control_characters(&format_value(value)))),
     );
     writeln!(output, "{table}")
 }
 
+pub fn write_csv_header(output: &mut impl Write, columns: &[String]) -> io::Result<()> {
+    writeln!(output, "{}", columns.iter().map(|name| quote_csv_field(name)).collect::<Vec<_>>().join(","))
+}
+
 /// NULL is an empty field, and the empty string is `""`.
-fn write_csv(output: &mut impl Write, result: &StatementResult) -> io::Result<()> {
-    if !result.columns.is_empty() {
-        writeln!(
-            output,
-            "{}",
-            result.columns.iter().map(|name| quote_csv_field(name)).collect::<Vec<_>>().join(",")
-        )?;
-    }
+pub fn write_csv_rows(output: &mut impl Write, rows: &[Vec<SqlValue>]) -> io::Result<()> {
     let format_field = |value: &SqlValue| {
         if *value == SqlValue::Null { String::new() } else { quote_csv_field(&format_value(value)) }
     };
-    result.rows.iter().try_for_each(|row| {
+    rows.iter().try_for_each(|row| {
         writeln!(output, "{}", row.iter().map(format_field).collect::<Vec<_>>().join(","))
     })
 }
 
 fn write_response(output: &mut impl Write, response: &SqlResponse, format: OutputFormat) -> io::Result<()> {
-    match format {
-        OutputFormat::Table => response.results.iter().try_for_each(|result| write_table(output, result))?,
-        OutputFormat::Csv => response.results.iter().try_for_each(|result| write_csv(output, result))?,
-        OutputFormat::Json => writeln!(output, "{}", serde_json::to_string(response)?)?,
+    for StatementResult { columns, rows, rows_affected } in &response.results {
+        match format {
+            OutputFormat::Table if columns.is_empty() => writeln!(output, "rows affected: {rows_affected}")?,
+            OutputFormat::Table => write_table(output, columns, rows)?,
+            OutputFormat::Csv if !columns.is_empty() => {
+                write_csv_header(output, columns)?;
+                write_csv_rows(output, rows)?;
+            }
+            OutputFormat::Csv | OutputFormat::Json => {}
+        }
+    }
+    if let OutputFormat::Json = format {
+        writeln!(output, "{}", serde_json::to_string(response)?)?;
     }
     output.flush()
 }

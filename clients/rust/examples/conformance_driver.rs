@@ -2,7 +2,10 @@
 
 use std::time::Duration;
 
-use pindb_client::{ChangeQuery, Client, ClientConfig, Error, Idempotency, RequestOptions, Statement};
+use futures::TryStreamExt;
+use pindb_client::{
+    ChangeQuery, Client, ClientConfig, EntityQuery, Error, Idempotency, ListQuery, RequestOptions, Statement,
+};
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};
@@ -30,6 +33,35 @@ struct Operation {
     read_only: bool,
     quorum_read: bool,
     timeout_ms: Option<u64>,
+    max_staleness_ms: u64,
+    list_prefix: Option<String>,
+    query: Option<Query>,
+}
+
+#[derive(Deserialize)]
+struct Query {
+    sql: String,
+    prefix: Option<String>,
+    reduce: Option<String>,
+    max_page_count: Option<usize>,
+}
+
+async fn run_query(
+    client: Client,
+    Query { sql, prefix, reduce, max_page_count }: Query,
+) -> Result<Value, Error> {
+    let mut reader = client.query_entities(EntityQuery {
+        prefix,
+        reduce,
+        ..EntityQuery::new("Flight", Statement::new(sql))
+    });
+    let (mut columns, mut rows, mut entity_count) = (Vec::new(), Vec::new(), 0);
+    for _ in 0..max_page_count.unwrap_or(usize::MAX) {
+        let Some(page) = reader.read_page().await? else { break };
+        rows.extend(page.rows);
+        (columns, entity_count) = (page.columns, page.entity_count);
+    }
+    Ok(json!({ "columns": columns, "rows": rows, "entity_count": entity_count }))
 }
 
 async fn run_operation(client: Client, operation: Operation) -> Result<Value, Error> {
@@ -42,6 +74,15 @@ async fn run_operation(client: Client, operation: Operation) -> Result<Value, Er
         }
         return Ok(cursors.into());
     }
+    if let Some(query) = operation.query {
+        return run_query(client, query).await;
+    }
+    if let prefix @ Some(_) = operation.list_prefix {
+        let entities = client.list_entities(ListQuery { class: Some("Flight".into()), prefix });
+        return Ok(Value::Array(
+            entities.map_ok(|entity| json!([entity.name, entity.sequence])).try_collect().await?,
+        ));
+    }
     let default_idempotency =
         if operation.read_only { Idempotency::ReadOnly } else { Idempotency::GeneratedKey };
     let options = RequestOptions {
@@ -49,7 +90,9 @@ async fn run_operation(client: Client, operation: Operation) -> Result<Value, Er
         timeout: operation.timeout_ms.map(Duration::from_millis),
         is_quorum_read: operation.quorum_read,
     };
-    let entity = client.get_entity("Flight", &operation.name)?;
+    let entity = client
+        .get_entity("Flight", &operation.name)?
+        .with_max_staleness(Duration::from_millis(operation.max_staleness_ms));
     Ok(match operation.sql {
         Some(sql) => {
             json!(entity.execute_sql_with_options(&[Statement::new(sql)], &options).await?.results[0].rows)

@@ -15,6 +15,7 @@ use crate::request::{Request, parse_retry_after};
 use crate::reserved_keys::Checked;
 use crate::retries::{Retries, RetryBudget};
 use crate::routes::Routes;
+use crate::sequence_cache::SequenceCache;
 use crate::{Entity, Error, Outcome};
 
 #[derive(Clone)]
@@ -92,6 +93,7 @@ pub(crate) struct Shared {
     pub routes: RwLock<Routes>,
     pub retry_budget: RetryBudget,
     pub key_clock: KeyClock,
+    pub sequences: SequenceCache,
 }
 
 /// The connections, routes and retry budget for one cluster. Clones share them.
@@ -115,6 +117,7 @@ impl Client {
                 routes,
                 retry_budget: RetryBudget::new(),
                 key_clock: KeyClock::default(),
+                sequences: SequenceCache::default(),
             }),
         })
     }

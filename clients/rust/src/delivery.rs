@@ -194,7 +194,13 @@ impl<'a> Delivery<'a> {
     }
 
     fn find_route<'r>(&self, routes: &'r Routes) -> Option<&'r Route> {
-        routes.get_route(self.routed_entity.map(|entity| &entity.key))
+        let key = &self.routed_entity?.key;
+        let table = routes.get_table(key)?;
+        Some(if self.request.staleness.is_some() {
+            table.get_site_route(key.hash)
+        } else {
+            table.get_route(key.hash)
+        })
     }
 
     fn has_attempt_on(&self, node: &Arc<Node>) -> bool {
@@ -284,7 +290,8 @@ impl<'a> Delivery<'a> {
                 self.start_attempt(attempt.node, self.find_route(&routes));
                 return Ok(None);
             }
-            self.routed_entity
+            // Any node may answer a stale read, so its reply says nothing about the owner.
+            (self.routed_entity.filter(|_| self.request.staleness.is_none()))
                 .inspect(|entity| entity.check_route(&attempt.node, reply.owner_url.as_deref()));
         }
         let result = result.and_then(|reply| match reply.status.is_success() {

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::non_finite_floats::encode_json;
-use crate::request::{Request, encode_batch_prefix};
+use crate::request::{Request, Staleness, encode_batch_prefix};
 use crate::reserved_keys::Checked;
 use crate::routes::RouteKey;
 use crate::{Client, Error, Idempotency, Outcome, RequestOptions, SqlResponse, Statement, StatementResult};
@@ -84,12 +84,26 @@ pub struct Entity {
     name: String,
     pub(crate) path: String,
     pub(crate) key: RouteKey,
+    /// 0 if reads are linearizable.
+    max_staleness_ms: u64,
 }
 
 impl Entity {
     pub(crate) fn new(client: Client, class: &str, name: &str) -> Result<Self, Error> {
         let (path, key) = (format_entity_path(class, name)?, RouteKey::new(class, name));
-        Ok(Self { client, class: class.to_owned(), name: name.to_owned(), path, key })
+        Ok(Self { client, class: class.to_owned(), name: name.to_owned(), path, key, max_staleness_ms: 0 })
+    }
+
+    /// Returns a handle whose read-only requests may miss the writes that other clients made within `max_staleness`.
+    /// A host in this client's site answers them. They include every commit that this client has seen.
+    #[must_use]
+    pub fn with_max_staleness(&self, max_staleness: Duration) -> Self {
+        Self { max_staleness_ms: max_staleness.as_millis().min(u32::MAX.into()) as u64, ..self.clone() }
+    }
+
+    /// Makes this client's stale reads include the commit `sequence`, which another client has seen.
+    pub fn record_sequence(&self, sequence: u64) {
+        self.client.shared.sequences.record_sequence(self.key.hash, sequence);
     }
 
     /// Calls `method`, which is applied at most once however many attempts it takes.
@@ -124,6 +138,7 @@ impl Entity {
         request.batch_prefix = Some(encode_batch_prefix(&self.class, &self.name, method));
         let CallResponse { result: Checked(result), sequence } =
             self.deliver_request(request, options).await?;
+        self.record_sequence(sequence);
         Ok(CallResponse { result, sequence })
     }
 
@@ -143,7 +158,9 @@ impl Entity {
         options: &RequestOptions,
     ) -> Result<SqlResponse, Error> {
         let suffix = if options.idempotency == Idempotency::ReadOnly { "query" } else { "sql" };
-        self.send(Method::POST, suffix, Some(Statement::encode_request(statements)?), options).await
+        let response =
+            self.send(Method::POST, suffix, Some(Statement::encode_request(statements)?), options).await;
+        response.inspect(|response: &SqlResponse| self.record_sequence(response.sequence))
     }
 
     pub async fn get_location(&self) -> Result<Location, Error> {
@@ -181,6 +198,10 @@ impl Entity {
         // Only calls and SQL have a body, and only they can be restricted.
         request.is_read_only = body.is_some() && options.idempotency == Idempotency::ReadOnly;
         request.is_quorum_read = options.is_quorum_read;
+        if self.max_staleness_ms > 0 && request.is_read_only && !request.is_quorum_read {
+            let min_sequence = self.client.shared.sequences.get_sequence(self.key.hash);
+            request.staleness = Some(Staleness { max_ms: self.max_staleness_ms, min_sequence });
+        }
         request.body = body.unwrap_or_default().into();
         Ok(request)
     }
@@ -200,6 +221,16 @@ impl Entity {
                 Arc::make_mut(&mut request).generate_key(clock)?;
             }
             let result = self.client.send_with_retries(&request, Some(self), remaining_time).await;
+            // The cluster was restored from a backup that lacks a commit which this client has seen.
+            if result.as_ref().is_err_and(|error: &Error| {
+                error.message.starts_with("min_sequence") && error.code == "bad_request"
+            }) && let Some(Staleness { min_sequence: min_sequence @ 1.., .. }) =
+                &mut Arc::make_mut(&mut request).staleness
+            {
+                self.client.shared.sequences.remove_sequence(self.key.hash);
+                (*min_sequence, remaining_time) = (0, timeout.saturating_sub(start_time.elapsed()));
+                continue;
+            }
             let Err(Error { cluster_time_ms: Some(time_ms), outcome, .. }) = result else { return result };
             clock.set_cluster_time(time_ms.get());
             // A new key is safe only if no attempt with the old one has run.

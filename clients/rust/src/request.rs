@@ -22,15 +22,24 @@ const TIMEOUT_HEADER: HeaderName = HeaderName::from_static("pindb-timeout-ms");
 const READ_ONLY_HEADER: HeaderName = HeaderName::from_static("pindb-read-only");
 const OUTCOME_HEADER: HeaderName = HeaderName::from_static("pindb-outcome");
 const READ_HEADER: HeaderName = HeaderName::from_static("pindb-read");
+const MAX_STALENESS_HEADER: HeaderName = HeaderName::from_static("pindb-max-staleness-ms");
+const MIN_SEQUENCE_HEADER: HeaderName = HeaderName::from_static("pindb-min-sequence");
 const ENCODED_SLASH_HEADER: HeaderName = HeaderName::from_static("pindb-encoded-slash");
 /// The response header in which a node that does not own the entity names its owner.
 const OWNER_URL_HEADER: HeaderName = HeaderName::from_static("pindb-owner-url");
 /// More than the options and punctuation of a call in a batch, and its share of the enclosing object.
-const MAX_OPTION_BYTES: usize = 96;
+const MAX_OPTION_BYTES: usize = 128;
 /// The server's deadline is earlier by at most this, so that its error, with an exact outcome, arrives in time.
 const MAX_RESPONSE_MARGIN: Duration = Duration::from_millis(250);
 /// The timeout header keeps this many significant bits, so that calls share a value and HPACK encodes it in one byte.
 const TIMEOUT_PRECISION_BITS: u32 = 6;
+
+/// The bounds of a read that need not be linearizable.
+#[derive(Clone, Copy)]
+pub(crate) struct Staleness {
+    pub max_ms: u64,
+    pub min_sequence: u64,
+}
 
 #[derive(Clone)]
 pub(crate) struct Request {
@@ -50,6 +59,7 @@ pub(crate) struct Request {
     /// Whether the server is told to refuse any effect.
     pub is_read_only: bool,
     pub is_quorum_read: bool,
+    pub staleness: Option<Staleness>,
 }
 
 fn compute_timeout_ms(remaining_time: Duration) -> u64 {
@@ -95,6 +105,7 @@ impl Request {
             body: Bytes::new(),
             is_read_only: false,
             is_quorum_read: false,
+            staleness: None,
         })
     }
 
@@ -135,6 +146,9 @@ impl Request {
         if self.is_quorum_read {
             body.extend_from_slice(br#","quorum_read":true"#);
         }
+        if let Some(Staleness { max_ms, min_sequence }) = self.staleness {
+            write!(body, r#","max_staleness_ms":{max_ms},"min_sequence":{min_sequence}"#)?;
+        }
         body.write_all(b"}")
     }
 
@@ -158,6 +172,10 @@ impl Request {
         }
         if self.is_quorum_read {
             headers.insert(READ_HEADER, const { HeaderValue::from_static("quorum") });
+        }
+        if let Some(Staleness { max_ms, min_sequence }) = self.staleness {
+            headers.insert(MAX_STALENESS_HEADER, max_ms.into());
+            headers.insert(MIN_SEQUENCE_HEADER, min_sequence.into());
         }
         headers.extend(create_path_header(&self.path));
         Ok(request)

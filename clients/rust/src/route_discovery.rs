@@ -25,12 +25,17 @@ struct RoutesResponse {
     urls: Vec<String>,
     /// The first hash in hexadecimal, and the indexes in `urls` of the owner and the standby.
     partitions: Vec<(String, Option<usize>, Option<usize>)>,
+    /// The indexes in `urls` of the hosts in the answering node's site.
+    #[serde(default)]
+    site_hosts: Vec<usize>,
 }
 
 impl RoutesResponse {
-    fn build_routes(&self, routes: &mut Routes) -> Option<Vec<Route>> {
+    fn build_routes(&self, routes: &mut Routes, key: &RouteKey) -> Option<Vec<Route>> {
         let nodes: Vec<_> = self.urls.iter().map(|url| routes.register_node(url)).collect();
         let get_node = |index: &Option<usize>| nodes.get((*index)?)?.clone();
+        let site_hosts = Vec::from_iter(self.site_hosts.iter().filter_map(|index| get_node(&Some(*index))));
+        routes.get_table_mut(key).set_site_hosts(&site_hosts);
         let build_route = |(first_hash, owner, standby): &(String, _, _)| {
             let first_hash = u64::from_str_radix(first_hash, 16).ok()?;
             Some(Route { first_hash, owner: get_node(owner), standby: get_node(standby), ..Route::default() })
@@ -77,7 +82,7 @@ impl Client {
     async fn load_table(self, key: RouteKey) {
         let response = self.fetch_table(&key).await;
         let mut routes = self.shared.routes.write();
-        let table_routes = response.ok().and_then(|response| response.build_routes(&mut routes));
+        let table_routes = response.ok().and_then(|response| response.build_routes(&mut routes, &key));
         routes.get_table_mut(&key).finish_load(table_routes);
         routes.remove_unused_nodes();
         drop(routes);

@@ -32,6 +32,8 @@ impl Route {
 pub(crate) struct RouteTable {
     /// In hash order. The first starts at 0.
     routes: Vec<Route>,
+    /// One for each host in the client's site, which is the route's owner. The next host is its standby.
+    site_routes: Vec<Route>,
     next_load_time: Option<Instant>,
     /// Whether a load has ended, with or without success.
     pub is_initialized: bool,
@@ -39,7 +41,12 @@ pub(crate) struct RouteTable {
 
 impl Default for RouteTable {
     fn default() -> Self {
-        Self { routes: vec![Route::default()], next_load_time: None, is_initialized: false }
+        Self {
+            routes: vec![Route::default()],
+            site_routes: Vec::new(),
+            next_load_time: None,
+            is_initialized: false,
+        }
     }
 }
 
@@ -50,6 +57,25 @@ impl RouteTable {
 
     pub fn get_route(&self, hash: u64) -> &Route {
         &self.routes[self.find_index(hash)]
+    }
+
+    /// The route of a stale read: to the owner if that is in the client's site, and otherwise to the site's replica.
+    pub fn get_site_route(&self, hash: u64) -> &Route {
+        let route = self.get_route(hash);
+        let is_in_site = |owner| self.site_routes.iter().any(|site_route| site_route.is_owner(owner));
+        if self.site_routes.is_empty() || route.owner.as_ref().is_some_and(is_in_site) {
+            return route;
+        }
+        &self.site_routes[(hash % self.site_routes.len() as u64) as usize]
+    }
+
+    pub fn set_site_hosts(&mut self, hosts: &[Arc<Node>]) {
+        let create_route = |(index, host): (usize, &Arc<Node>)| Route {
+            owner: Some(host.clone()),
+            standby: Some(hosts[(index + 1) % hosts.len()].clone()),
+            ..Route::default()
+        };
+        self.site_routes = hosts.iter().enumerate().map(create_route).collect();
     }
 
     pub fn get_route_mut(&mut self, hash: u64) -> &mut Route {

@@ -3,13 +3,11 @@ import type { ClientConfig, RequestOptions } from "./config.ts";
 import type { Connector } from "./connection.ts";
 import { createInvalidRequestError } from "./error.ts";
 import { connectWithFetch } from "./fetch-connection.ts";
+import { type ListedEntity, listEntities, type ListQuery } from "./listing.ts";
+import { type EntityQuery, queryEntities, type QueryPage } from "./query.ts";
 import type { Target } from "./request.ts";
+import { encodeStatement, type SqlValue, type Statement } from "./sql.ts";
 import { Transport } from "./transport.ts";
-
-/** An integer outside the safe range of `number` is a `bigint`. */
-export type SqlValue = null | number | bigint | string | Uint8Array;
-
-export type Statement = string | { sql: string; params?: readonly SqlValue[] };
 
 export interface StatementResult {
   columns: string[];
@@ -57,12 +55,6 @@ function encodeNameSegment(name: string): string {
   return `~base64url/${btoa(bytes.join("")).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}`;
 }
 
-function encodeStatement(statement: Statement): object {
-  const { sql, params = [] } = typeof statement === "string" ? { sql: statement } : statement;
-  if (Object.values(params).some(Number.isNaN)) throw createInvalidRequestError("SQLite cannot store NaN");
-  return { sql, params };
-}
-
 /** The connections and routes of one cluster. Create one and share it. */
 export class Client {
   protected static readonly connect: Connector = connectWithFetch;
@@ -83,6 +75,19 @@ export class Client {
       },
       `"class":${JSON.stringify(className)},"name":${JSON.stringify(name)}`,
     );
+  }
+
+  /** Yields the entities in order of class, then name. */
+  listEntities(query: ListQuery = {}): AsyncGenerator<ListedEntity> {
+    return listEntities(this.#transport, query);
+  }
+
+  /**
+   * Runs a statement on every entity of a class, and yields pages, which may have no rows. Leaving the loop cancels the
+   * query. After an error, the rows that were yielded are incomplete.
+   */
+  queryEntities(query: EntityQuery): AsyncGenerator<QueryPage> {
+    return queryEntities(this.#transport, query);
   }
 
   /** Reads one page of the change feed. `Event` types the emitted values. */
@@ -107,6 +112,24 @@ export class Entity<Class = Methods> {
     this.#batchFields = batchFields;
     this.#transport = transport;
     this.#target = target;
+  }
+
+  /**
+   * Returns a handle whose read-only requests may miss the writes that other clients made within `maxStalenessMs`.
+   * A host in this client's site answers them. They include every commit that this client has seen.
+   */
+  withMaxStaleness(maxStalenessMs: number): Entity<Class> {
+    if (!(maxStalenessMs >= 0))
+      throw createInvalidRequestError(`maxStalenessMs must be at least 0, not ${maxStalenessMs}`);
+    const target = { ...this.#target, maxStalenessMs: Math.floor(Math.min(maxStalenessMs, 2 ** 32 - 1)) };
+    return new Entity(this.#transport, target, this.#batchFields);
+  }
+
+  /** Makes this client's stale reads include the commit `sequence`, which another client has seen. */
+  recordSequence(sequence: number): void {
+    if (!(Number.isSafeInteger(sequence) && sequence >= 0))
+      throw createInvalidRequestError(`sequence must be an integer of at least 0, not ${sequence}`);
+    this.#transport.sequences.recordSequence(this.#target.path, sequence);
   }
 
   /** Calls `method`, which is applied at most once however many attempts it takes. */

@@ -106,7 +106,9 @@ export class Delivery {
   }
 
   #findRoute(): Route | undefined {
-    return this.#table && findRoute(this.#table, this.#request.target);
+    const { target, staleness } = this.#request;
+    const route = this.#table && findRoute(this.#table, target);
+    return staleness && target.hash ? this.#table?.getSiteRoute(target.hash) : route;
   }
 
   #hasAttemptOn(node: Node): boolean {
@@ -194,7 +196,8 @@ export class Delivery {
         !this.#transport.urlsNeverRepeat &&
         !attempt.node.isAdvertised;
       if (result.isBatchRefusal) return this.#startAttempt(attempt.node, this.#findRoute());
-      if (this.#table)
+      // Any node may answer a stale read, so its reply says nothing about the owner.
+      if (this.#table && !this.#request.staleness)
         this.#transport.discovery.checkRoute(
           this.#table,
           this.#request.target,

@@ -26,17 +26,17 @@ function isConnectFailure(cause: unknown): boolean {
   );
 }
 
-function getCause(error: unknown): unknown {
+export function getCause(error: unknown): unknown {
   return error instanceof Error ? (error.cause ?? error) : String(error);
 }
 
-async function readText(response: Response, handler: ResponseHandler): Promise<void> {
+export async function* readTextParts(response: Response): AsyncGenerator<string, void> {
   // The body of another implementation of `fetch` may be no web stream.
-  if (!(response.body instanceof ReadableStream)) return handler.handleText(await response.text());
+  if (!(response.body instanceof ReadableStream)) return void (yield await response.text());
   const reader = (response.body as ReadableStream<Uint8Array>).getReader();
   const decoder = new TextDecoder();
   for (let part = await reader.read(); !part.done; part = await reader.read())
-    handler.handleText(decoder.decode(part.value, { stream: true }));
+    yield decoder.decode(part.value, { stream: true });
 }
 
 export function connectWithFetch(
@@ -52,7 +52,7 @@ export function connectWithFetch(
     const method = body ? "POST" : "GET";
     const response = await fetchUrl(url + path, { method, headers, body, redirect: "manual", signal });
     handler.handleHead(response.status, (name) => response.headers.get(name) ?? undefined);
-    await readText(response, handler);
+    for await (const text of readTextParts(response)) handler.handleText(text);
   }
 
   /** Any status shows that the server is reachable. The path is under `/v1/`, where CORS applies. */

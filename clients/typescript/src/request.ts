@@ -9,7 +9,7 @@ import { decodeJson, encodeJson } from "./json.ts";
 /** The payload of one HTTP/2 frame. While the flow control window has room, such bodies arrive in their order. */
 export const MAX_BATCH_BYTES = 16 * 1024;
 /** More than the options and punctuation of a call in a batch, and its share of the enclosing object. */
-const MAX_OPTION_BYTES = 96;
+const MAX_OPTION_BYTES = 128;
 
 /** An entity, or the cluster. Requests with the same `path` share a queue. */
 export interface Target {
@@ -20,6 +20,8 @@ export interface Target {
   readonly site?: string;
   /** The cached hash of `routingKey`. */
   hash?: string;
+  /** The bound for read-only requests. They are linearizable without one, and with 0. */
+  readonly maxStalenessMs?: number;
 }
 
 export const CLUSTER_TARGET: Target = { path: "/v1" };
@@ -36,6 +38,8 @@ export interface Request {
   hasCallerKey?: boolean;
   isReadOnly?: boolean;
   isQuorumRead?: boolean;
+  /** The bounds of a read that need not be linearizable. */
+  staleness?: { maxMs: number; minSequence: number };
   body?: string;
   startTime: number;
   deadline: number;
@@ -60,14 +64,14 @@ function checkHeaderValue(name: string, value: string): string {
 }
 
 export class RequestFactory {
-  readonly #authorization: string;
-  readonly #defaultTimeoutMs: number;
+  readonly authorization: string;
+  readonly defaultTimeoutMs: number;
   /** How far cluster time is ahead of this machine's clock, as of the latest refusal of a key's time. */
   clockOffsetMs = 0;
 
   constructor(token: string, defaultTimeoutMs: number) {
-    this.#authorization = `Bearer ${checkHeaderValue("token", token.trim())}`;
-    this.#defaultTimeoutMs = defaultTimeoutMs;
+    this.authorization = `Bearer ${checkHeaderValue("token", token.trim())}`;
+    this.defaultTimeoutMs = defaultTimeoutMs;
   }
 
   /** The key carries its time, so that the cluster can refuse it once it may have forgotten it. */
@@ -82,7 +86,7 @@ export class RequestFactory {
     options: RequestOptions,
     batchPrefix?: string,
   ): Request {
-    const { isReadOnly, isQuorumRead, timeoutMs = this.#defaultTimeoutMs } = options;
+    const { isReadOnly, isQuorumRead, timeoutMs = this.defaultTimeoutMs } = options;
     if (Number.isNaN(timeoutMs)) throw createInvalidRequestError("timeoutMs must not be NaN");
     let idempotencyKey: string | undefined;
     if (options.idempotencyKey != null)
@@ -92,7 +96,7 @@ export class RequestFactory {
     return {
       target,
       path: `${target.path}/${suffix}`,
-      authorization: this.#authorization,
+      authorization: this.authorization,
       batchPrefix,
       idempotencyKey,
       hasCallerKey: options.idempotencyKey != null && !isReadOnly,
@@ -127,7 +131,11 @@ export function buildHttpRequest(request: Request, now: number): HttpRequest {
   if (request.isReadOnly) headers["pindb-read-only"] = "true";
   else if (!request.hasCallerKey) headers["pindb-outcome"] = "request";
   if (request.isQuorumRead) headers["pindb-read"] = "quorum";
-  if (path.includes("%2F")) headers["pindb-encoded-slash"] = "true";
+  if (request.staleness) {
+    headers["pindb-max-staleness-ms"] = String(request.staleness.maxMs);
+    headers["pindb-min-sequence"] = String(request.staleness.minSequence);
+  }
+  if (path.split("?", 1)[0].includes("%2F")) headers["pindb-encoded-slash"] = "true";
   return { path, headers, body };
 }
 
@@ -145,13 +153,15 @@ export function countBatchBytes({ batchPrefix, body = "", idempotencyKey = "" }:
 export function buildBatch(requests: Request[], now: number): HttpRequest {
   const batchTimeoutMs = computeTimeoutMs(Math.max(...requests.map((request) => request.deadline)) - now);
   const entries = requests.map(
-    ({ batchPrefix, body, idempotencyKey, deadline, isReadOnly, isQuorumRead }) => {
+    ({ batchPrefix, body, idempotencyKey, deadline, isReadOnly, isQuorumRead, staleness }) => {
       const timeoutMs = computeTimeoutMs(deadline - now);
       let entry = `${batchPrefix}${body}`;
       if (idempotencyKey) entry += `,"idempotency_key":${JSON.stringify(idempotencyKey)}`;
       if (timeoutMs !== batchTimeoutMs) entry += `,"timeout_ms":${timeoutMs}`;
       if (isReadOnly) entry += ',"read_only":true';
       if (isQuorumRead) entry += ',"quorum_read":true';
+      if (staleness)
+        entry += `,"max_staleness_ms":${staleness.maxMs},"min_sequence":${staleness.minSequence}`;
       return `${entry}}`;
     },
   );
@@ -178,7 +188,7 @@ export function decodeError({ status, body, retryAfterMs }: Reply): PindbError {
   return error;
 }
 
-export function decodeResult(request: Request, body: string): unknown {
+export function decodeResult(request: Pick<Request, "idempotencyKey">, body: string): unknown {
   try {
     return decodeJson(body);
   } catch (cause) {

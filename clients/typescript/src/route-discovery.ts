@@ -17,6 +17,8 @@ const MIN_LOOKUP_INTERVAL_MS = 200;
 interface EncodedTable {
   urls: string[];
   partitions: [firstHash: string, ownerIndex: number | null, standbyIndex: number | null][];
+  /** The indexes in `urls` of the hosts in the answering node's site. */
+  site_hosts?: number[];
 }
 
 interface EncodedLocation {
@@ -80,11 +82,14 @@ export class RouteDiscovery {
       hasher ??= await createXXHash3();
       const suffix = site === undefined ? "routes" : `routes?site=${encodeURIComponent(site)}`;
       const request = requestFactory.createRequest(CLUSTER_TARGET, suffix, undefined, LOAD_OPTIONS);
-      const { urls, partitions } = JSON.parse(
-        await this.#transport.deliverRequest(request, true),
-      ) as EncodedTable;
+      const {
+        urls,
+        partitions,
+        site_hosts = [],
+      } = JSON.parse(await this.#transport.deliverRequest(request, true)) as EncodedTable;
       const nodes = urls.map((url) => routes.registerNode(url));
       const getNode = (index: number | null): Node | undefined => (index === null ? undefined : nodes[index]);
+      table.setSiteHosts(site_hosts.flatMap((index) => nodes[index] ?? []));
       table.replaceRoutes(
         partitions.map(([firstHash, ownerIndex, standbyIndex]) => ({
           firstHash,

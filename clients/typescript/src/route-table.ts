@@ -17,12 +17,29 @@ export interface Route {
 export class RouteTable {
   /** In hash order. The first starts at `MIN_HASH`. */
   routes: Route[] = [{ firstHash: MIN_HASH, epoch: 0, nextLookupTime: 0 }];
+  /** One for each host in the client's site, which is the route's owner. The next host is its standby. */
+  siteRoutes: Route[] = [];
   nextLoadTime = 0;
   /** Whether a load has ended, with or without success. */
   isInitialized = false;
 
   getRoute(hash: string): Route {
     return this.routes[this.#findIndex(hash)];
+  }
+
+  /** The route of a stale read: to the owner if that is in the client's site, and otherwise to the site's replica. */
+  getSiteRoute(hash: string): Route {
+    const route = this.getRoute(hash);
+    if (this.siteRoutes.length === 0 || this.siteRoutes.some(({ owner }) => owner === route.owner))
+      return route;
+    return this.siteRoutes[Number(BigInt(`0x${hash}`) % BigInt(this.siteRoutes.length))];
+  }
+
+  setSiteHosts(hosts: Node[]): void {
+    this.siteRoutes = hosts.map((owner, index) => {
+      const standby = hosts[(index + 1) % hosts.length];
+      return { firstHash: MIN_HASH, owner, standby, epoch: 0, nextLookupTime: 0 };
+    });
   }
 
   /** The interval grows with the table, so that a client reads at most about 3 KB of routes per second. */

@@ -53,7 +53,8 @@ export class Routes {
   removeUnusedNodes(): void {
     const usedNodes = new Set<Node | undefined>(this.#configuredNodes);
     for (const table of this.#tables.values())
-      for (const route of table.routes) usedNodes.add(route.owner).add(route.standby);
+      for (const route of [...table.routes, ...table.siteRoutes])
+        usedNodes.add(route.owner).add(route.standby);
     for (const [url, node] of this.#nodes) if (!usedNodes.has(node)) this.#nodes.delete(url);
   }
 
@@ -86,6 +87,13 @@ export class Routes {
   findAnyNode(isExcluded?: (node: Node) => boolean): Node | undefined {
     if (this.#network.directAccess === "failing") return undefined;
     return findRandomNode([...this.#nodes.values()], (node) => node.isUsable && !isExcluded?.(node));
+  }
+
+  /** Returns the configured URLs in random rotation, with those that are not usable last. */
+  listConfiguredUrls(): string[] {
+    const nodes = [...this.#configuredNodes];
+    nodes.push(...nodes.splice(0, Math.floor(Math.random() * nodes.length)));
+    return nodes.sort((left, right) => Number(right.isUsable) - Number(left.isUsable)).map(({ url }) => url);
   }
 
   /** Returns the configured node that failed longest ago. */

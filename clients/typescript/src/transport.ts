@@ -8,6 +8,7 @@ import { decodeResult, type Request, RequestFactory, type Target } from "./reque
 import { RetryBudget } from "./retry-budget.ts";
 import { RouteDiscovery } from "./route-discovery.ts";
 import { Routes } from "./routes.ts";
+import { SequenceCache } from "./sequence-cache.ts";
 
 /** Sends a client's requests, and holds the state that they share. */
 export class Transport {
@@ -18,6 +19,8 @@ export class Transport {
   readonly retryBudget = new RetryBudget();
   /** The requests that have not ended. The discarded tables of a `Set` would keep ended ones from being collected. */
   readonly deliveries: Delivery[] = [];
+  readonly sequences = new SequenceCache();
+  readonly fetch: ClientConfig["fetch"];
   readonly attemptTimeoutMs: number;
   readonly useDirectRouting: boolean;
   readonly urlsNeverRepeat: boolean;
@@ -40,6 +43,7 @@ export class Transport {
     this.routes = new Routes([config.urls].flat(), this.network);
     this.requestFactory = new RequestFactory(config.token, config.timeoutMs ?? 30_000);
     this.attemptTimeoutMs = Math.max(config.attemptTimeoutMs ?? 3000, 1);
+    this.fetch = config.fetch;
     this.useDirectRouting = config.useDirectRouting ?? true;
     this.urlsNeverRepeat = config.urlsNeverRepeat ?? false;
   }
@@ -53,16 +57,39 @@ export class Transport {
     batchPrefix?: string,
   ): Promise<unknown> {
     const request = this.requestFactory.createRequest(target, suffix, body, options, batchPrefix);
+    if (target.maxStalenessMs && body && request.isReadOnly && !request.isQuorumRead)
+      request.staleness = {
+        maxMs: target.maxStalenessMs,
+        minSequence: this.sequences.getSequence(target.path),
+      };
     try {
-      return decodeResult(request, await this.deliverRequest(request, false));
+      return this.#readResponse(request, await this.deliverRequest(request, false));
     } catch (error) {
-      if (!(error instanceof PindbError) || error.clusterTimeMs === undefined) throw error;
+      if (!(error instanceof PindbError)) throw error;
+      // The cluster was restored from a backup that lacks a commit which this client has seen.
+      if (
+        request.staleness?.minSequence &&
+        error.code === "bad_request" &&
+        error.message.startsWith("min_sequence")
+      ) {
+        this.sequences.removeSequence(target.path);
+        const retry = { ...request, staleness: { ...request.staleness, minSequence: 0 } };
+        return this.#readResponse(retry, await this.deliverRequest(retry, false));
+      }
+      if (error.clusterTimeMs === undefined) throw error;
       this.requestFactory.clockOffsetMs = error.clusterTimeMs - Date.now();
       // A new key is safe only if no attempt with the old one has run. That is never known of a caller's key.
       if (error.outcome !== "not_applied") throw error;
       const retry = { ...request, idempotencyKey: this.requestFactory.generateKey() };
-      return decodeResult(retry, await this.deliverRequest(retry, false));
+      return this.#readResponse(retry, await this.deliverRequest(retry, false));
     }
+  }
+
+  #readResponse(request: Request, body: string): unknown {
+    const response = decodeResult(request, body) as { sequence?: unknown } | null;
+    if (typeof response?.sequence === "number")
+      this.sequences.recordSequence(request.target.path, response.sequence);
+    return response;
   }
 
   /** Returns the body of a successful response. With `isBackground`, the process may exit before that. */

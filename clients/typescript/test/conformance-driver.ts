@@ -23,13 +23,32 @@ async function runOperation(operation: Operation): Promise<unknown> {
     for await (const { cursor } of client.followChanges({ limit }))
       if (cursors.push(cursor) === pageCount) return cursors;
   }
+  if (operation.query) {
+    const { max_page_count: maxPageCount, ...query } = operation.query;
+    const pages: clientModule.QueryPage[] = [];
+    for await (const page of client.queryEntities({ className: "Flight", ...query }))
+      if (pages.push(page) === maxPageCount) break;
+    const { columns, entityCount } = pages[pages.length - 1];
+    return { columns, rows: pages.flatMap(({ rows }) => rows), entity_count: entityCount };
+  }
+  if (operation.list_prefix !== undefined) {
+    const entities = [];
+    for await (const { name, sequence } of client.listEntities({
+      className: "Flight",
+      prefix: operation.list_prefix,
+    }))
+      entities.push([name, sequence]);
+    return entities;
+  }
   const options = {
     idempotencyKey: operation.idempotency_key,
     isReadOnly: operation.read_only,
     isQuorumRead: operation.quorum_read,
     timeoutMs: operation.timeout_ms,
   };
-  const entity = client.getEntity("Flight", operation.name ?? "");
+  const entity = client
+    .getEntity("Flight", operation.name ?? "")
+    .withMaxStaleness(operation.max_staleness_ms ?? 0);
   if (operation.sql) return (await entity.executeSqlWithOptions([operation.sql], options)).results[0].rows;
   return (await entity.callWithOptions(operation.method ?? "", operation.arguments ?? [], options)).result;
 }

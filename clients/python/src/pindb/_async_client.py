@@ -1,13 +1,15 @@
 """The client for asyncio."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from typing import Any
 
 from ._base_client import BaseClient
 from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, FollowerState, build_changes_request
 from ._delivery import Transport
 from ._errors import CLIENT_CLOSED_MESSAGE, PindbError
+from ._listing import ListedEntity, build_list_request
+from ._query import EntityQuery, QueryPage, query_entities_async
 from ._requests import (
     DEFAULT_OPTIONS,
     READ_ONLY,
@@ -33,6 +35,17 @@ class AsyncEntity:
     def __init__(self, client: "AsyncClient", target: Target) -> None:
         self._client = client
         self._target = target
+
+    def with_max_staleness(self, seconds: float) -> "AsyncEntity":
+        """Return a handle whose read-only requests may miss what other clients wrote within ``seconds``.
+
+        A host in this client's site answers them. They include every commit that this client has seen.
+        """
+        return AsyncEntity(self._client, self._target.with_max_staleness(seconds))
+
+    def record_sequence(self, sequence: int) -> None:
+        """Make this client's stale reads include the commit ``sequence``, which another client has seen."""
+        self._target.record_sequence(sequence)
 
     async def call(self, method: str, *arguments: Any) -> Any:
         """Call ``method``, which is applied at most once however many attempts it takes."""
@@ -72,7 +85,26 @@ class AsyncClient(BaseClient):
 
     def get_entity(self, class_name: str, name: str) -> AsyncEntity:
         """Return a handle without contacting the cluster."""
-        return AsyncEntity(self, create_entity_target(class_name, name))
+        return AsyncEntity(self, create_entity_target(class_name, name, self._sequences))
+
+    async def list_entities(self, class_name: str | None = None, *, prefix: str | None = None) -> AsyncIterator[ListedEntity]:
+        """Yield the entities in order of class, then name."""
+        cursor = None
+        while True:
+            entities, cursor = await self._send_request(build_list_request(class_name, prefix, cursor))
+            for entity in entities:
+                yield entity
+            if cursor is None:
+                return
+
+    def query_entities(self, query: EntityQuery) -> AsyncGenerator[QueryPage, None]:
+        """Run a statement on every entity of a class, and yield pages, which may have no rows.
+
+        Closing the generator cancels the query. After an error, the rows that were yielded are incomplete.
+        """
+        if self._is_closed:
+            raise RuntimeError(CLIENT_CLOSED_MESSAGE)
+        return query_entities_async(self._config, query)
 
     async def read_changes(self, query: ChangeQuery) -> ChangePage:
         """Read one page of the change feed."""

@@ -10,6 +10,7 @@ from ._errors import create_invalid_request_error
 from ._network import Config
 from ._requests import check_header_value
 from ._routes import normalize_url
+from ._sequence_cache import SequenceCache
 
 
 def _check_url(text: str) -> str:
@@ -67,6 +68,7 @@ class BaseClient(ABC):
             urls_never_repeat=urls_never_repeat,
             max_concurrent_attempts=max_concurrent_attempts,
         )
+        self._sequences = SequenceCache()
         self._is_closed = False
         self._initialize_state()
 

@@ -2,13 +2,15 @@
 
 import time
 import weakref
-from collections.abc import Iterator, Sequence
+from collections.abc import Generator, Iterator, Sequence
 from typing import Any
 
 from ._base_client import BaseClient
 from ._changes import POLL_INTERVAL_SECONDS, ChangePage, ChangeQuery, FollowerState, build_changes_request
 from ._errors import CLIENT_CLOSED_MESSAGE, PindbError
 from ._event_loop import get_process_key
+from ._listing import ListedEntity, build_list_request
+from ._query import EntityQuery, QueryPage, query_entities
 from ._requests import (
     DEFAULT_OPTIONS,
     READ_ONLY,
@@ -35,6 +37,17 @@ class Entity:
     def __init__(self, client: "Client", target: Target) -> None:
         self._client = client
         self._target = target
+
+    def with_max_staleness(self, seconds: float) -> "Entity":
+        """Return a handle whose read-only requests may miss what other clients wrote within ``seconds``.
+
+        A host in this client's site answers them. They include every commit that this client has seen.
+        """
+        return Entity(self._client, self._target.with_max_staleness(seconds))
+
+    def record_sequence(self, sequence: int) -> None:
+        """Make this client's stale reads include the commit ``sequence``, which another client has seen."""
+        self._target.record_sequence(sequence)
 
     def call(self, method: str, *arguments: Any) -> Any:
         """Call ``method``, which is applied at most once however many attempts it takes."""
@@ -75,7 +88,25 @@ class Client(BaseClient):
 
     def get_entity(self, class_name: str, name: str) -> Entity:
         """Return a handle without contacting the cluster."""
-        return Entity(self, create_entity_target(class_name, name))
+        return Entity(self, create_entity_target(class_name, name, self._sequences))
+
+    def list_entities(self, class_name: str | None = None, *, prefix: str | None = None) -> Iterator[ListedEntity]:
+        """Yield the entities in order of class, then name."""
+        cursor = None
+        while True:
+            entities, cursor = self._send_request(build_list_request(class_name, prefix, cursor))
+            yield from entities
+            if cursor is None:
+                return
+
+    def query_entities(self, query: EntityQuery) -> Generator[QueryPage, None, None]:
+        """Run a statement on every entity of a class, and yield pages, which may have no rows.
+
+        Closing the generator cancels the query. After an error, the rows that were yielded are incomplete.
+        """
+        if self._is_closed:
+            raise RuntimeError(CLIENT_CLOSED_MESSAGE)
+        return query_entities(self._config, query)
 
     def read_changes(self, query: ChangeQuery) -> ChangePage:
         """Read one page of the change feed."""

@@ -157,11 +157,15 @@ class _Delivery:
             self._transport.clock_offset_ms = result.cluster_time_ms - time.time_ns() // 1_000_000
             # A new key is safe only if no attempt with the old one has run.
             if result.outcome == "not_applied" and not self._is_key_replaced:
-                self._restart_with_new_key()
+                self._restart()
                 return
+        if isinstance(result, PindbError) and self._request.drop_refused_sequence(result):
+            self._restart()
+            return
         self._handle_completion(result)
 
-    def _restart_with_new_key(self) -> None:
+    def _restart(self) -> None:
+        """Deliver the request again, with a new key if it has a generated one."""
         self._request.generate_key(self._transport.clock_offset_ms)
         delivery = _Delivery(self._transport, self._request, self._handle_completion)
         delivery._deadline, delivery._send_deadline = self._deadline, self._send_deadline
@@ -170,6 +174,8 @@ class _Delivery:
         delivery.start()
 
     def _find_route(self) -> Route:
+        if self._table and self._request.max_staleness_ms:
+            return self._table.get_site_route(self._request.target.hash)
         return self._table.get_route(self._request.target.hash) if self._table else NO_ROUTE
 
     def _schedule_timer(self) -> None:
@@ -250,7 +256,8 @@ class _Delivery:
             self._transport.retry_budget.record_successful_retry()
 
     def _read_reply(self, node: Node, reply: Reply) -> bytes | PindbError:
-        if self._table and not reply.is_batch_refusal:
+        # Any node may answer a stale read, so its reply says nothing about the owner.
+        if self._table and not reply.is_batch_refusal and not self._request.max_staleness_ms:
             self._transport.discovery.check_route(self._table, self._request.target, node, reply.owner_url)
         if reply.status < 300:
             return reply.body

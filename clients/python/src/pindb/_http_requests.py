@@ -11,7 +11,7 @@ from ._requests import Request
 # The payload of one HTTP/2 frame. While the flow control window has room, such bodies arrive in order.
 MAX_BATCH_BYTES = 16 * 1024
 # More than the options and punctuation of a call in a batch, and its share of the enclosing object.
-_MAX_OPTION_BYTES = 96
+_MAX_OPTION_BYTES = 128
 
 
 def is_upload(request: Request[Any]) -> bool:
@@ -53,7 +53,10 @@ def build_http_request(request: Request[Any], remaining_seconds: float, authoriz
         headers.append(("pindb-outcome", "request"))
     if request.options.is_quorum_read:
         headers.append(("pindb-read", "quorum"))
-    if "%2F" in request.path:
+    if request.max_staleness_ms:
+        headers.append(("pindb-max-staleness-ms", str(request.max_staleness_ms)))
+        headers.append(("pindb-min-sequence", str(request.min_sequence)))
+    if "%2F" in request.path.partition("?")[0]:
         headers.append(("pindb-encoded-slash", "true"))
     return HttpRequest(request.path, headers, request.body)
 
@@ -72,6 +75,8 @@ def build_batch(calls: Sequence[tuple[Request[Any], float]], authorization: str)
             options += ',"read_only":true'
         if request.options.is_quorum_read:
             options += ',"quorum_read":true'
+        if request.max_staleness_ms:
+            options += f',"max_staleness_ms":{request.max_staleness_ms},"min_sequence":{request.min_sequence}'
         entries.append(b"%b%b%b}" % (request.batch_prefix.encode(), request.body or b"[]", options.encode()))
     # The outcome of a call with a caller's key is always unknown, so all calls can share the last header.
     headers = [*_create_headers(authorization, batch_timeout_ms), ("pindb-outcome", "request")]

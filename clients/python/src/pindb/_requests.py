@@ -2,11 +2,12 @@
 
 import json
 import math
+import operator
 import os
 import time
 from base64 import urlsafe_b64encode
 from collections.abc import Callable, Iterable, Mapping, Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
 from urllib.parse import quote
 
@@ -14,6 +15,7 @@ from xxhash import xxh3_64_intdigest
 
 from ._errors import Outcome, PindbError, create_invalid_request_error, get_error_kind
 from ._json import decode_json, encode_json
+from ._sequence_cache import SequenceCache
 
 SqlValue = int | float | str | bytes | None
 Statement = str | tuple[str, Sequence[SqlValue] | Mapping[str, SqlValue]]
@@ -80,12 +82,27 @@ class Target:
         hash: Selects an entity's partition.
         site: The site of an entity's placement group, or None for the default group.
         batch_fields: The JSON fields that name an entity in a batch.
+        sequences: The cache of an entity's client.
+        max_staleness_ms: The bound for read-only requests, or 0 if they are linearizable.
     """
 
     path: str
     hash: int = 0
     site: str | None = None
     batch_fields: str = ""
+    sequences: SequenceCache | None = None
+    max_staleness_ms: int = 0
+
+    def with_max_staleness(self, seconds: float) -> "Target":
+        if not seconds >= 0:
+            raise create_invalid_request_error(f"the staleness must be at least 0 seconds, not {seconds}")
+        return replace(self, max_staleness_ms=int(min(1000 * seconds, 2**32 - 1)))
+
+    def record_sequence(self, sequence: int) -> int:
+        """Return ``sequence``."""
+        if self.sequences:
+            self.sequences.record_sequence(self.hash, operator.index(sequence))
+        return sequence
 
 
 CLUSTER_TARGET = Target("/v1")
@@ -111,6 +128,12 @@ class Request(Generic[Result]):
         self.options = options
         self.idempotency_key = options.idempotency_key
         self._convert_response = convert_response
+        # Both are 0 unless the request is a stale read.
+        self.max_staleness_ms = self.min_sequence = 0
+        is_read = body and options.is_read_only and not options.is_quorum_read
+        if target.max_staleness_ms and target.sequences and is_read:
+            self.max_staleness_ms = target.max_staleness_ms
+            self.min_sequence = target.sequences.get_sequence(target.hash)
         if self.idempotency_key is not None:
             check_header_value("idempotency_key", self.idempotency_key)
 
@@ -119,6 +142,15 @@ class Request(Generic[Result]):
         if self.options.idempotency_key is None and not self.options.is_read_only:
             time_ms = time.time_ns() // 1_000_000 + clock_offset_ms
             self.idempotency_key = f"pindb:{time_ms:013}:{os.urandom(16).hex()}"
+
+    def drop_refused_sequence(self, error: PindbError) -> bool:
+        """Return whether the cluster lacks ``min_sequence``, as after its restore from a backup."""
+        is_refused = error.code == "bad_request" and error.message.startswith("min_sequence")
+        if not (is_refused and self.min_sequence and self.target.sequences):
+            return False
+        self.target.sequences.remove_sequence(self.target.hash)
+        self.min_sequence = 0
+        return True
 
     def decode_result(self, result: bytes | PindbError) -> Result:
         """Decode the body of a successful response, or raise the request's final error."""
@@ -164,7 +196,7 @@ def _convert_to_list(name: str, values: Iterable[Any]) -> list[Any]:
     return list(values)
 
 
-def _encode_statement(statement: Statement) -> dict[str, object]:
+def encode_statement(statement: Statement) -> dict[str, object]:
     sql, params = (statement, ()) if isinstance(statement, str) else statement
     encoded = dict(params) if isinstance(params, Mapping) else _convert_to_list("params", params)
     values = encoded.values() if isinstance(encoded, dict) else encoded
@@ -187,19 +219,19 @@ def _encode_name_segment(name: str) -> str:
     return f"/{_encode_path_segment(name)}"
 
 
-def create_entity_target(class_name: str, name: str) -> Target:
+def create_entity_target(class_name: str, name: str, sequences: SequenceCache) -> Target:
     path = f"/v1/entities/{_encode_path_segment(class_name)}{_encode_name_segment(name)}"
     parts = name.split(":", 2)
     site = parts[1] if len(parts) == 3 and parts[0] == "site" else None
     batch_fields = f'"class":{json.dumps(class_name)},"name":{json.dumps(name)}'
-    return Target(path, xxh3_64_intdigest(f"{class_name}\0{name}".encode()), site, batch_fields)
+    return Target(path, xxh3_64_intdigest(f"{class_name}\0{name}".encode()), site, batch_fields, sequences)
 
 
 def build_call_request(
     target: Target, method: str, arguments: Sequence[Any], options: RequestOptions
 ) -> Request[CallResponse]:
     def convert_response(body: Any) -> CallResponse:
-        return CallResponse(body["result"], body["sequence"])
+        return CallResponse(body["result"], target.record_sequence(body["sequence"]))
 
     suffix = f"call/{_encode_path_segment(method)}"
     content = encode_json(_convert_to_list("arguments", arguments))
@@ -214,9 +246,9 @@ def build_sql_request(
         results = [
             StatementResult(item["columns"], item["rows"], item["rows_affected"]) for item in body["results"]
         ]
-        return SqlResponse(results, body["sequence"])
+        return SqlResponse(results, target.record_sequence(body["sequence"]))
 
-    content = encode_json({"statements": list(map(_encode_statement, statements))})
+    content = encode_json({"statements": list(map(encode_statement, statements))})
     suffix = "query" if options.is_read_only else "sql"
     return Request(target, suffix, content, options, convert_response)
 

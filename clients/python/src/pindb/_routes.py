@@ -53,12 +53,24 @@ class RouteTable:
 
     def __init__(self) -> None:
         self.routes = [Route()]
+        # One for each host in the client's site, which is the route's owner. The next host is its standby.
+        self.site_routes: list[Route] = []
         self.next_load_time = 0.0
         # Whether a load has ended, with or without success.
         self.is_initialized = False
 
     def get_route(self, entity_hash: int) -> Route:
         return self.routes[self._find_index(entity_hash)]
+
+    def get_site_route(self, entity_hash: int) -> Route:
+        """A stale read goes to the owner if that is in the client's site, or else to the site's replica."""
+        route = self.get_route(entity_hash)
+        if not self.site_routes or any(site_route.owner is route.owner for site_route in self.site_routes):
+            return route
+        return self.site_routes[entity_hash % len(self.site_routes)]
+
+    def set_site_hosts(self, hosts: list[Node]) -> None:
+        self.site_routes = [Route(0, host, hosts[(index + 1) % len(hosts)]) for index, host in enumerate(hosts)]
 
     def postpone_load(self) -> None:
         """The interval grows with the table, so that a client reads at most about 3 KB of routes a second."""
@@ -109,7 +121,7 @@ class Routes:
 
     def remove_unused_nodes(self) -> None:
         """Forget the nodes that no route refers to. Their connections close when they are idle."""
-        routes = (route for table in self._tables.values() for route in table.routes)
+        routes = (route for table in self._tables.values() for route in table.routes + table.site_routes)
         routed_nodes = [node for route in routes for node in (route.owner, route.standby) if node]
         self._nodes = {node.url: node for node in routed_nodes + self._configured_nodes}
 

@@ -1,0 +1,115 @@
+//! `pindb query`.
+
+use std::io::{self, Write};
+use std::time::Duration;
+
+use indicatif::{ProgressBar, ProgressStyle};
+use pindb_client::{EntityQuery, QueryPage, SqlValue, Statement};
+
+use crate::connection::ConnectionOptions;
+use crate::sql::output::{OutputFormat, write_csv_header, write_csv_rows, write_table};
+use crate::sql::parse_parameters;
+
+/// A table needs the widths of all its rows, so a longer result is printed as several tables.
+const MAX_TABLE_ROWS: usize = 10_000;
+const PROGRESS_STEPS: u64 = 1000;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The class whose entities are read
+    class: String,
+    /// One read-only statement, which runs on each entity
+    sql: String,
+    /// Values for its parameters, each a JSON value or else plain text
+    #[arg(allow_negative_numbers = true)]
+    parameters: Vec<String>,
+    /// Only the names that start with this text
+    #[arg(long)]
+    prefix: Option<String>,
+    /// A statement on the table `results`, which has the column entity_name and those of SQL
+    #[arg(long, value_name = "SQL")]
+    reduce: Option<String>,
+    /// With json, each row is an object on its own line
+    #[arg(long, default_value = "table")]
+    format: OutputFormat,
+    /// The limit on each entity's statement, and on the wait for its owner
+    #[arg(long, value_name = "MS", default_value_t = 30_000)]
+    timeout_ms: u64,
+    #[command(flatten)]
+    connection: Box<ConnectionOptions>,
+}
+
+struct RowPrinter {
+    format: OutputFormat,
+    columns: Vec<String>,
+    has_printed_header: bool,
+    /// The rows of the next table.
+    table_rows: Vec<Vec<SqlValue>>,
+}
+
+impl RowPrinter {
+    fn write_json_row(&self, output: &mut impl Write, row: &[SqlValue]) -> io::Result<()> {
+        for (index, (column, value)) in self.columns.iter().zip(row).enumerate() {
+            output.write_all(if index == 0 { b"{" } else { b"," })?;
+            serde_json::to_writer(&mut *output, column)?;
+            output.write_all(b":")?;
+            serde_json::to_writer(&mut *output, value)?;
+        }
+        output.write_all(b"}\n")
+    }
+
+    /// `page` is `None` at the end.
+    fn print_page(&mut self, page: Option<QueryPage>) -> io::Result<()> {
+        let output = &mut io::BufWriter::with_capacity(64 << 10, io::stdout().lock());
+        let is_last = page.is_none();
+        let mut rows = Vec::new();
+        if let Some(page) = page {
+            (self.columns, rows) = (page.columns, page.rows);
+        }
+        match self.format {
+            OutputFormat::Table => {
+                self.table_rows.append(&mut rows);
+                let has_last_table = is_last && !(self.table_rows.is_empty() && self.has_printed_header);
+                if has_last_table || self.table_rows.len() >= MAX_TABLE_ROWS {
+                    write_table(output, &self.columns, &std::mem::take(&mut self.table_rows))?;
+                    self.has_printed_header = true;
+                }
+            }
+            OutputFormat::Csv if self.columns.is_empty() => {}
+            OutputFormat::Csv => {
+                if !std::mem::replace(&mut self.has_printed_header, true) {
+                    write_csv_header(output, &self.columns)?;
+                }
+                write_csv_rows(output, &rows)?;
+            }
+            OutputFormat::Json => rows.iter().try_for_each(|row| self.write_json_row(output, row))?,
+        }
+        output.flush()
+    }
+}
+
+pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { class, sql, parameters, prefix, reduce, format, timeout_ms, connection } = arguments;
+    let statement = Statement { sql, params: parse_parameters(&parameters)? };
+    let timeout = Some(Duration::from_millis(timeout_ms));
+    let mut reader =
+        connection.connect()?.query_entities(EntityQuery { class, statement, prefix, reduce, timeout });
+    let mut printer =
+        RowPrinter { format, columns: Vec::new(), has_printed_header: false, table_rows: Vec::new() };
+    let progress = ProgressBar::new(PROGRESS_STEPS)
+        .with_style(ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg} entities, {elapsed}")?)
+        .with_message("0");
+    loop {
+        let page = reader.read_page().await?;
+        let is_last = page.is_none();
+        if let Some(page) = &page {
+            progress.set_message(page.entity_count.to_string());
+            progress.set_position((page.progress * PROGRESS_STEPS as f64) as u64);
+        }
+        match progress.suspend(|| printer.print_page(page)) {
+            Err(error) if error.kind() != io::ErrorKind::BrokenPipe => return Err(error.into()),
+            Ok(()) if !is_last => {}
+            _ => return Ok(()),
+        }
+    }
+}
