@@ -27,7 +27,9 @@ async def run_operation(client: AsyncClient, operation: dict[str, Any]) -> objec
     if query := operation.get("query"):
         return await run_query(client, query)
     if (prefix := operation.get("list_prefix")) is not None:
-        return [[entity.name, entity.sequence] async for entity in client.list_entities("Flight", prefix=prefix)]
+        return [
+            [entity.name, entity.sequence] async for entity in client.list_entities("Flight", prefix=prefix)
+        ]
     options = RequestOptions(
         idempotency_key=operation.get("idempotency_key"),
         is_read_only=operation.get("read_only", False),

@@ -16,6 +16,7 @@ mod node_queries;
 mod owner_proxy;
 mod process_metrics;
 mod quarantine;
+mod query_service;
 mod request_log;
 mod routes;
 mod secrets;

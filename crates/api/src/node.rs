@@ -1,5 +1,6 @@
 //! The layers of a running node, as the HTTP API uses them.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -19,6 +20,7 @@ use crate::forwarded_transfers::ForwardedTransfers;
 use crate::http_server::ConnectionLimits;
 use crate::metric_history::{MetricHistory, record_samples};
 use crate::node_queries::QueryHandlers;
+use crate::query_service::QueryService;
 use crate::shared_manifest::{LoadedManifests, SharedManifest, start_propagation};
 use crate::{Deployments, HttpConfig, OwnerProxy, TokenCache, routes};
 
@@ -40,6 +42,8 @@ pub struct NodeOptions {
     pub memory: Arc<MemoryBudget>,
     pub metrics: PrometheusHandle,
     pub reload_faults: Option<FaultReloader>,
+    /// Holds the temporary files of queries.
+    pub scratch_directory: PathBuf,
 }
 
 pub struct Node {
@@ -58,6 +62,7 @@ pub struct Node {
     pub(crate) tokens: TokenCache,
     pub(crate) loaded_manifests: LoadedManifests,
     pub(crate) query_handlers: QueryHandlers,
+    pub(crate) queries: QueryService,
     pub(crate) memory: Arc<MemoryBudget>,
     pub(crate) connection_limits: Arc<ConnectionLimits>,
     pub(crate) metrics: PrometheusHandle,
@@ -85,6 +90,7 @@ impl Node {
             memory,
             metrics,
             reload_faults,
+            scratch_directory,
         } = options;
         crate::application_logs::set_clock(context.environment.clone());
         let router = CallRouter::start(
@@ -110,6 +116,7 @@ impl Node {
             tokens,
             loaded_manifests: LoadedManifests::default(),
             query_handlers: QueryHandlers::default(),
+            queries: QueryService::new(scratch_directory),
             memory,
             metrics,
             metric_history: MetricHistory::default(),
@@ -124,6 +131,7 @@ impl Node {
         node.register_query::<HostLagQuery>();
         node.register_query::<ClusterLagQuery>();
         node.serve_queries();
+        node.serve_scans();
         node.context.tasks.spawn(record_samples(node.clone()));
         node.context.tasks.spawn(follow_other_hosts(node.clone()));
         (node, routes)

@@ -14,6 +14,7 @@ mod drain_state;
 mod fact;
 mod failover;
 mod groups;
+mod hash_routes;
 mod membership;
 mod messages;
 mod node_record;

@@ -176,7 +176,7 @@ impl Cluster {
         }
     }
 
-    fn start_lookup(self: &Arc<Self>, entry: RouteEntry, hash: u64) {
+    pub(crate) fn start_lookup(self: &Arc<Self>, entry: RouteEntry, hash: u64) {
         let now = self.membership.get_time();
         let mut lookups = self.recent_lookups.partitions.lock();
         if lookups.get(&entry.partition).is_some_and(|&(time, _)| now < time + LOOKUP_INTERVAL) {

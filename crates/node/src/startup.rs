@@ -251,6 +251,7 @@ pub(crate) async fn start_node(
         memory,
         metrics,
         reload_faults: faults.map(|faults| Box::new(move || faults.load_fault_file()) as FaultReloader),
+        scratch_directory: data_directory.clone(),
     });
     node.context.tasks.spawn(crash_reporter.report_next_crash(node.clone()));
     // A change that was made since the first load may not have known this node. Every later one does.

@@ -54,6 +54,8 @@ pub enum Mutation {
     R1ReleaseGroupEarly,
     R12OverfillGroup,
     ReadPastGroup,
+    R1ScanUnconfirmedCommits,
+    ListPastPartition,
     ReleaseBroadcastAtOnce,
     KeepBroadcasterRunning,
     L1SkipPreservedPages,

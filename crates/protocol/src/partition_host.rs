@@ -62,6 +62,9 @@ pub type EntityFilter = Arc<dyn Fn(&EntityKey) -> bool + Send + Sync>;
 /// Consecutive results of a listing. The stream ends after an error.
 pub type EntityBatches = BoxStream<'static, Result<Vec<(EntityKey, EntityMetadata)>, RestoreError>>;
 
+/// Each step can decode one entity, which is CPU-bound.
+pub type RestoredEntities = Box<dyn Iterator<Item = Result<RestoredEntity, RestoreError>> + Send>;
+
 /// See [`PartitionSource::pin_entity`].
 pub type EntityPin = Box<dyn Send + Sync>;
 
@@ -119,6 +122,16 @@ pub trait PartitionSource: Send + Sync + 'static {
     /// Like `restore_entity`, on the calling thread. Returns `None` if that needs I/O or much CPU time.
     fn restore_cached_entity(&self, _key: &EntityKey) -> Option<Result<RestoredEntity, RestoreError>> {
         None
+    }
+
+    /// Like `restore_entity` for the first of `keys`, which are distinct, and for as many of the next as a few reads cover.
+    /// That is cheapest if they are in the order of their hashes. It has a low priority, and fills no cache.
+    fn restore_in_background(
+        &self,
+        keys: Vec<EntityKey>,
+    ) -> BoxFuture<'static, Result<RestoredEntities, RestoreError>> {
+        let restores = futures::future::join_all(keys.iter().map(|key| self.restore_entity(key)));
+        Box::pin(async { Ok(Box::new(restores.await.into_iter()) as RestoredEntities) })
     }
 
     /// How long work that no call waits for should be postponed, because restores on demand are fast.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use pindb_protocol::EntityKey;
 
+use crate::host::Host;
 use crate::job::Job;
 use crate::slot::Slot;
 use crate::{CallError, ErrorCode, Runtime};
@@ -27,13 +28,18 @@ pub struct QuarantineList {
 impl Slot {
     /// Fails if the entity's quarantine includes `level`.
     pub fn check_quarantine(&self, level: QuarantineLevel) -> Result<(), CallError> {
-        if self.get_host().quarantine.load().levels.get(&self.key) < Some(&level) {
+        self.get_host().check_quarantine(&self.key, level)
+    }
+}
+
+impl Host {
+    pub fn check_quarantine(&self, key: &EntityKey, level: QuarantineLevel) -> Result<(), CallError> {
+        if self.quarantine.load().levels.get(key) < Some(&level) {
             return Ok(());
         }
         let message = format!(
-            "the entity {} is quarantined, because nodes crashed twice while they ran it; its data is kept, and \
-             `pindb quarantine release` lets it run again",
-            self.key
+            "the entity {key} is quarantined, because nodes crashed twice while they ran it; its data is kept, and \
+             `pindb quarantine release` lets it run again"
         );
         Err(CallError::not_applied(ErrorCode::Quarantined, message))
     }

@@ -27,6 +27,8 @@ pub struct StorageConfig {
     pub max_idle_connections: usize,
     /// The source of `'now'` and `CURRENT_TIMESTAMP` in SQL.
     pub wall_clock: WallClock,
+    /// Whether it holds only temporary databases, so that the gauges of the page cache do not describe it.
+    pub is_scratch: bool,
 }
 
 impl StorageConfig {
@@ -48,6 +50,7 @@ impl Default for StorageConfig {
             max_statement_memory_bytes: 384 << 20,
             max_idle_connections: 128,
             wall_clock: Arc::new(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64),
+            is_scratch: false,
         }
     }
 }

@@ -4,6 +4,8 @@
 //! not read them yet. A snapshot reads a page from the database and **then** looks for such a copy. If there is
 //! none, no commit had changed the page when it was read.
 
+mod private_copy;
+
 use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -62,19 +64,22 @@ fn check_remaining_checksum(remaining_checksum: u64) -> Result<()> {
     }
 }
 
+fn convert_to_restore_error(error: StorageError) -> RestoreError {
+    match error {
+        StorageError::Unavailable(message) => RestoreError::Unavailable(message),
+        StorageError::Corrupt(message) => RestoreError::Corrupt(message),
+        error => RestoreError::Unavailable(error.to_string()),
+    }
+}
+
 /// Serves the pages of an unread snapshot by their index in the file.
 impl PageSource for Snapshot {
     fn read_pages(
         &self,
         page_index: u32,
     ) -> BoxFuture<'static, std::result::Result<Vec<(u32, Bytes)>, RestoreError>> {
-        let result = match self.peek_page(page_index) {
-            Ok(page) => Ok(vec![(page_index, Bytes::copy_from_slice(&page))]),
-            Err(StorageError::Unavailable(message)) => Err(RestoreError::Unavailable(message)),
-            Err(StorageError::Corrupt(message)) => Err(RestoreError::Corrupt(message)),
-            Err(error) => Err(RestoreError::Unavailable(error.to_string())),
-        };
-        Box::pin(std::future::ready(result))
+        let result = self.peek_page(page_index).map(|page| vec![(page_index, Bytes::copy_from_slice(&page))]);
+        Box::pin(std::future::ready(result.map_err(convert_to_restore_error)))
     }
 
     fn is_local(&self) -> bool {

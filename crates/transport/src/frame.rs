@@ -11,7 +11,7 @@ use crate::{MAX_MESSAGE_BYTES, Service};
 pub(crate) const HEADER_BYTES: usize = 14;
 
 /// Indexed by a service's discriminant, which is its code on the wire.
-pub(crate) const SERVICES: [Service; 8] = [
+pub(crate) const SERVICES: [Service; 10] = [
     Service::Relay,
     Service::LogWriter,
     Service::Recovery,
@@ -20,6 +20,8 @@ pub(crate) const SERVICES: [Service; 8] = [
     Service::Forwarding,
     Service::Administration,
     Service::Streams,
+    Service::Replicas,
+    Service::Scan,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

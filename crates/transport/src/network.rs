@@ -27,6 +27,10 @@ pub enum Service {
     Administration,
     /// It needs protocol version 4.
     Streams,
+    /// It needs protocol version 4.
+    Replicas,
+    /// It needs protocol version 4.
+    Scan,
 }
 
 /// Each lane has its own connection and queue, so that one never waits behind another.

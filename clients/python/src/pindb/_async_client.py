@@ -87,7 +87,9 @@ class AsyncClient(BaseClient):
         """Return a handle without contacting the cluster."""
         return AsyncEntity(self, create_entity_target(class_name, name, self._sequences))
 
-    async def list_entities(self, class_name: str | None = None, *, prefix: str | None = None) -> AsyncIterator[ListedEntity]:
+    async def list_entities(
+        self, class_name: str | None = None, *, prefix: str | None = None
+    ) -> AsyncIterator[ListedEntity]:
         """Yield the entities in order of class, then name."""
         cursor = None
         while True:

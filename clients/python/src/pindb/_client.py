@@ -90,7 +90,9 @@ class Client(BaseClient):
         """Return a handle without contacting the cluster."""
         return Entity(self, create_entity_target(class_name, name, self._sequences))
 
-    def list_entities(self, class_name: str | None = None, *, prefix: str | None = None) -> Iterator[ListedEntity]:
+    def list_entities(
+        self, class_name: str | None = None, *, prefix: str | None = None
+    ) -> Iterator[ListedEntity]:
         """Yield the entities in order of class, then name."""
         cursor = None
         while True:

@@ -117,7 +117,11 @@ class _QueryState:
 
     def schedule_retry(self, cause: Exception) -> float:
         """Return the seconds until the next request, or raise the query's final error."""
-        error = cause if isinstance(cause, PindbError) else create_connection_error(self._url, cause, is_sent=False)
+        error = (
+            cause
+            if isinstance(cause, PindbError)
+            else create_connection_error(self._url, cause, is_sent=False)
+        )
         delay_seconds, now = error.retry_after_seconds or _RETRY_DELAY_SECONDS, time.monotonic()
         self._retry_deadline = min(self._retry_deadline, now + self._timeout_seconds)
         if not (error.is_transient and self._can_resume and now + delay_seconds < self._retry_deadline):

@@ -80,7 +80,9 @@ class RouteDiscovery:
                     Route(int(first_hash, 16), nodes.get(owner_index), nodes.get(standby_index))
                     for first_hash, owner_index, standby_index in body["partitions"]
                 ]
-                table.set_site_hosts([host for index in body.get("site_hosts", []) if (host := nodes.get(index))])
+                table.set_site_hosts(
+                    [host for index in body.get("site_hosts", []) if (host := nodes.get(index))]
+                )
                 if routes and routes[0].first_hash == 0:
                     table.replace_routes(routes)
         table.is_initialized = True

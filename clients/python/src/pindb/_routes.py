@@ -70,7 +70,9 @@ class RouteTable:
         return self.site_routes[entity_hash % len(self.site_routes)]
 
     def set_site_hosts(self, hosts: list[Node]) -> None:
-        self.site_routes = [Route(0, host, hosts[(index + 1) % len(hosts)]) for index, host in enumerate(hosts)]
+        self.site_routes = [
+            Route(0, host, hosts[(index + 1) % len(hosts)]) for index, host in enumerate(hosts)
+        ]
 
     def postpone_load(self) -> None:
         """The interval grows with the table, so that a client reads at most about 3 KB of routes a second."""

@@ -21,7 +21,7 @@ fn is_administrative(method: &Method, route: &str) -> bool {
     let route = route.strip_prefix("/v1/entities/{class}/{name}/").unwrap_or(route);
     match route.trim_start_matches("foreign-keys-off/") {
         "call/{method}" | "sql" | "query" | "migrate" | "v2/pipeline" | "v3/pipeline" | "v3/cursor" => false,
-        "/v1/batch" | "/v1/logs/query" | "/v1/probe" => false,
+        "/v1/batch" | "/v1/logs/query" | "/v1/probe" | "/v1/query" => false,
         "database" => true,
         _ => !method.is_safe(),
     }

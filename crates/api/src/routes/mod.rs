@@ -40,6 +40,7 @@ mod owner_routes;
 mod partition_routes;
 mod placement;
 mod quarantine;
+mod query;
 mod recoveries;
 mod request_body;
 mod startup_wait;
@@ -55,6 +56,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
             databases::create_routes(node).merge(web_sockets::create_routes()).route_layer(forward_to_owner),
         )
         .merge(entity_listing::create_routes(node))
+        .merge(query::create_routes())
         .merge(changes::create_routes(node))
         .merge(hrana::create_routes())
         .merge(logs::create_routes(node))

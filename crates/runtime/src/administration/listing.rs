@@ -56,14 +56,14 @@ pub struct ListQuery {
 }
 
 impl ListQuery {
-    fn matches(&self, key: &EntityKey) -> bool {
+    pub(crate) fn matches(&self, key: &EntityKey) -> bool {
         self.class.as_ref().is_none_or(|class| class == key.class())
             && key.name().starts_with(&self.name_prefix)
             && self.after.as_ref().is_none_or(|after| key > after)
     }
 
     /// A key that no match precedes.
-    fn get_start_key(&self) -> Option<EntityKey> {
+    pub(crate) fn get_start_key(&self) -> Option<EntityKey> {
         let first_name = if self.name_prefix.is_empty() { "\0" } else { &self.name_prefix };
         self.class.as_ref().and_then(|class| EntityKey::new(class, first_name).ok()).max(self.after.clone())
     }
@@ -78,7 +78,7 @@ impl ListQuery {
     }
 
     /// Whether neither `key` nor any later key matches.
-    fn is_past_end(&self, key: &EntityKey) -> bool {
+    pub(crate) fn is_past_end(&self, key: &EntityKey) -> bool {
         self.class.as_deref().is_some_and(|class| {
             (key.class(), key.name()) > (class, &self.name_prefix)
                 && !(key.class() == class && key.name().starts_with(&self.name_prefix))
@@ -114,7 +114,7 @@ pub struct EntityListing {
 }
 
 /// Returns the identifier of `log` if a quorum of its relays confirms that it is not sealed (R6).
-async fn confirm_log(log: Arc<dyn CommitLog>) -> Option<LogId> {
+pub(crate) async fn confirm_log(log: Arc<dyn CommitLog>) -> Option<LogId> {
     let (sender, receiver) = oneshot::channel();
     log.confirm_quorum(Box::new(move |result| _ = sender.send(result)));
     matches!(tokio::time::timeout(QUORUM_TIMEOUT, receiver).await, Ok(Ok(Ok(())))).then(|| log.log_id())

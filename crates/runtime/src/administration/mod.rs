@@ -17,6 +17,7 @@ pub(crate) use deletion::{Deletion, DeletionScope, explain_refused_deletion};
 pub use export::DatabaseExport;
 pub use import::ImportOptions;
 pub use inspect::{EntityDescription, SchemaObject};
+pub(crate) use listing::confirm_log;
 pub use listing::{EntityListing, ListQuery};
 pub(crate) use replacement::Replacement;
 use serde_json::json;

@@ -88,10 +88,17 @@ impl<'de> Visitor<'de> for ParameterVisitor {
     }
 }
 
-fn convert_statement(json: JsonStatement<'_>) -> Result<SqlStatement, String> {
-    let mut statement = SqlStatement { sql: json.sql, ..Default::default() };
-    let Some(parameters) = json.params else { return Ok(statement) };
-    let mut parameters = serde_json::Deserializer::from_str(parameters.into_text());
+impl SqlStatement {
+    /// `parameters` is the JSON of an array of positional parameters, or of an object of named ones.
+    pub fn from_json(sql: String, parameters: Option<&str>) -> Result<Self, CallError> {
+        convert_statement(sql, parameters).map_err(CallError::bad_request)
+    }
+}
+
+fn convert_statement(sql: String, parameters: Option<&str>) -> Result<SqlStatement, String> {
+    let mut statement = SqlStatement { sql, ..Default::default() };
+    let Some(parameters) = parameters else { return Ok(statement) };
+    let mut parameters = serde_json::Deserializer::from_str(parameters);
     match parameters.deserialize_any(ParameterVisitor).map_err(|error| format!("{error} of params"))? {
         JsonParameters::Positional(values) => {
             statement.positional_parameters =
@@ -155,7 +162,7 @@ impl<'a> JsonBatch<'a> {
         let (mut index, mut result) = (0, Ok(()));
         let parse_result = visit_json_statements(self.statements, |json| {
             let add_index = |error| CallError { message: format!("statements[{index}]: {error}"), ..error };
-            result = match convert_statement(json) {
+            result = match convert_statement(json.sql, json.params.map(RawJson::into_text)) {
                 Ok(statement) if self.statement_count == 1 => visitor(&statement),
                 Ok(statement) => visitor(&statement).map_err(add_index),
                 Err(message) => Err(add_index(CallError::bad_request(message))),

@@ -96,7 +96,7 @@ impl SqlStatement {
     }
 
     /// Runs `prepared` with this statement's parameters, and returns the number of rows that it changed.
-    pub(super) fn execute<E: From<CallError> + From<rusqlite::Error>>(
+    pub(crate) fn execute<E: From<CallError> + From<rusqlite::Error>>(
         &self,
         session: &Session,
         prepared: &mut Statement<'_>,

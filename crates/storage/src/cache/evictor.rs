@@ -140,6 +140,9 @@ impl Evictor {
         if !cache.spill.take_recent_failure() || !cache.needs_eviction() {
             cache.spill.clear_failure();
         }
+        if cache.config.is_scratch {
+            return;
+        }
         let usage = cache.get_usage();
         metrics::gauge!("pindb_cache_memory_bytes").set(usage.memory_bytes as f64);
         metrics::gauge!("pindb_cache_spill_bytes").set(usage.spill_bytes as f64);

@@ -18,6 +18,7 @@ use super::slot::{Origin, RUN_PAGES, Slot, SlotArray};
 use super::spill::SpillAddress;
 use crate::error::{Result, StorageError};
 
+mod peek;
 mod pin;
 mod release;
 

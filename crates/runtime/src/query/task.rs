@@ -1,0 +1,37 @@
+//! What a scan does with each entity.
+
+use pindb_protocol::EntityKey;
+use pindb_storage::Session;
+use serde::{Deserialize, Serialize};
+
+use crate::host::Host;
+use crate::memory::ResponseMemory;
+use crate::{CallError, SqlStatement, migrations, write_json_string};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum ScanTask {
+    /// Runs the entity's pending migrations, and then a statement that cannot write.
+    Statement(SqlStatement),
+}
+
+impl ScanTask {
+    /// Appends the rows of the entity `key` to `rows`, each with its name first, and returns the other columns.
+    /// `session` has a transaction on a private copy of the entity's database, which never commits.
+    pub(super) fn run(
+        &self,
+        host: &Host,
+        key: &EntityKey,
+        session: &Session,
+        rows: &mut Vec<u8>,
+    ) -> Result<Vec<String>, CallError> {
+        let Self::Statement(statement) = self;
+        migrations::apply_pending_migrations(session, &*host.find_class(key)?)?;
+        let mut row_prefix = Vec::new();
+        write_json_string(&mut row_prefix, key.name());
+        row_prefix.push(b',');
+        let mut memory = ResponseMemory::new(host);
+        statement.write_json_rows(session, &row_prefix, rows, |rows, value_bytes| {
+            memory.reserve_total(rows.len() + value_bytes.unwrap_or(0))
+        })
+    }
+}
