@@ -20,6 +20,9 @@ pub struct Bundle {
     /// Values in `env`. A node adds the secrets just before it loads the bundle.
     #[serde(default, deserialize_with = "deserialize_variables")]
     pub variables: BTreeMap<String, serde_json::Value>,
+    /// The cron expressions for which the default export's `scheduled` runs.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub crons: Vec<String>,
 }
 
 fn deserialize_variables<'de, D: Deserializer<'de>>(

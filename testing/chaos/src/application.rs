@@ -15,6 +15,7 @@ pub(crate) fn create_bundle(added_migration_count: usize) -> Bundle {
     let source = format!("{}\nChaosLedger.migrations = {};", include_str!("ledger.js"), json!(migrations));
     let main = "ledger.js".to_owned();
     Bundle {
+        crons: Vec::new(),
         format_version: Bundle::FORMAT_VERSION,
         modules: [(main.clone(), BundleModule { source, ..BundleModule::default() })].into(),
         main,

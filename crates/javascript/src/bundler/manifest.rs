@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Deserializer};
 
-use super::{BundleError, read_text_file};
+use super::{BundleError, read_text_file, wrangler};
 
 const MANIFEST_FILE_NAME: &str = "pindb.toml";
 const SECRETS_FILE_NAME: &str = "secrets.toml";
@@ -14,12 +14,46 @@ const FORMAT_VERSION: u32 = 1;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Manifest {
-    format_version: Option<u32>,
+    pub format_version: Option<u32>,
     pub main: PathBuf,
     #[serde(default, deserialize_with = "deserialize_variables")]
     pub vars: BTreeMap<String, serde_json::Value>,
     #[serde(default)]
     pub bindings: BTreeMap<String, String>,
+    #[serde(default)]
+    pub triggers: Triggers,
+    #[serde(default)]
+    pub rules: Vec<ModuleRule>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Triggers {
+    #[serde(default)]
+    pub crons: Vec<String>,
+}
+
+/// Selects the type of the imported files that match. Only the type `Text` has an effect.
+#[derive(Deserialize)]
+pub(super) struct ModuleRule {
+    r#type: ModuleType,
+    #[serde(deserialize_with = "deserialize_globs")]
+    globs: Vec<glob::Pattern>,
+}
+
+#[derive(PartialEq, Deserialize)]
+enum ModuleType {
+    Text,
+    ESModule,
+    CommonJS,
+    CompiledWasm,
+    Data,
+}
+
+fn deserialize_globs<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<glob::Pattern>, D::Error> {
+    let parse_glob =
+        |text: &String| glob::Pattern::new(text.trim_start_matches("./")).map_err(serde::de::Error::custom);
+    Vec::deserialize(deserializer)?.iter().map(parse_glob).collect()
 }
 
 fn deserialize_variables<'de, D: Deserializer<'de>>(
@@ -28,12 +62,13 @@ fn deserialize_variables<'de, D: Deserializer<'de>>(
     convert_table("vars", toml::Table::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
-fn convert_table<T: FromIterator<(String, serde_json::Value)>>(
+pub(super) fn convert_table<T: FromIterator<(String, serde_json::Value)>>(
     key: &str,
     table: toml::Table,
 ) -> Result<T, String> {
-    let convert_entry =
-        |(name, value)| convert_value(&format!("{key}.{name}"), value).map(|value| (name, value));
+    let convert_entry = |(name, value)| {
+        convert_value(format!("{key}.{name}").trim_start_matches('.'), value).map(|value| (name, value))
+    };
     table.into_iter().map(convert_entry).collect()
 }
 
@@ -55,20 +90,30 @@ fn convert_value(key: &str, value: toml::Value) -> Result<serde_json::Value, Str
 }
 
 /// The parser keeps the line endings inside a multi-line string, so CRLF is read as LF.
-fn read_toml_file(path: &Path, input_paths: &mut Vec<PathBuf>) -> Result<String, BundleError> {
+fn read_manifest_file(path: &Path, input_paths: &mut Vec<PathBuf>) -> Result<String, BundleError> {
     Ok(read_text_file(path, input_paths)?.replace("\r\n", "\n"))
 }
 
 impl Manifest {
     pub fn load(root: &Path, input_paths: &mut Vec<PathBuf>) -> Result<Self, BundleError> {
-        let path = root.join(MANIFEST_FILE_NAME);
+        let mut file_names = std::iter::once(MANIFEST_FILE_NAME).chain(wrangler::FILE_NAMES);
+        let file_name = file_names.find(|name| root.join(name).exists()).unwrap_or(MANIFEST_FILE_NAME);
+        let path = root.join(file_name);
         let reject = |message: String| BundleError::Manifest { path: path.clone(), message };
-        let manifest: Self = toml::from_str(&read_toml_file(&path, input_paths)?)
-            .map_err(|error| reject(error.to_string()))?;
+        let text = read_manifest_file(&path, input_paths)?;
+        if file_name != MANIFEST_FILE_NAME {
+            return wrangler::parse_manifest(file_name, text).map_err(reject);
+        }
+        let manifest: Self = toml::from_str(&text).map_err(|error| reject(error.to_string()))?;
         if let Some(version) = manifest.format_version.filter(|version| *version > FORMAT_VERSION) {
             return Err(reject(format!("format_version {version} is newer than this program")));
         }
         Ok(manifest)
+    }
+
+    pub fn is_text_module(&self, name: &str) -> bool {
+        let mut rules = self.rules.iter().filter(|rule| rule.r#type == ModuleType::Text);
+        rules.any(|rule| rule.globs.iter().any(|glob| glob.matches(name)))
     }
 }
 
@@ -78,7 +123,7 @@ pub fn load_development_secrets(
     directory: &Path,
     input_paths: &mut Vec<PathBuf>,
 ) -> Result<BTreeMap<String, String>, BundleError> {
-    let text = match read_toml_file(&directory.join(SECRETS_FILE_NAME), input_paths) {
+    let text = match read_manifest_file(&directory.join(SECRETS_FILE_NAME), input_paths) {
         Err(BundleError::Io { error, .. }) if error.kind() == std::io::ErrorKind::NotFound => {
             return Ok(BTreeMap::new());
         }

@@ -13,6 +13,7 @@ mod namespaces;
 mod transpile;
 mod tsconfig;
 mod unsupported_syntax;
+mod wrangler;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -60,7 +61,7 @@ impl BundleError {
     }
 }
 
-/// Bundles the application whose `pindb.toml` is in `directory`.
+/// Bundles the application whose `pindb.toml`, or else Wrangler's configuration, is in `directory`.
 pub fn bundle_application(directory: &Path) -> Result<Bundle, BundleError> {
     bundle_application_with_inputs(directory, &mut Vec::new())
 }
@@ -88,9 +89,12 @@ pub fn bundle_application_with_inputs(
             continue;
         }
         let text = read_text_file(&path, input_paths)?;
-        let (mut module, imports) = transpile::convert_file(&name, &text, || {
-            tsconfig::read_compiler_options(&import_resolver, &path, input_paths)
-        })?;
+        let (mut module, imports) = match manifest.is_text_module(&name) {
+            true => transpile::convert_text(&text),
+            false => transpile::convert_file(&name, &text, || {
+                tsconfig::read_compiler_options(&import_resolver, &path, input_paths)
+            })?,
+        };
         if is_node_module(&import_resolver, &path) {
             node_importers.push(name.clone());
         }
@@ -114,7 +118,10 @@ pub fn bundle_application_with_inputs(
             match resolver.resolve(path.parent().unwrap_or(&root), &import.specifier) {
                 Ok(resolution) => {
                     let target = format_module_name(&root, resolution.path());
-                    if let Err(message) = unsupported_syntax::check_import_type(&import, &target) {
+                    let is_text =
+                        import.module_type.as_deref() == Some("text") && manifest.is_text_module(&target);
+                    if !is_text && let Err(message) = unsupported_syntax::check_import_type(&import, &target)
+                    {
                         return Err(BundleError::at_offset(&name, &text, import.offset, message));
                     }
                     if import.kind == ImportKind::Dynamic && module.format == ModuleFormat::CommonJs {
@@ -149,6 +156,7 @@ pub fn bundle_application_with_inputs(
         modules,
         bindings: manifest.bindings,
         variables: manifest.vars,
+        crons: manifest.triggers.crons,
     })
 }
 

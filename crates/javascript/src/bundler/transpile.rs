@@ -46,10 +46,6 @@ pub(super) fn convert_file(
     read_options: impl FnOnce() -> CompilerOptions,
 ) -> Result<(BundleModule, Vec<Import>), BundleError> {
     let reject = |message: String| BundleError::Module { location: name.to_owned(), message };
-    let export_value = |expression: String| {
-        let source = format!("module.exports = {expression};");
-        Ok((BundleModule { source, format: ModuleFormat::CommonJs, ..BundleModule::default() }, Vec::new()))
-    };
     match Path::new(name)
         .extension()
         .and_then(|extension| extension.to_str())
@@ -64,16 +60,23 @@ pub(super) fn convert_file(
         }
         "json" => {
             serde_json::from_str::<serde::de::IgnoredAny>(text).map_err(|error| reject(error.to_string()))?;
-            export_value(format!("JSON.parse({})", serde_json::Value::from(text)))
+            Ok(export_value(&format!("JSON.parse({})", serde_json::Value::from(text))))
         }
-        // Line endings depend on the checkout, and must not make a migration look changed.
-        "sql" | "txt" | "html" => {
-            export_value(serde_json::Value::from(text.replace("\r\n", "\n")).to_string())
-        }
+        "sql" | "txt" | "html" => Ok(convert_text(text)),
         extension => Err(reject(format!(
             "cannot import a .{extension} file; expected JavaScript, TypeScript, JSON, .sql, .txt or .html"
         ))),
     }
+}
+
+fn export_value(expression: &str) -> (BundleModule, Vec<Import>) {
+    let source = format!("module.exports = {expression};");
+    (BundleModule { source, format: ModuleFormat::CommonJs, ..BundleModule::default() }, Vec::new())
+}
+
+/// Line endings depend on the checkout, and must not make a migration look changed.
+pub(super) fn convert_text(text: &str) -> (BundleModule, Vec<Import>) {
+    export_value(&serde_json::Value::from(text.replace("\r\n", "\n")).to_string())
 }
 
 fn convert_javascript(name: &str, text: &str) -> Result<(BundleModule, Vec<Import>), BundleError> {
