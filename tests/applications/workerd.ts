@@ -3,7 +3,7 @@
 import { spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { createRequire } from "node:module";
+import { builtinModules, createRequire } from "node:module";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import type { Readable } from "node:stream";
@@ -20,7 +20,7 @@ export interface Platform {
 
 /** The Worker in front of the classes. Its paths are `/<class>/<name>/<method>`. */
 const ROUTER_SOURCE = `
-  export * from "./index.ts";
+  export * from "./index";
   export default {
     async fetch(request, env) {
       const [, className, name, method] = new URL(request.url).pathname.split("/");
@@ -42,11 +42,11 @@ function formatConfig(classNames: string[]): string {
       sockets = [(name = "http", address = "127.0.0.1:0", http = (), service = "main")],
       services = [
         (name = "disk", disk = (path = ".", writable = true)),
-        (name = "offline", network = (allow = [])),
+        (name = "loopback", network = (allow = ["127.0.0.1/32"])),
         (name = "main", worker = (
           compatibilityDate = "2026-12-01",
           compatibilityFlags = ["no_websocket_standard_binary_type"],
-          globalOutbound = "offline",
+          globalOutbound = "loopback",
           modules = [(name = "main.js", esModule = embed "main.js")],
           bindings = ${formatList((name) => `(name = "${name.toUpperCase()}", durableObjectNamespace = "${name}")`)},
           durableObjectNamespaces = ${formatList((name) => `(className = "${name}", uniqueKey = "${name}", enableSql = true)`)},
@@ -62,7 +62,10 @@ export async function startWorkerd(programDirectory: string, classNames: string[
   buildSync({
     stdin: { contents: ROUTER_SOURCE, resolveDir: programDirectory },
     bundle: true,
-    external: ["cloudflare:workers"],
+    conditions: ["workerd", "worker", "browser"],
+    external: ["cloudflare:*", "node:*", ...builtinModules],
+    // CommonJS packages reach the Node.js modules through this.
+    banner: { js: 'const require = process.getBuiltinModule("node:module").createRequire("/");' },
     format: "esm",
     outfile: join(directory, "main.js"),
   });

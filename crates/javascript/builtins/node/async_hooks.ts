@@ -2,7 +2,14 @@
 //
 // Each handler starts with a new context, and no map of stores is ever changed, so no other handler sees a store.
 
-import { type Context, createDirectContext, currentSession, getContext, setContext } from "../context.ts";
+import {
+  type Context,
+  createDirectContext,
+  currentSession,
+  getContext,
+  hideStores,
+  setContext,
+} from "../context.ts";
 import { host } from "../host.ts";
 import * as namespace from "./async_hooks.ts";
 import { checkFunction } from "./internal/errors.ts";
@@ -26,12 +33,14 @@ function runWithStores(
   checkFunction("callback", callback);
   const isTopLevel = currentSession === undefined;
   const context = isTopLevel ? host.getAsyncContext() : getContext();
-  const enterContext = isTopLevel ? host.setAsyncContext : setContext;
-  enterContext({ ...(context ?? createDirectContext()), stores });
+  // Top-level code has no handler. As for an untracked direct call, a job that it leaves to a turn is discarded.
+  if (isTopLevel) host.setAsyncContext(hideStores({ ...createDirectContext(), stores }, undefined));
+  else setContext({ ...context, stores });
   try {
     return callback.apply(receiver, parameters);
   } finally {
-    enterContext(context);
+    if (isTopLevel) host.setAsyncContext(context);
+    else setContext(context);
   }
 }
 

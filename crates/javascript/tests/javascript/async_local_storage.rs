@@ -13,6 +13,8 @@ const PRELUDE: &str = "
     import { AsyncLocalStorage, AsyncResource } from 'node:async_hooks';
     const storage = new AsyncLocalStorage();
     const topLevelStores = [await storage.run('top', async () => { await 0; return storage.getStore(); }), storage.getStore()];
+    const signal = Promise.withResolvers();
+    const storeAfterSignal = signal.promise.then(() => storage.getStore() ?? null);
     let tail = Promise.resolve();
     const startLater = (start) => (next) => new Promise((resolve) => start(() => resolve(next())));
     const OPERATIONS = [
@@ -51,6 +53,7 @@ const MEMBERS: &str = "
     read() { return storage.getStore() ?? null; }
     enter() { storage.enterWith('entered'); }
     readThroughStub() { return storage.run('caller', () => this.env.Test.getByName('b').read()); }
+    readAfterSignal() { storage.run('resolver', signal.resolve); return storeAfterSignal; }
     readTopLevel() { return topLevelStores; }
     capture() { globalThis.snapshot = storage.run('captured', AsyncLocalStorage.snapshot); }
     useOrCapture() { return globalThis.snapshot ? this.useSnapshot() : this.capture(); }
@@ -86,8 +89,8 @@ async fn concurrent_calls_see_only_their_own_store() {
 #[tokio::test]
 async fn no_store_outlives_its_call_or_follows_an_entity_call() {
     let host = start_host(InstanceKind::Shared);
-    assert_eq!(call_method(&host, "a", "readTopLevel").await.unwrap()[0], json!("top"));
-    for method in ["read", "enter", "read", "readThroughStub", "capture", "read"] {
+    assert_eq!(call_method(&host, "a", "readTopLevel").await.unwrap(), json!(["top", null]));
+    for method in ["read", "enter", "read", "readThroughStub", "readAfterSignal", "capture", "read"] {
         assert_eq!(call_method(&host, "a", method).await.unwrap(), Value::Null, "{method}");
     }
 }
