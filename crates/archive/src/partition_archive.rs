@@ -220,7 +220,7 @@ impl PartitionSource for PartitionArchive {
             let state = reader.state.read();
             let active = state.entities.iter().filter(|(key, entity)| {
                 !key.is_key_store()
-                    && entity.metadata.get_due_time_ms().is_some_and(|time_ms| times_ms.contains(&time_ms))
+                    && entity.metadata.list_wakeup_times_ms().any(|time_ms| times_ms.contains(&time_ms))
             });
             let active = Vec::from_iter(active.map(|(key, entity)| (key.clone(), entity.metadata)));
             let dormant =

@@ -5,12 +5,15 @@
 //! variant  = 0 | 1, alarm            (format 1)
 //!          | 2, flags, alarm option  (format 2)
 //!          | 3, flags, alarm option, merged_count  (format 2, for a record with several commits)
+//!          | 4, flags, alarm option, merged_count, message time  (format 2, for an entity with messages to send)
 //! ```
 //!
 //! Each value names its own format, and keeps it in every batch, segment, layer and index into which it is copied. So
 //! only the owner that makes a commit consults the cluster's version.
 
 pub mod format_1;
+
+use std::num::NonZeroU64;
 
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +81,8 @@ pub struct EntityMetadata {
     pub checksum: u64,
     /// Unix time of the entity's own alarm. An owner schedules the entity by [`Self::get_due_time_ms`].
     pub alarm_time_ms: Option<u64>,
+    /// The Unix time by which an owner must open the entity's outbox, which is empty without one. Format 1 has none.
+    pub message_time_ms: Option<NonZeroU64>,
     /// The owner's Unix time at the commit. It never decreases within an entity.
     pub commit_time_ms: u64,
     pub flags: CommitFlags,
@@ -85,6 +90,9 @@ pub struct EntityMetadata {
 }
 
 impl EntityMetadata {
+    /// The `message_time_ms` of an entity with messages that are due or have failed.
+    pub const BACKLOG_TIME_MS: NonZeroU64 = NonZeroU64::MIN;
+
     /// The sequence of the first commit in this commit's record.
     pub fn get_first_sequence(&self) -> Sequence {
         Sequence(self.sequence.0 - u64::from(self.merged_count))
@@ -115,6 +123,11 @@ impl EntityMetadata {
     /// When the owner must run the entity: at time 0 with unfinished durable calls, and otherwise at its alarm.
     pub fn get_due_time_ms(&self) -> Option<u64> {
         if self.flags.contains(CommitFlags::HAS_DURABLE_CALLS) { Some(0) } else { self.alarm_time_ms }
+    }
+
+    /// The times at which the owner must open the entity without a request.
+    pub fn list_wakeup_times_ms(&self) -> impl Iterator<Item = u64> + use<> {
+        self.get_due_time_ms().into_iter().chain(self.message_time_ms.map(NonZeroU64::get))
     }
 
     /// Returns `alarm_time_ms`, or `None` if only the database knows the alarm.
@@ -153,6 +166,7 @@ enum Variant {
     Format1(u64),
     Format2 { flags: u64, alarm_time_ms: Option<u64> },
     Format2Range { flags: u64, alarm_time_ms: Option<u64>, merged_count: u32 },
+    Format2Outbox { flags: u64, alarm_time_ms: Option<u64>, merged_count: u32, message_time_ms: NonZeroU64 },
 }
 
 impl From<EntityMetadata> for EncodedMetadata {
@@ -171,6 +185,9 @@ impl From<EntityMetadata> for EncodedMetadata {
             MetadataFormat::V1 => Format1Metadata::from(metadata)
                 .alarm_time_ms
                 .map_or(Variant::Format1WithoutAlarm, Variant::Format1),
+            MetadataFormat::V2 if let Some(message_time_ms) = metadata.message_time_ms => {
+                Variant::Format2Outbox { flags, alarm_time_ms, merged_count, message_time_ms }
+            }
             MetadataFormat::V2 if merged_count == 0 => Variant::Format2 { flags, alarm_time_ms },
             MetadataFormat::V2 => Variant::Format2Range { flags, alarm_time_ms, merged_count },
         };
@@ -186,17 +203,20 @@ impl TryFrom<EncodedMetadata> for EntityMetadata {
         let decode_format_1 = |alarm_time_ms| {
             Format1Metadata { sequence, page_count, checksum, alarm_time_ms, commit_time_ms }.into()
         };
-        let (bits, alarm_time_ms, merged_count) = match variant {
+        let (bits, alarm_time_ms, merged_count, message_time_ms) = match variant {
             Variant::Format1WithoutAlarm => return Ok(decode_format_1(None)),
             Variant::Format1(alarm) => return Ok(decode_format_1(Some(alarm))),
-            Variant::Format2 { flags, alarm_time_ms } => (flags, alarm_time_ms, 0),
-            Variant::Format2Range { merged_count, .. } if u64::from(merged_count) >= sequence.0 => {
+            Variant::Format2 { flags, alarm_time_ms } => (flags, alarm_time_ms, 0, None),
+            Variant::Format2Range { merged_count, .. } | Variant::Format2Outbox { merged_count, .. } if u64::from(merged_count) >= sequence.0 => {
                 return Err(format!(
                     "the commit with sequence {sequence} cannot have {merged_count} predecessors"
                 ));
             }
             Variant::Format2Range { flags, alarm_time_ms, merged_count } => {
-                (flags, alarm_time_ms, merged_count)
+                (flags, alarm_time_ms, merged_count, None)
+            }
+            Variant::Format2Outbox { flags, alarm_time_ms, merged_count, message_time_ms } => {
+                (flags, alarm_time_ms, merged_count, Some(message_time_ms))
             }
         };
         let flags = u16::try_from(bits).ok().and_then(CommitFlags::from_bits).ok_or_else(|| {
@@ -209,6 +229,7 @@ impl TryFrom<EncodedMetadata> for EntityMetadata {
             page_count,
             checksum,
             alarm_time_ms,
+            message_time_ms,
             commit_time_ms,
             flags,
             format,

@@ -30,6 +30,13 @@ const REWRITE_FACTOR: u64 = 4;
 const PENDING_WORK: CommitFlags =
     CommitFlags::HAS_DURABLE_CALLS.union(CommitFlags::STAGING).union(CommitFlags::PURGE);
 
+/// A dormant layer indexes each entity by one time.
+fn has_pending_work(metadata: &EntityMetadata) -> bool {
+    metadata.flags.intersects(PENDING_WORK)
+        || metadata.message_time_ms == Some(EntityMetadata::BACKLOG_TIME_MS)
+        || metadata.list_wakeup_times_ms().count() > 1
+}
+
 /// The keys of the demotions that were started with the layer number `number`, and that may still be recorded.
 #[derive(Clone, Default)]
 pub(crate) struct PendingDemotion {
@@ -72,7 +79,7 @@ impl DemotionCandidates {
                 && is_restored_completely(metadata)
                 // Each page fault of a cached database would read its whole snapshot.
                 && (is_small_database(metadata) || !state.pins.is_pinned(key))
-                && (key.is_key_store() || !metadata.flags.intersects(PENDING_WORK))
+                && (key.is_key_store() || !has_pending_work(metadata))
         };
         let (mut selected, mut databases): (Vec<_>, Vec<_>) = (state.entities.iter().filter(can_demote))
             .partition(|(key, entity)| key.is_key_store() || entity.metadata.page_count == 0);

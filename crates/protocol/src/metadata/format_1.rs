@@ -68,6 +68,7 @@ impl From<Format1Metadata> for EntityMetadata {
             page_count,
             checksum,
             alarm_time_ms,
+            message_time_ms: None,
             commit_time_ms,
             flags,
             format: MetadataFormat::V1,

@@ -108,6 +108,7 @@ fn stored_bits_of_format_2_are_decoded() {
             page_count: 4,
             checksum: 5,
             alarm_time_ms: Some(7),
+            message_time_ms: None,
             commit_time_ms: 8,
             flags,
             format: MetadataFormat::V2,
@@ -120,6 +121,10 @@ fn stored_bits_of_format_2_are_decoded() {
             (&encode_versioned(1, &range)[..], range.get_first_sequence()),
             (&range_bytes[..], Sequence(1))
         );
+        let outbox_bytes = [1, 3, 4, 5, 4, 1 << bit_index, 1, 7, 2, 9, 8];
+        let with_outbox = EntityMetadata { message_time_ms: std::num::NonZeroU64::new(9), ..range };
+        assert_eq!(decode_versioned(1, &outbox_bytes), Ok(with_outbox));
+        assert_eq!(encode_versioned(1, &with_outbox)[..], outbox_bytes);
     }
 }
 

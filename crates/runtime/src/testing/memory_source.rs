@@ -221,7 +221,7 @@ impl PartitionSource for MemorySource {
     fn stream_due_entities(&self, times_ms: Range<u64>) -> EntityBatches {
         self.0.lock().stream_entities(|key, metadata| {
             !key.is_key_store()
-                && metadata.get_due_time_ms().is_some_and(|time_ms| times_ms.contains(&time_ms))
+                && metadata.list_wakeup_times_ms().any(|time_ms| times_ms.contains(&time_ms))
         })
     }
 
