@@ -99,8 +99,14 @@ define_catalog! {
     Counter pindb_host_commit_bytes_total: "The size of all commits' page deltas.";
     Counter pindb_host_commits_total: "Commits that were appended to this host's log.";
     Counter pindb_host_created_instances_total: "In-memory instances of entities that were created.";
+    Counter pindb_host_delivered_messages_total: "Messages of this host's entities that their receivers have run.";
+    Counter pindb_host_discarded_messages_total: "Undelivered messages that an operator or a deletion has discarded.";
     Counter pindb_host_dropped_databases_total: "Archived databases that were dropped from the cache.";
     Counter pindb_host_failed_instances_total: "Instances that were dropped after an application error or an exceeded limit.";
+    Counter pindb_host_failed_message_runs_total: "Failed runs of the messages of this host's entities.";
+    Gauge pindb_host_failed_messages: "Undelivered messages of this host's entities whose latest run has failed.";
+    Counter pindb_host_failed_step_attempts_total: "Attempts of durable calls' steps that threw or timed out.";
+    Gauge pindb_host_message_backlog: "Messages of this host's entities that are due or have failed.";
     Gauge pindb_host_quarantined_entities: "Quarantined entities in the whole cluster, as this host knows them.";
     Gauge pindb_host_purge_lag_seconds: "How long the most overdue unfinished purge of deleted rows' remnants has been due.";
     Counter pindb_host_purges_total: "Purges of deleted rows' remnants that this host has completed.";
@@ -110,6 +116,7 @@ define_catalog! {
     Counter pindb_host_restore_failures_total: "Failed attempts to load an entity from the archive.";
     Counter pindb_host_restores_total: "Entities that this host loaded from the archive.";
     Counter pindb_host_resumed_durable_calls_total: "Runs of durable methods that follow an interrupted one.";
+    Counter pindb_host_sent_messages_total: "Messages that this host's entities have committed, replaced ones included.";
     Gauge pindb_host_web_sockets: "Open WebSockets of this host's entities.";
 
     Counter pindb_forwarded_requests_total: "Requests that this node forwarded to an owner.";

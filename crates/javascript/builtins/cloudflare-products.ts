@@ -3,12 +3,7 @@
 
 import { rejectFeature } from "./web-idl.ts";
 
-export class NonRetryableError extends Error {
-  constructor(message: string, name = "NonRetryableError") {
-    super(message);
-    this.name = name;
-  }
-}
+export { NonRetryableError } from "./errors.ts";
 
 export function EmailMessage(): never {
   return rejectFeature("EmailMessage");

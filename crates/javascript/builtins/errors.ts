@@ -68,3 +68,11 @@ export function parseError(description: string): Error {
   error.stack = `${name}: ${message}${frames}`;
   return error;
 }
+
+/** A step that throws it makes no further attempt. */
+export class NonRetryableError extends Error {
+  constructor(message: string, name = "NonRetryableError") {
+    super(message);
+    this.name = name;
+  }
+}

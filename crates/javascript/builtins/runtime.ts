@@ -1,4 +1,5 @@
 // The module "pindb:runtime".
 
 export { Entity, env } from "./classes.ts";
+export { NonRetryableError } from "./errors.ts";
 export { storage } from "./module-storage.ts";

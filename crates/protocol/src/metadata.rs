@@ -207,7 +207,9 @@ impl TryFrom<EncodedMetadata> for EntityMetadata {
             Variant::Format1WithoutAlarm => return Ok(decode_format_1(None)),
             Variant::Format1(alarm) => return Ok(decode_format_1(Some(alarm))),
             Variant::Format2 { flags, alarm_time_ms } => (flags, alarm_time_ms, 0, None),
-            Variant::Format2Range { merged_count, .. } | Variant::Format2Outbox { merged_count, .. } if u64::from(merged_count) >= sequence.0 => {
+            Variant::Format2Range { merged_count, .. } | Variant::Format2Outbox { merged_count, .. }
+                if u64::from(merged_count) >= sequence.0 =>
+            {
                 return Err(format!(
                     "the commit with sequence {sequence} cannot have {merged_count} predecessors"
                 ));

@@ -67,6 +67,11 @@ pub enum Mutation {
     L3IgnoreTransitTime,
     L4KeepUnusedReplicas,
     RaiseVersionBeforeLastUpgrade,
+    SendUnconfirmedMessages,
+    RepeatMessages,
+    TrustUnknownSenders,
+    ForgetQueuedSenders,
+    ForgetArchivedMessages,
 }
 
 #[cfg(feature = "mutations")]

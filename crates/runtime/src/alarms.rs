@@ -10,8 +10,8 @@ use std::time::Duration;
 use futures::StreamExt;
 use parking_lot::Mutex;
 use pindb_executor::DueWork;
-use pindb_protocol::{EntityKey, RestoreError};
-use tokio::sync::{Notify, Semaphore};
+use pindb_protocol::{EntityKey, EntityMetadata, Mutation, RestoreError};
+use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 
 use crate::partition::Partition;
 use crate::slot::Slot;
@@ -27,6 +27,27 @@ const MAX_SLEEP_MS: u64 = 5_000;
 const HORIZON_MS: u64 = 3_600_000;
 const SWEEP_INTERVAL_MS: u64 = 60_000;
 const LOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// One of the times at which an entity is opened without a request.
+struct AlarmKind {
+    get_queue: fn(&Partition) -> &AlarmQueue,
+    get_time_ms: fn(&EntityMetadata) -> Option<u64>,
+    dispatch: fn(&Arc<Slot>, Option<OwnedSemaphorePermit>),
+}
+
+/// The entity's own alarm, and the time of its next message.
+static ALARM_KINDS: [AlarmKind; 2] = [
+    AlarmKind {
+        get_queue: |partition| &partition.alarms,
+        get_time_ms: EntityMetadata::get_due_time_ms,
+        dispatch: Slot::enqueue_alarm,
+    },
+    AlarmKind {
+        get_queue: |partition| &partition.messages.timers,
+        get_time_ms: |metadata| metadata.message_time_ms.map(u64::from),
+        dispatch: Slot::open_outbox,
+    },
+];
 
 pub(crate) fn compute_retry_delay_ms(first_delay_ms: u64, retry_count: u32) -> u64 {
     first_delay_ms.max(1) << retry_count.min(MAX_BACKOFF_EXPONENT)
@@ -186,6 +207,11 @@ async fn load_archived_alarms(partition: &Arc<Partition>, times_ms: Range<u64>) 
                 if let Some(time_ms) = metadata.get_due_time_ms() {
                     loaded_partition.alarms.schedule_no_later_than(&key, time_ms);
                 }
+                if let Some(time_ms) =
+                    metadata.message_time_ms.filter(|_| !Mutation::ForgetArchivedMessages.is_active())
+                {
+                    loaded_partition.messages.timers.schedule_no_later_than(&key, time_ms.get());
+                }
             }
         };
         partition.tasks.run_blocking(schedule_batch).await;
@@ -194,9 +220,9 @@ async fn load_archived_alarms(partition: &Arc<Partition>, times_ms: Range<u64>) 
 }
 
 /// Removes the alarms from `horizon_ms` on that `load_archived_alarms` will find again.
-fn forget_distant_alarms(partition: &Partition, horizon_ms: u64) {
-    let by_time = partition
-        .alarms
+fn forget_distant_alarms(partition: &Partition, kind: &AlarmKind, horizon_ms: u64) {
+    let queue = (kind.get_queue)(partition);
+    let by_time = queue
         .index
         .lock()
         .by_time
@@ -207,19 +233,19 @@ fn forget_distant_alarms(partition: &Partition, horizon_ms: u64) {
         .collect::<Vec<_>>();
     for entry in by_time {
         // Without a slot, the archive has the entity's latest commit.
-        let (table, index) = (partition.table.lock(), &mut *partition.alarms.index.lock());
+        let (table, index) = (partition.table.lock(), &mut *queue.index.lock());
         let is_first_dispatch = |alarm: &Alarm| alarm.dispatch_count == 0 && alarm.attempts.is_none();
         let archived = partition.owned.source.get_metadata(&entry.1);
         if !table.slots.contains_key(&entry.1)
             && !partition.is_closed()
-            && archived.is_none_or(|metadata| metadata.get_due_time_ms() == Some(entry.0))
+            && archived.is_none_or(|metadata| (kind.get_time_ms)(&metadata) == Some(entry.0))
             && index.by_key.get(&entry.1).is_some_and(is_first_dispatch)
             && index.by_time.remove(&entry)
         {
             index.by_key.remove(&entry.1);
         }
     }
-    let by_key = &mut partition.alarms.index.lock().by_key;
+    let by_key = &mut queue.index.lock().by_key;
     by_key.shrink_to(2 * by_key.len());
 }
 
@@ -249,7 +275,14 @@ async fn advance_horizon(partition: Arc<Partition>, mut first_load: Option<DueWo
         }
         if horizon_ms > 0 && now_ms.abs_diff(sweep_time_ms) >= SWEEP_INTERVAL_MS {
             let swept_partition = partition.clone();
-            partition.tasks.run_blocking(move || forget_distant_alarms(&swept_partition, horizon_ms)).await;
+            partition
+                .tasks
+                .run_blocking(move || {
+                    ALARM_KINDS
+                        .iter()
+                        .for_each(|kind| forget_distant_alarms(&swept_partition, kind, horizon_ms))
+                })
+                .await;
             sweep_time_ms = now_ms;
         }
         tokio::time::sleep(delay).await;
@@ -259,11 +292,13 @@ async fn advance_horizon(partition: Arc<Partition>, mut first_load: Option<DueWo
 /// Loads the archived alarms and dispatches each alarm when it is due.
 pub(crate) fn start_alarms(partition: &Arc<Partition>) {
     partition.tasks.spawn(advance_horizon(partition.clone(), register_test_work(partition)));
-    partition.tasks.spawn(dispatch_alarms(partition.clone()));
+    for kind in &ALARM_KINDS {
+        partition.tasks.spawn(dispatch_alarms(partition.clone(), kind));
+    }
 }
 
-async fn dispatch_alarms(partition: Arc<Partition>) {
-    let (host, queue) = (&partition.host, &partition.alarms);
+async fn dispatch_alarms(partition: Arc<Partition>, kind: &AlarmKind) {
+    let (host, queue) = (&partition.host, (kind.get_queue)(&partition));
     let permits = Arc::new(Semaphore::new(MAX_WAITING_ALARMS));
     loop {
         let permit = tokio::time::timeout(PERMIT_TIMEOUT, permits.clone().acquire_owned()).await;
@@ -273,7 +308,7 @@ async fn dispatch_alarms(partition: Arc<Partition>) {
         let _dispatch = test_work.filter(|_| due_key.is_ok());
         match due_key {
             Ok(key) => match partition.get_slot(&key) {
-                Ok(slot) => slot.enqueue_alarm(permit.ok().and_then(Result::ok)),
+                Ok(slot) => (kind.dispatch)(&slot, permit.ok().and_then(Result::ok)),
                 Err(_) => return,
             },
             Err(None) => queue.earliest_time_changed.notified().await,

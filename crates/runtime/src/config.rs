@@ -65,6 +65,13 @@ pub struct HostConfig {
     pub background_work_timeout_ms: u64,
     /// The delay before a failed alarm's first retry. It doubles up to 256 times this value.
     pub alarm_retry_delay_ms: u64,
+    /// One entity's messages that are due or have failed. Past half of it, the entity's writes are slowed. Past it, a
+    /// turn that sends gets 429.
+    pub max_message_backlog: u32,
+    /// The senders of messages that a receiver remembers before it asks the oldest whether it may forget them. Only tests
+    /// change it.
+    #[serde(skip)]
+    pub max_inbox_senders: i64,
     /// Open WebSockets of one entity.
     pub max_web_sockets_per_entity: usize,
     /// Unsent messages of one WebSocket. A client that falls further behind is disconnected.
@@ -122,6 +129,8 @@ impl Default for HostConfig {
             deploy_drain_timeout_ms: 20_000,
             background_work_timeout_ms: 120_000,
             alarm_retry_delay_ms: 1_000,
+            max_message_backlog: 100_000,
+            max_inbox_senders: 4096,
             max_web_sockets_per_entity: 32_768,
             max_web_socket_backlog_kib: 4_096,
         }

@@ -224,6 +224,17 @@ impl CallError {
 }
 
 impl CallError {
+    /// Whether the cause is load or a fault of the cluster, and not the request or the application.
+    pub(crate) fn is_transient(&self) -> bool {
+        use ErrorCode::{
+            ArchiveBacklog, DeadlineExceeded, NoOwner, NoQuorum, NotOwner, Overloaded, Unavailable,
+        };
+        matches!(
+            self.code,
+            ArchiveBacklog | DeadlineExceeded | NoOwner | NoQuorum | NotOwner | Overloaded | Unavailable
+        )
+    }
+
     pub(crate) fn not_owner() -> Self {
         Self::not_applied(ErrorCode::NotOwner, "this node does not own the entity")
     }

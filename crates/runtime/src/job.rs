@@ -25,6 +25,20 @@ pub(crate) struct RequestJob {
     pub responder: Responder,
 }
 
+impl RequestJob {
+    /// A request of depth 0 without an idempotency key.
+    pub fn new(operation: Operation, responder: Responder) -> Self {
+        Self {
+            operation,
+            idempotency_key: None,
+            checked_arguments: None,
+            call_depth: 0,
+            may_be_awaited: false,
+            responder,
+        }
+    }
+}
+
 pub(crate) struct WebSocketJob {
     pub socket_id: WebSocketId,
     pub event: WebSocketEvent,
@@ -80,6 +94,7 @@ impl Job {
             Operation::Call { method, .. }
             | Operation::OrderedCall { method, .. }
             | Operation::ReadOnlyCall { method, .. } => Some(method),
+            Operation::Deliver(delivery) => Some(delivery.get_method()),
             _ => None,
         }
     }

@@ -61,6 +61,12 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
     }
     host.metrics.cached_entities.set(entity_count as f64);
     host.metrics.purge_lag_seconds.set(crate::purge::measure_lag(&partitions).as_secs_f64());
+    let backlogs =
+        Vec::from_iter(partitions.iter().map(|partition| partition.messages.dispatchers.measure_backlog()));
+    host.metrics
+        .message_backlog
+        .set(backlogs.iter().map(|backlog| backlog.message_count).sum::<i64>() as f64);
+    host.metrics.failed_messages.set(backlogs.iter().map(|backlog| backlog.failed_count).sum::<i64>() as f64);
     host.handlers.remove_unused_handlers();
 }
 

@@ -19,6 +19,7 @@ use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::drain::Drain;
 use crate::host::Host;
 use crate::idempotency::compute_key_store_base_sequence;
+use crate::messages::PartitionMessages;
 use crate::purge::PurgeQueue;
 use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
@@ -43,6 +44,7 @@ pub(crate) struct Partition {
     pub owned: OwnedPartition,
     pub table: Mutex<EntityTable>,
     pub alarms: AlarmQueue,
+    pub messages: PartitionMessages,
     pub purges: PurgeQueue,
     pub incoming_streams: IncomingStreams,
     pub outgoing_streams: OutgoingStreams,
@@ -75,6 +77,7 @@ impl Partition {
             owned,
             table: Mutex::new(EntityTable { slots, called_slots: Vec::new(), new_slots: Vec::new() }),
             alarms: AlarmQueue::default(),
+            messages: PartitionMessages::default(),
             purges: PurgeQueue::default(),
             incoming_streams: IncomingStreams::default(),
             outgoing_streams: OutgoingStreams::default(),

@@ -8,16 +8,22 @@ use serde::{Deserialize, Serialize};
 
 use crate::handlers::compute_handler_id;
 use crate::submission::LatePolicy;
-use crate::{CallOrder, SqlStreamRequest};
+use crate::{CallOrder, Delivery, MessageRequest, SqlStreamRequest};
 
 /// Nodes exchange an operation by its index, so new operations go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[non_exhaustive]
 pub enum Operation {
     /// `arguments` is a JSON array, or empty for no arguments. The response is the method's result.
-    Call { method: String, arguments: Bytes },
+    Call {
+        method: String,
+        arguments: Bytes,
+    },
     /// `body` is `{"statements": [{"sql": …, "params": […]}]}`. The response is the array of results.
-    Sql { body: Bytes, read_only: bool },
+    Sql {
+        body: Bytes,
+        read_only: bool,
+    },
     /// The response is read with [`crate::SqlStreamResponse::decode`].
     SqlStream(Arc<SqlStreamRequest>),
     /// The response is an [`crate::EntityDescription`].
@@ -27,13 +33,24 @@ pub enum Operation {
     /// Deletes the database, the alarm and the stored results. The response is `{"deleted": bool}`.
     Delete,
     /// A `Call` from another entity.
-    OrderedCall { method: String, arguments: Bytes, order: Box<CallOrder> },
+    OrderedCall {
+        method: String,
+        arguments: Bytes,
+        order: Box<CallOrder>,
+    },
     /// A `Call`, or with `order` an `OrderedCall`, that fails with `forbidden` if its code attempts an effect.
-    ReadOnlyCall { method: String, arguments: Bytes, order: Option<Box<CallOrder>> },
+    ReadOnlyCall {
+        method: String,
+        arguments: Bytes,
+        order: Option<Box<CallOrder>>,
+    },
     /// Like `Delete`, even if damage keeps the entity's idempotency keys from being read. It needs protocol version 4.
     DeleteDamaged,
     /// Erases the stored results, and keeps the keys and the data. The response is `{}`. It needs protocol version 4.
     EraseResults,
+    /// Messages from another entity. It needs protocol version 4.
+    Deliver(Box<Delivery>),
+    Messages(Box<MessageRequest>),
 }
 
 impl Operation {
@@ -56,7 +73,13 @@ impl Operation {
             | Self::ReadOnlyCall { arguments: body, .. }
             | Self::Sql { body, .. } => body.len(),
             Self::SqlStream(request) => request.get_payload_bytes(),
-            Self::Inspect | Self::Migrate | Self::Delete | Self::DeleteDamaged | Self::EraseResults => 0,
+            Self::Deliver(delivery) => delivery.get_payload_bytes(),
+            Self::Messages(_)
+            | Self::Inspect
+            | Self::Migrate
+            | Self::Delete
+            | Self::DeleteDamaged
+            | Self::EraseResults => 0,
         }
     }
 }
@@ -107,6 +130,9 @@ impl Request {
             | Operation::OrderedCall { method, .. }
             | Operation::ReadOnlyCall { method, .. } => method,
             Operation::Sql { .. } | Operation::SqlStream(_) => "/sql",
+            // Messages have a share of their own, beside the calls of their methods.
+            Operation::Deliver(_) => "/deliver",
+            Operation::Messages(_) => "/messages",
             Operation::Migrate => "/migrate",
             Operation::Inspect | Operation::Delete | Operation::DeleteDamaged => "/",
             Operation::EraseResults => "/results",

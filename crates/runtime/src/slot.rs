@@ -96,6 +96,8 @@ pub(crate) struct Slot {
     pub recent_request_count: AtomicU32,
     /// The log's throttle delay for the latest commit (R12).
     pub throttle_delay_ms: AtomicU32,
+    /// The throttle delay for the entity's backlog of messages.
+    pub message_delay_ms: AtomicU32,
 }
 
 impl Slot {
@@ -115,6 +117,7 @@ impl Slot {
             is_restore_queued: AtomicBool::new(false),
             recent_request_count: AtomicU32::new(0),
             throttle_delay_ms: AtomicU32::new(0),
+            message_delay_ms: AtomicU32::new(0),
         })
     }
 
@@ -160,6 +163,13 @@ impl Slot {
         let group =
             if may_need_activation && self.is_only_archived() { Group::Activation } else { Group::Short };
         self.get_host().scheduler.submit(group, self.clone());
+    }
+
+    /// Makes `job` the next one, unless an operator's request is. Only a running job of the entity may call this.
+    pub fn enqueue_first(&self, job: Job) {
+        let mut inbox = self.inbox.lock();
+        let index = usize::from(inbox.interruption.is_some()).min(inbox.jobs.len());
+        inbox.jobs.insert(index, job);
     }
 
     /// Makes the entity poll its reservation again. Only one waiter is woken at a time, so the slice starts even if its

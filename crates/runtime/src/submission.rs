@@ -131,7 +131,8 @@ impl Slot {
             response.get_backlog_entry().handler.record_duration(arrival_time.elapsed());
         }
         response.publish_timings();
-        if let Some(delay) = response.get_throttle_delay(self.throttle_delay_ms.load(Relaxed), deadline) {
+        let delay_ms = self.throttle_delay_ms.load(Relaxed).max(self.message_delay_ms.load(Relaxed));
+        if let Some(delay) = response.get_throttle_delay(delay_ms, deadline) {
             tokio::time::sleep(delay).await;
         }
         result

@@ -8,7 +8,7 @@ use axum::http::HeaderMap;
 use axum::routing::get;
 use axum::{Json, Router};
 use pindb_protocol::{EntityKey, NodeId, PartitionId, PlacementGroup};
-use pindb_runtime::{CallError, EntityListing, ErrorCode, ListQuery};
+use pindb_runtime::{CallError, EntityListing, ErrorCode, ListQuery, UnfinishedWork};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -42,11 +42,11 @@ impl NodeQuery for ListQuery {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct ListParameters {
+pub(super) struct ListParameters {
     class: Option<String>,
     prefix: Option<String>,
     cursor: Option<String>,
-    limit: Option<usize>,
+    pub limit: Option<usize>,
 }
 
 /// Returns the class and the name prefix of a request. They default to those of its token.
@@ -71,7 +71,19 @@ async fn list_entities(
 ) -> ApiResult<Json<Value>> {
     // Migrating a class needs its list.
     permissions.require_scope(Scope::Deploy).or_else(|_| permissions.require_scope(Scope::SqlRead))?;
-    let (class, name_prefix) = restrict_names(&permissions, parameters.class, parameters.prefix)?;
+    let (entities, next_cursor) = read_page(&node, &permissions, parameters, &headers, None).await?;
+    Ok(Json(json!({ "entities": Vec::from_iter(entities.into_values()), "next_cursor": next_cursor })))
+}
+
+/// Returns the description of each entity of one page, and the cursor of the next page.
+pub(super) async fn read_page(
+    node: &Node,
+    permissions: &Permissions,
+    parameters: ListParameters,
+    headers: &HeaderMap,
+    work: Option<UnfinishedWork>,
+) -> ApiResult<(BTreeMap<EntityKey, Value>, Option<String>)> {
+    let (class, name_prefix) = restrict_names(permissions, parameters.class, parameters.prefix)?;
     let limit = parameters.limit.unwrap_or(DEFAULT_LIMIT);
     if !(1..=MAX_LIMIT).contains(&limit) {
         return Err(ApiError::new(
@@ -81,10 +93,10 @@ async fn list_entities(
     }
     let after = parameters.cursor.map(|cursor| opaque_token::decode_token("cursor", &cursor)).transpose()?;
     let host_limit = (MAX_ENTRIES_PER_ROUND / node.cluster.list_nodes().len().max(1)).clamp(1, limit + 1);
-    let mut query = ListQuery { class, name_prefix, after, limit: host_limit };
+    let mut query = ListQuery { class, name_prefix, after, limit: host_limit, work };
     let mut entities = BTreeMap::new();
     // An entity that exists now is in one of these groups.
-    let deadline = node.router.compute_deadline(super::extractors::parse_timeout_ms(&headers)?);
+    let deadline = node.router.compute_deadline(super::extractors::parse_timeout_ms(headers)?);
     let groups =
         tokio::time::timeout_at(deadline, node.cluster.read_placement_groups()).await.map_err(|_| {
             ApiError::new(
@@ -94,15 +106,14 @@ async fn list_entities(
         })?;
     let groups = Vec::from_iter(groups.map_err(convert_read_error)?);
     loop {
-        query.after = collect_round(&node, &query, &groups, &mut entities).await?;
+        query.after = collect_round(node, &query, &groups, &mut entities).await?;
         if query.after.is_none() || entities.len() > limit {
             break;
         }
     }
     let next_cursor =
         entities.keys().nth(limit - 1).filter(|_| entities.len() > limit).map(opaque_token::encode_token);
-    let entities = Vec::from_iter(entities.into_values().take(limit));
-    Ok(Json(json!({ "entities": entities, "next_cursor": next_cursor })))
+    Ok((entities.into_iter().take(limit).collect(), next_cursor))
 }
 
 pub(crate) async fn find_first_entity(node: &Node, class: &str) -> Result<Option<EntityKey>, CallError> {

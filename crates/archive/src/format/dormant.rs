@@ -37,7 +37,11 @@ pub(crate) enum Table {
 
 /// The time of an entity's alarm or next message, or of the last commit of a key store, unless either is deleted.
 pub(crate) fn get_indexed_time_ms(key: &EntityKey, metadata: &EntityMetadata) -> Option<u64> {
-    let time_ms = if key.is_key_store() { Some(metadata.commit_time_ms) } else { metadata.list_wakeup_times_ms().min() };
+    let time_ms = if key.is_key_store() {
+        Some(metadata.commit_time_ms)
+    } else {
+        metadata.list_wakeup_times_ms().min()
+    };
     time_ms.filter(|_| metadata.page_count > 0)
 }
 

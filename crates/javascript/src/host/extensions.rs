@@ -10,6 +10,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         match name.as_str() {
             "buffer" => super::buffer::install_functions(&extension),
             "crypto" => super::crypto::install_functions(&extension),
+            "messages" => super::messages::install_functions(&extension),
             "url" => super::url::install_functions(&extension),
             _ => Err(Exception::throw_message(&ctx, &format!("there is no host extension {name:?}"))),
         }?;

@@ -37,6 +37,7 @@ fn generate_metadata() -> impl Strategy<Value = EntityMetadata> {
             alarm_time_ms,
             commit_time_ms,
             flags: CommitFlags::from_bits_truncate(bits),
+            message_time_ms: None,
             format: MetadataFormat::V2,
         }
     })

@@ -24,6 +24,7 @@ use crate::{CallError, ErrorCode, migrations};
 
 /// How long a deletion holds back the entity's other jobs while the archive's backlog admits none of its commits.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(5);
+const MESSAGE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum DeletionScope {
@@ -49,6 +50,8 @@ pub(crate) struct Deletion {
     next_step: Step,
     /// Whether the entity had a database when the request began.
     has_database: bool,
+    /// The undelivered messages that the deletion discards.
+    message_count: i64,
     /// When the deletion began, or last finished a step.
     progress_time: Instant,
 }
@@ -99,7 +102,8 @@ impl Deletion {
             Step::DeleteDatabase if self.has_database && stored.metadata.exists() => {
                 let metadata = stored.metadata;
                 state.delete_pages(slot, metadata)?;
-                state.disconnect_from_old_database(slot);
+                state.disconnect_from_old_database(slot, metadata.message_time_ms.is_some());
+                slot.report_discarded_messages(self.message_count, "a deletion");
                 None
             }
             Step::DeleteDatabase => state.delete_staged_pages(slot).map(|()| None)?,
@@ -109,6 +113,30 @@ impl Deletion {
 
 impl EntityState {
     pub fn handle_delete(&mut self, slot: &Arc<Slot>, scope: DeletionScope, responder: Responder) {
+        self.delete_after_messages(slot, scope, responder, Instant::now());
+    }
+
+    /// The entity's other jobs run while this waits, since they deliver the messages.
+    fn delete_after_messages(
+        &mut self,
+        slot: &Arc<Slot>,
+        scope: DeletionScope,
+        responder: Responder,
+        start_time: Instant,
+    ) {
+        let message_count = match scope {
+            DeletionScope::Results => Some(0),
+            _ => self.count_messages_to_discard(slot, start_time, responder.deadline),
+        };
+        let Some(message_count) = message_count else {
+            let repeat = move |state: &mut Self, slot: &Arc<Slot>, responder| {
+                state.delete_after_messages(slot, scope, responder, start_time)
+            };
+            return drop(slot.enqueue_at(
+                Instant::now() + MESSAGE_POLL_INTERVAL,
+                Job::ContinueStream(Box::new(repeat), responder),
+            ));
+        };
         let stored = self.get_stored();
         let has_database = match stored.read_existence(slot) {
             Ok(exists) => exists,
@@ -122,7 +150,14 @@ impl EntityState {
         };
         self.run_deletion(
             slot,
-            Deletion { responder, scope, next_step, has_database, progress_time: Instant::now() },
+            Deletion {
+                responder,
+                scope,
+                next_step,
+                has_database,
+                message_count,
+                progress_time: Instant::now(),
+            },
         );
     }
 
@@ -143,13 +178,17 @@ impl EntityState {
             responder.send(Err(error));
             return None;
         }
-        self.disconnect_from_old_database(slot);
+        self.disconnect_from_old_database(slot, metadata.message_time_ms.is_some());
+        if metadata.message_time_ms.is_some() {
+            tracing::warn!(entity = %slot.key, "a deletion has discarded the undelivered messages of a damaged database");
+        }
         let erase_results = move |state: &mut Self, slot: &Arc<Slot>, responder| {
             let deletion = Deletion {
                 responder,
                 scope: DeletionScope::DamagedEntity,
                 next_step: Step::EraseKeyStoreResults(Cursor::default()),
                 has_database: metadata.exists(),
+                message_count: 0,
                 progress_time: Instant::now(),
             };
             state.run_deletion(slot, deletion);
@@ -170,6 +209,11 @@ impl EntityState {
             match deletion.run_step(slot, self) {
                 Ok(Some(step)) => (deletion.next_step, deletion.progress_time) = (step, Instant::now()),
                 Ok(None) if deletion.scope == DeletionScope::Results => break Ok(json!({})),
+                Ok(None) if deletion.message_count > 0 => {
+                    break Ok(
+                        json!({ "deleted": deletion.has_database, "discarded_message_count": deletion.message_count }),
+                    );
+                }
                 Ok(None) => break Ok(json!({ "deleted": deletion.has_database })),
                 Err(CallError { code: ErrorCode::ArchiveBacklog, .. })
                     if deletion.progress_time.elapsed() < BACKLOG_TIMEOUT =>

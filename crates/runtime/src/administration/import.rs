@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 use super::migration_inference::{check_schema, infer_migration_count};
 use crate::application::Class;
 use crate::migration_hash::UNKNOWN_HASH;
-use crate::{CallError, ErrorCode, Fingerprint, Response, Runtime, durable, migrations};
+use crate::{CallError, ErrorCode, Fingerprint, Response, Runtime, durable, messages, migrations};
 
 /// What a connection buffers of one upload: the flow-control window of an HTTP/2 stream.
 const UPLOAD_BUFFER_BYTES: usize = 1 << 20;
@@ -82,6 +82,7 @@ fn prepare_upload(
 ) -> Result<(), CallError> {
     let hashes = find_applied_hashes(storage, session, class, options.applied_migration_count)?;
     migrations::drop_internal_tables(session)?;
+    messages::drop_tables(session)?;
     if options.resumes_durable_calls && durable::adopt_calls(session, options.alarm_change)? {
         options.alarm_change = Some(Some(durable::RESUME_MARKER));
     } else {
@@ -105,6 +106,7 @@ fn prepare_upload(
 fn prepare_archived_state(session: &Session, class: &Class, options: ImportOptions) -> Result<(), CallError> {
     let hashes = migrations::read_applied_hashes(session)?;
     class.check_applied_migrations(&hashes)?;
+    messages::drop_tables(session)?;
     if options.keeps_idempotency_keys {
         migrations::upgrade_format(session)?;
     } else {

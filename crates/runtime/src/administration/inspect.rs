@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::EntityState;
-use crate::{CallError, migrations};
+use crate::{CallError, DurableCallDescription, OutboxDescription, migrations};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchemaObject {
@@ -34,6 +34,10 @@ pub struct EntityDescription {
     pub has_instance: bool,
     pub unanswered_call_count: usize,
     pub web_socket_count: usize,
+    #[serde(default)]
+    pub durable_calls: Vec<DurableCallDescription>,
+    #[serde(default)]
+    pub messages: OutboxDescription,
     pub schema: Vec<SchemaObject>,
 }
 
@@ -46,6 +50,7 @@ impl EntityState {
     fn describe_entity(&mut self, slot: &Slot) -> Result<EntityDescription, CallError> {
         const LIST_OBJECTS: &str =
             "SELECT type, name, sql FROM sqlite_schema WHERE sql IS NOT NULL AND name NOT GLOB '_pindb_*'";
+        let (durable_calls, messages) = (self.describe_durable_calls(slot)?, self.describe_outbox(slot)?);
         let (host, stored) = (slot.get_host(), self.get_stored());
         let (mut applied_migration_count, mut schema) = Default::default();
         if stored.read_existence(slot)? {
@@ -72,6 +77,8 @@ impl EntityState {
             has_instance: self.instance.is_some(),
             unanswered_call_count: self.instance.as_ref().map_or(0, |instance| instance.activity.calls.len()),
             web_socket_count: self.web_sockets.list_ids(None).len(),
+            durable_calls,
+            messages,
             schema,
         })
     }

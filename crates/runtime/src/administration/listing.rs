@@ -8,7 +8,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use pindb_protocol::{
-    CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId, RestoreError, Sequence,
+    CommitFlags, CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId, RestoreError,
+    Sequence,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -53,6 +54,27 @@ pub struct ListQuery {
     /// The last key of the previous page.
     pub after: Option<EntityKey>,
     pub limit: usize,
+    /// Nodes of protocol version 3 ignore it.
+    #[serde(default)]
+    pub work: Option<UnfinishedWork>,
+}
+
+/// Restricts a listing. No dormant entity has such work.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum UnfinishedWork {
+    DurableCalls,
+    /// Messages that are due or have failed.
+    Messages,
+}
+
+impl UnfinishedWork {
+    fn matches(self, metadata: &EntityMetadata) -> bool {
+        match self {
+            Self::DurableCalls => metadata.flags.contains(CommitFlags::HAS_DURABLE_CALLS),
+            Self::Messages => metadata.message_time_ms == Some(EntityMetadata::BACKLOG_TIME_MS),
+        }
+    }
 }
 
 impl ListQuery {
@@ -140,14 +162,17 @@ async fn scan_partition(
         return Ok(None);
     }
     let (source, mut entities) = (&partition.owned.source, BTreeMap::new());
-    let mut batches =
-        source.stream_key_range(query.get_start_key().map_or(Bound::Unbounded, Bound::Included));
+    let mut batches = match query.work {
+        None => source.stream_key_range(query.get_start_key().map_or(Bound::Unbounded, Bound::Included)),
+        // Both kinds of work are due at the earliest times. These batches have no order.
+        Some(_) => source.stream_due_entities(RESUME_MARKER..EntityMetadata::BACKLOG_TIME_MS.get() + 1),
+    };
     while let Some(batch) = batches.try_next().await? {
         for (key, archived) in &batch {
             let newer = cached.remove(key).filter(|confirmed| confirmed.sequence > archived.sequence);
             add_entity(&mut entities, query, key, newer.unwrap_or(*archived));
         }
-        let Some((last_key, _)) = batch.last() else { continue };
+        let Some((last_key, _)) = batch.last().filter(|_| query.work.is_none()) else { continue };
         if entities.len() >= query.limit || query.is_past_end(last_key) {
             break;
         }
@@ -169,7 +194,7 @@ fn add_entity(
     key: &EntityKey,
     metadata: EntityMetadata,
 ) {
-    if query.matches(key) && metadata.exists() {
+    if query.matches(key) && metadata.exists() && query.work.is_none_or(|work| work.matches(&metadata)) {
         entities.insert(key.clone(), metadata.into());
         if entities.len() > query.limit {
             entities.pop_last();

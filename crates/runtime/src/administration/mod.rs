@@ -18,7 +18,7 @@ pub use export::DatabaseExport;
 pub use import::ImportOptions;
 pub use inspect::{EntityDescription, SchemaObject};
 pub(crate) use listing::confirm_log;
-pub use listing::{EntityListing, ListQuery};
+pub use listing::{EntityListing, ListQuery, UnfinishedWork};
 pub(crate) use replacement::Replacement;
 use serde_json::json;
 pub(crate) use staged_pages::{spawn_archived_page_cleanups, spawn_page_cleanup};
@@ -32,17 +32,21 @@ use crate::{CallError, ErrorCode, Response, migrations};
 const BACKLOG_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl EntityState {
-    fn create_json_response(&mut self, value: &impl serde::Serialize) -> Response {
+    pub fn create_json_response(&mut self, value: &impl serde::Serialize) -> Response {
         let body = serde_json::to_vec(value).expect("serialization into memory cannot fail").into();
         Response { body, sequence: self.get_stored().metadata.sequence }
     }
 
     /// Ends everything that began before the database was deleted or replaced.
-    fn disconnect_from_old_database(&mut self, slot: &Arc<Slot>) {
+    fn disconnect_from_old_database(&mut self, slot: &Arc<Slot>, had_messages: bool) {
         let message = "the entity's database was deleted or replaced during the call";
         self.reset_instance(slot, &CallError::not_applied(ErrorCode::CallInterrupted, message));
         self.web_sockets = Default::default();
-        self.get_stored().migration_digest = None;
+        let stored = self.get_stored();
+        (stored.migration_digest, stored.messages, stored.durable_progress) = Default::default();
+        if had_messages {
+            slot.open_outbox(None);
+        }
         if self.get_stored().has_resume_marker() {
             slot.partition.alarms.schedule(&slot.key, Some(crate::durable::RESUME_MARKER));
         }

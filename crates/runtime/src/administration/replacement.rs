@@ -136,7 +136,10 @@ fn open_replacement(
     source.remove_size_limit();
     let mut source = StoredEntity::new(source, Default::default());
     let class = slot.get_host().find_class(&slot.key)?;
-    copy_keys(stored, &mut Store::open(slot, &mut source, &class, Duration::MAX, None)?)?;
+    let mut store = Store::open(slot, &mut source, &class, Duration::MAX, None)?;
+    copy_keys(stored, &mut store)?;
+    crate::messages::copy_tables(stored, &mut store)?;
+    drop(store);
     let snapshot = create_source_snapshot(slot, source.database, stored, options.fingerprint)?;
     let summary = create_summary(stored, snapshot.get_size_bytes());
     let session = slot.get_host().storage.open(&stored.database)?;
@@ -212,7 +215,8 @@ impl EntityState {
         match result {
             Ok(true) => {
                 slot.keys.lock().finish_replacement();
-                self.disconnect_from_old_database(slot);
+                let had_messages = self.get_stored().metadata.message_time_ms.is_some();
+                self.disconnect_from_old_database(slot, had_messages);
                 let response = self.create_json_response(&replacement.summary);
                 return slot.send_output(
                     sequence,

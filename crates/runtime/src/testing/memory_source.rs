@@ -220,8 +220,7 @@ impl PartitionSource for MemorySource {
 
     fn stream_due_entities(&self, times_ms: Range<u64>) -> EntityBatches {
         self.0.lock().stream_entities(|key, metadata| {
-            !key.is_key_store()
-                && metadata.list_wakeup_times_ms().any(|time_ms| times_ms.contains(&time_ms))
+            !key.is_key_store() && metadata.list_wakeup_times_ms().any(|time_ms| times_ms.contains(&time_ms))
         })
     }
 

@@ -56,24 +56,29 @@ impl ActiveTurn<'_> {
             claim_call(Some(call))?;
         }
         let PendingCall { kind, fingerprint, .. } = **call;
-        let is_durable = call.durable_run.is_some();
+        let (is_durable, is_message) = (call.durable_run.is_some(), call.delivery.is_some());
         if is_durable && self.end_durable_run(answer.call_id)? {
             return Ok(());
         }
+        let end = match &answer.result {
+            Ok(_) => CallEnd::Result,
+            // This transaction deletes the stored call, so its error is final.
+            Err(_) if is_durable && effect == CallEffect::Committed => CallEnd::Error,
+            Err(_) if self.refusal.is_some() => CallEnd::Cancellation,
+            Err(error) if answer.memory == CallMemory::Discarded && error.code == ErrorCode::Unavailable => {
+                CallEnd::Cancellation
+            }
+            Err(_) => CallEnd::Error,
+        };
+        let record = KeyRecord::select(end, effect, has_changes);
         if let Some(fingerprint) = fingerprint {
-            let end = match &answer.result {
-                Ok(_) => CallEnd::Result,
-                // This transaction deletes the stored call, so its error is final.
-                Err(_) if is_durable && effect == CallEffect::Committed => CallEnd::Error,
-                Err(_) if self.refusal.is_some() => CallEnd::Cancellation,
-                Err(error)
-                    if answer.memory == CallMemory::Discarded && error.code == ErrorCode::Unavailable =>
-                {
-                    CallEnd::Cancellation
-                }
-                Err(_) => CallEnd::Error,
-            };
-            self.store_key_record(fingerprint, KeyRecord::select(end, effect, has_changes), effect, answer)?;
+            self.store_key_record(fingerprint, record, effect, answer)?;
+        }
+        if is_message
+            && record != KeyRecord::Unchanged
+            && let Some(delivery) = &self.activity.calls[&answer.call_id].delivery
+        {
+            delivery.record_run(&mut self.store, end == CallEnd::Result)?;
         }
         if kind == CallKind::Alarm && answer.result.is_ok() {
             self.store.transaction.alarm_change = Some(self.get_alarm_time_ms());
@@ -120,12 +125,20 @@ impl ActiveTurn<'_> {
     }
 
     fn send_answer(&mut self, answer: &Answer, sequence: Sequence, has_committed_changes: bool) {
-        let Some(call) = self.activity.calls.remove(&answer.call_id) else { return };
+        let Some(mut call) = self.activity.calls.remove(&answer.call_id) else { return };
         let has_effect = has_committed_changes
             || call.has_other_effect == Some(true)
             || (answer.result.is_ok() && self.store.has_committed);
         self.clean_up_call(&call, answer.result.as_ref().err());
         let is_suspended = call.is_suspended();
+        if let Some(error) = answer.result.as_ref().err().filter(|_| is_suspended) {
+            self.store.stored.durable_progress.record_interruption(&call, error);
+        }
+        if let Some(delivery) = call.delivery.take_if(|_| answer.result.is_ok())
+            && let Some(responder) = call.responder.take()
+        {
+            return delivery.run_next_message(&self.store, responder);
+        }
         if let Some(job) = call.deferred_close {
             self.store.slot.enqueue(Job::WebSocket(job));
         }
@@ -159,6 +172,11 @@ impl ActiveTurn<'_> {
             (CallKind::Alarm, Some(error)) => {
                 tracing::warn!(entity = %slot.key, %error, "an alarm handler failed");
                 slot.schedule_alarm_retry();
+            }
+            (CallKind::Method, Some(error))
+                if call.durable_run.is_some() && call.responder.is_none() && !call.is_suspended() =>
+            {
+                tracing::warn!(entity = %slot.key, %error, "a durable call without a caller failed");
             }
             _ => {}
         }

@@ -117,19 +117,24 @@ impl ActiveTurn<'_> {
         }
     }
 
-    /// Records the idempotency keys of the unanswered calls for which this transaction is the first effect, so
+    /// Records the idempotency keys and the messages of the unanswered calls for which this transaction is the first effect, so
     /// that a retry after a failover does not repeat it. Returns whether there were any.
     fn record_started_calls(&mut self, has_outputs: bool) -> Result<bool, CallError> {
         let mut calls = (self.activity.calls.values_mut().rev())
             .take_while(|call| call.initial_effect_count == self.activity.effect_count)
             .filter(|call| call.has_other_effect.is_none() && call.durable_run.is_none())
-            .filter_map(|call| Some((call.fingerprint?, call)))
+            .filter(|call| call.fingerprint.is_some() || call.delivery.is_some())
             .peekable();
         if calls.peek().is_none() || (!has_outputs && !self.store.has_changes()) {
             return Ok(false);
         }
-        for (fingerprint, call) in calls {
-            fingerprint.insert_row(&mut self.store, Progress::Started)?;
+        for call in calls {
+            if let Some(fingerprint) = call.fingerprint {
+                fingerprint.insert_row(&mut self.store, Progress::Started)?;
+            }
+            if let Some(delivery) = &call.delivery {
+                delivery.record_run(&mut self.store, false)?;
+            }
             call.postpone_moves(self.store.slot);
         }
         Ok(true)

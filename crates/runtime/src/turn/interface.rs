@@ -18,8 +18,8 @@ use crate::instance::OperationKind;
 use crate::memory::TransferMemory;
 use crate::read_only::InstanceAccess;
 use crate::{
-    Answer, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, StepState, TaskOutput,
-    Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
+    Answer, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, SendOptions, StepState,
+    TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
 };
 
 impl Turn for ActiveTurn<'_> {
@@ -173,6 +173,7 @@ impl Turn for ActiveTurn<'_> {
             effect_count: self.effects.len(),
             alarm_change,
             event_bytes,
+            outbox: self.store.transaction.outbox,
             has_erased_results: self.store.transaction.has_erased_results,
             steps: Vec::new(),
         });
@@ -192,6 +193,7 @@ impl Turn for ActiveTurn<'_> {
         let savepoint = self.pop_savepoint()?;
         self.store.transaction.alarm_change = savepoint.alarm_change;
         self.store.transaction.has_erased_results = savepoint.has_erased_results;
+        self.store.transaction.outbox = savepoint.outbox;
         self.store.transaction.events.truncate(savepoint.event_bytes);
         self.discard_effects(savepoint.effect_count);
         self.web_sockets.roll_back(self.savepoints.len() + 1);
@@ -254,6 +256,10 @@ impl Turn for ActiveTurn<'_> {
         Ok(state)
     }
 
+    fn report_failed_attempt(&mut self, call_id: CallId, name: &str, error: &str, is_retried: bool) {
+        self.record_failed_attempt(call_id, name, error, is_retried);
+    }
+
     fn finish_step(&mut self, call_id: CallId, name: &str, result: &str) -> Result<(), EntityError> {
         self.write_step(call_id, name, result)
     }
@@ -290,6 +296,18 @@ impl Turn for ActiveTurn<'_> {
             OperationOutput::EntityCall(result.map(|response| response.body))
         };
         self.start_gated_operation(OperationKind::EntityCall, operation)
+    }
+
+    fn send_message(
+        &mut self,
+        receiver: EntityKey,
+        method: &str,
+        arguments: &str,
+        options: SendOptions<'_>,
+    ) -> Result<(), EntityError> {
+        self.check_effect("send a message")?;
+        self.get_session()?;
+        self.add_message(receiver, method, arguments, options)
     }
 
     fn start_timer(&mut self, delay: Duration) -> Result<OperationId, EntityError> {

@@ -23,6 +23,7 @@ struct Savepoint {
     effect_count: usize,
     alarm_change: Option<Option<u64>>,
     event_bytes: usize,
+    outbox: Option<crate::messages::OutboxState>,
     has_erased_results: bool,
     /// The steps of durable calls that have begun inside it.
     steps: Vec<(CallId, String)>,
@@ -111,6 +112,13 @@ impl<'a> ActiveTurn<'a> {
             && let Some(call) = self.activity.calls.get_mut(&call_id)
         {
             claim_call(Some(call))?;
+            // A stored durable call ends by itself, so the sender's next message does not wait for it.
+            if call.durable_run.is_some()
+                && let Some(delivery) = call.delivery.take()
+                && let Some(responder) = call.responder.take()
+            {
+                delivery.run_next_message(&self.store, responder);
+            }
             if call.kind == CallKind::Method && call.fingerprint.is_none() && !call.is_read_only {
                 call.postpone_moves(self.store.slot);
             }

@@ -295,6 +295,7 @@ async fn listing_and_inspection_follow_creation_and_deletion() {
             name_prefix: "a".into(),
             after,
             limit: 2,
+            work: None,
         });
         listing.await.entities.into_iter().map(|(key, _)| key).collect::<Vec<_>>()
     };

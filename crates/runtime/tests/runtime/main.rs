@@ -16,6 +16,7 @@ mod isolation;
 mod key_lifetime;
 mod key_stores;
 mod memory_limits;
+mod messages;
 mod migrations;
 mod output_gate;
 mod overload;

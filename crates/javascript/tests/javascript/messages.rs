@@ -1,0 +1,155 @@
+//! `ctx.send()`.
+
+use std::time::Duration;
+
+use pindb_protocol::EntityKey;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{ErrorCode, MessageRequest, MessageSelection, Operation, Request};
+use serde_json::{Value, json};
+
+use crate::support::*;
+
+/// `post` sends to `Test/a`.
+const POST: &str = "post(method, parameters, options) { this.ctx.send(this.env.Test.getByName('a'), method, parameters, options); }";
+
+async fn run_request(host: &TestHost, request: MessageRequest) -> Value {
+    let operation = Operation::Messages(Box::new(request));
+    host.execute_json(Request::new(EntityKey::new("Test", "b").unwrap(), operation)).await.unwrap()
+}
+
+/// Waits until the first message of `Test/b` has failed, and returns it.
+async fn wait_for_failure(host: &TestHost) -> Value {
+    for _ in 0..6000 {
+        let message = run_request(host, MessageRequest::List { limit: 1 }).await["messages"][0].take();
+        if !message["error"].is_null() {
+            return message;
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    panic!("no message has failed");
+}
+
+#[tokio::test]
+async fn a_message_commits_and_rolls_back_with_its_writes() {
+    for kind in InstanceKind::ALL {
+        let host = kind.start_host(&format!(
+            "{POST}
+            fail() {{ this.post('append', ['failed']); throw new Error('declined'); }}
+            run() {{
+              this.post('append', ['old'], {{ replacementKey: 'key' }});
+              this.post('append', ['first']);
+              try {{
+                this.ctx.storage.transactionSync(() => {{ this.post('append', ['undone'], {{ replacementKey: 'key' }}); throw new Error(); }});
+              }} catch {{}}
+              this.post('append', ['new'], {{ replacementKey: 'key' }});
+              this.post('append', ['timer'], {{ delayMs: 20 }});
+            }}"
+        ));
+        assert_eq!(call_read_only(&host, "b", "run").await.unwrap_err().code, ErrorCode::Forbidden);
+        call_method(&host, "b", "fail").await.unwrap_err();
+        call_method(&host, "b", "run").await.unwrap();
+        let expected =
+            &["failed", "first", "new", "timer"][usize::from(kind != InstanceKind::DurableObject)..];
+        assert_eq!(wait_for_log(&host, expected.len()).await, expected, "{kind:?}");
+    }
+}
+
+#[tokio::test]
+async fn arguments_arrive_as_those_of_a_call() {
+    let host = start_class(&format!(
+        "{POST}
+        listCases() {{
+          const shared = {{}};
+          return [[], ['é', 1.5, true, null, {{ a: [1] }}], [undefined], [{{ a: undefined }}], [-0], [NaN], [1e20], [2n ** 70n], ['\\ud800'],
+            [new Date(5)], [new Map([[1, 2]])], [new Uint8Array(2)], [{{ $base64: 'AA==' }}], [{{ $clone: 1 }}], [[1, , 2]], [shared, shared],
+            [Object.assign([1], {{ extra: 2 }})], [JSON.parse('{{\"__proto__\": 1}}')], [{{ '\\ud800': 1 }}]];
+        }}
+        describe(...values) {{
+          const describe = (value) => typeof value !== 'object' || value === null
+            ? `${{typeof value}} ${{Object.is(value, -0)}} ${{escape(String(value))}}`
+            : `${{value.constructor.name}} ${{value instanceof Map ? [...value] : +value}} ${{Object.entries(value).map((entry) => entry.map(describe))}}`;
+          return `${{values.map(describe)}} ${{values[0] === values[1]}}`;
+        }}
+        record(...values) {{ this.append(this.describe(...values)); }}
+        run() {{
+          for (const values of this.listCases()) this.post('record', values);
+          return Promise.all(this.listCases().map((values) => this.env.Test.getByName('a').describe(...values)));
+        }}"
+    ));
+    let expected: Vec<Value> = serde_json::from_value(call_method(&host, "b", "run").await.unwrap()).unwrap();
+    assert_eq!(wait_for_log(&host, expected.len()).await, expected);
+}
+
+#[tokio::test]
+async fn bad_arguments_throw_at_the_sender() {
+    for (call, expected) in [
+        ("send({}, 'append', [])", "takes a stub"),
+        ("send(null, 'append', [])", "takes a stub"),
+        ("send(stub, 'append', 1)", "an array of arguments"),
+        ("send(stub, 'missing', [])", "class Test has no method \"missing\""),
+        ("send(stub, 'append', [() => 1])", "DataCloneError"),
+        ("send(stub, 'append', ['x'.repeat(1 << 20)])", "the limit is 1048576"),
+        ("send(stub, 'append', [], { delay: 1 })", "but not delay"),
+        ("send(stub, 'append', [], { delayMs: NaN })", "delayMs must be a finite number"),
+        ("send(stub, 'append', [], { replacementKey: 1 })", "replacementKey must be a string"),
+        ("send(stub, 'append', [], { replacementKey: 'x'.repeat(513) })", "the limit is 512"),
+    ] {
+        let host =
+            start_class(&format!("run() {{ const stub = this.env.Test.getByName('a'); this.ctx.{call}; }}"));
+        assert_contains(&call_method(&host, "b", "run").await.unwrap_err().message, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_asynchronous_method_ends_before_the_next_message_unless_it_is_durable() {
+    let host = start_class(&format!(
+        "{POST}
+        static durableMethods = ['waitDurably'];
+        async wait(name) {{ this.append(`${{name}} starts`); await scheduler.wait(5); this.append(`${{name}} ends`); }}
+        async waitDurably() {{
+          while (!this.readLog().includes('last')) await scheduler.wait(1);
+          await this.ctx.step('append', () => this.append('durable'));
+        }}
+        run() {{ this.post('waitDurably'); this.post('wait', ['1']); this.post('wait', ['2']); this.post('append', ['last']); }}"
+    ));
+    call_method(&host, "b", "run").await.unwrap();
+    assert_eq!(wait_for_log(&host, 6).await, ["1 starts", "1 ends", "2 starts", "2 ends", "last", "durable"]);
+}
+
+#[tokio::test]
+async fn a_message_that_fails_after_an_effect_waits_for_an_operator() {
+    for kind in InstanceKind::ALL {
+        let host = kind.start_host(&format!(
+            "{POST}
+            async charge() {{ this.append('charged'); await scheduler.wait(1); if (this.readLog().length === 1) throw new Error('declined'); }}
+            run() {{ this.post('charge'); this.post('append', ['later']); }}"
+        ));
+        call_method(&host, "b", "run").await.unwrap();
+        let message = wait_for_failure(&host).await;
+        assert_eq!((&message["state"], &message["method"]), (&json!("stopped"), &json!("charge")));
+        assert_contains(message["error"].as_str().unwrap(), "declined");
+        assert_eq!(wait_for_log(&host, 2).await, ["charged", "later"]);
+        assert_eq!(run_request(&host, MessageRequest::Retry(MessageSelection::Failed)).await["count"], 1);
+        assert_eq!(wait_for_log(&host, 3).await, ["charged", "later", "charged"]);
+    }
+}
+
+#[tokio::test]
+async fn a_failover_stops_a_message_that_has_had_an_effect_and_resumes_a_durable_one() {
+    let mut host = start_class(&format!(
+        "{POST}
+        static durableMethods = ['runDurably'];
+        async runDurably() {{
+          await this.ctx.step('start', () => this.append('started'));
+          while (!this.readLog().includes('later')) await scheduler.wait(1);
+          await this.ctx.step('end', () => this.append('ended'));
+        }}
+        async hang() {{ this.append('hanging'); await scheduler.wait(1e6); }}
+        run() {{ this.post('runDurably'); this.post('hang'); this.post('append', ['later']); }}"
+    ));
+    call_method(&host, "b", "run").await.unwrap();
+    wait_for_log(&host, 2).await;
+    host.fail_over();
+    assert_eq!(wait_for_log(&host, 4).await, ["started", "hanging", "later", "ended"]);
+    assert_contains(wait_for_failure(&host).await["error"].as_str().unwrap(), "interrupted");
+}

@@ -1,0 +1,82 @@
+//! A step's timeout and non-retryable errors, and what an inspection shows of its attempts.
+
+use std::time::Duration;
+
+use pindb_javascript::JavaScriptConfig;
+use pindb_protocol::EntityKey;
+use pindb_runtime::testing::TestHost;
+use pindb_runtime::{DurableCallDescription, Operation, Request};
+use serde_json::json;
+
+use crate::support::*;
+
+fn start_durable_class(members: &str) -> TestHost {
+    let prelude = r#"import { NonRetryableError } from "pindb:runtime";"#;
+    let source = InstanceKind::DeclaredPerCall
+        .format_module(prelude, &format!("static durableMethods = ['run']; {members}"));
+    TestHost::start(load_files(&[("index.js", &source)], &JavaScriptConfig::default()).unwrap())
+}
+
+#[tokio::test]
+async fn a_non_retryable_error_ends_the_attempts_of_enclosing_steps_too() {
+    let host = start_durable_class(
+        "async run() {
+          const options = { maxAttempts: 9, retryDelayMs: 1 };
+          const pay = () => { this.append('inner'); throw this.readLog().length < 3 ? new Error('busy') : new NonRetryableError('revoked'); };
+          const book = () => { this.append('outer'); return this.ctx.step('pay', pay, options); };
+          return await this.ctx.step('book', book, options).catch((error) => `${error.name}: ${error.message}`);
+        }",
+    );
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), "NonRetryableError: revoked");
+    assert_eq!(read_log(&host).await, json!(["outer", "inner", "inner"]));
+}
+
+#[tokio::test]
+async fn an_attempt_past_its_timeout_is_aborted_and_retried() {
+    let host = start_durable_class(
+        "async run() {
+          const hang = (_, signal) => new Promise((_, reject) => signal.addEventListener('abort', () => {
+            this.append(signal.reason.name);
+            reject(new Error('aborted'));
+          }));
+          const failure = await this.ctx.step('hang', hang, { timeoutMs: 5, maxAttempts: 2, retryDelayMs: 1 }).catch(String);
+          const value = await this.ctx.step('quick', async (_, signal) => signal.aborted, { timeoutMs: 1e9 });
+          return [failure, value, await this.ctx.step('bad', () => 1, { timeoutMs: 0 }).catch((error) => error.name)];
+        }",
+    );
+    let expected = json!(["TimeoutError: the attempt has passed its timeoutMs of 5", false, "RangeError"]);
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), expected);
+    assert_eq!(read_log(&host).await, json!(["TimeoutError", "TimeoutError"]));
+}
+
+#[tokio::test]
+async fn an_inspection_shows_the_pending_step_with_its_attempts_and_last_error() {
+    let host = start_durable_class(
+        "async run() {
+          await this.ctx.step('hold', () => 1);
+          const pay = () => { if (this.readLog().length === 0) throw new Error('the key is revoked'); };
+          await this.ctx.step('pay', pay, { maxAttempts: Infinity, retryDelayMs: 1 });
+        }",
+    );
+    let describe_calls = async || -> Vec<DurableCallDescription> {
+        let request = Request::new(EntityKey::new("Test", "a").unwrap(), Operation::Inspect);
+        serde_json::from_value(host.execute_json(request).await.unwrap()["durable_calls"].take()).unwrap()
+    };
+    let inspect_and_repair = async {
+        let call = loop {
+            tokio::time::sleep(Duration::from_millis(2)).await;
+            let has_attempts = |call: &DurableCallDescription| {
+                call.pending_steps.iter().any(|step| step.failed_attempt_count >= 3)
+            };
+            if let Some(call) = describe_calls().await.pop().filter(has_attempts) {
+                break call;
+            }
+        };
+        assert_eq!((call.method.as_str(), call.resume_time_ms, call.finished_step_count), ("run", None, 1));
+        assert_eq!(Vec::from_iter(call.pending_steps.iter().map(|step| &step.name)), ["pay"]);
+        assert_contains(&call.last_error.unwrap(), "Error: the key is revoked");
+        host.call_method("Test", "a", "append", json!([1])).await.unwrap();
+    };
+    tokio::join!(call_method(&host, "a", "run"), inspect_and_repair).0.unwrap();
+    assert_eq!(describe_calls().await, []);
+}

@@ -1,0 +1,119 @@
+//! The sender's side of one delivery: its requests, and what their responses say about each message.
+
+use std::sync::Arc;
+
+use pindb_protocol::{EntityKey, Sequence};
+
+use super::inbox::RunState;
+use super::{Delivery, InternalOperation, Message, Origin, Position, Receipt, send_request};
+use crate::host::Host;
+use crate::{CallError, Operation, TransferMemory};
+
+const INTERRUPTION_MESSAGE: &str = "the run failed or was interrupted after it may have had an effect";
+
+/// The first queued messages of one receiver.
+pub(super) struct Batch {
+    pub receiver: EntityKey,
+    pub origin: Origin,
+    pub messages: Arc<[Message]>,
+    pub _memory: TransferMemory,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum FailureKind {
+    /// The run has had no effect, and a late copy of the delivery can still run the message.
+    NotRecorded,
+    /// The run has had no effect, and the message cannot run at its position any more.
+    Skipped,
+    /// The run may have had an effect.
+    Unfinished,
+}
+
+pub(super) struct Failure {
+    pub index: i64,
+    pub method: String,
+    pub kind: FailureKind,
+    pub error: String,
+}
+
+pub(super) struct DeliveryReport {
+    pub receiver: EntityKey,
+    pub message_count: usize,
+    pub delivered_count: usize,
+    pub last_delivered_index: Option<i64>,
+    /// That of the message after the delivered ones.
+    pub failure: Option<Failure>,
+    /// The sequence of the receipt, or why there is none.
+    pub receiver_sequence: Result<Sequence, CallError>,
+}
+
+impl Batch {
+    pub async fn deliver(&self, host: &Host) -> DeliveryReport {
+        let delivery = Delivery::new(self.origin.clone(), self.messages.clone());
+        let error = match send_request(host, &self.receiver, Operation::Deliver(Box::new(delivery))).await {
+            Err(error) if !error.is_transient() => error,
+            response => return self.create_report(response, None),
+        };
+        // An error does not pass the receiver's output gate on every path, so it cannot tell which messages have run.
+        let report = self.create_report(self.settle(host, None).await, Some(&error));
+        let Some(Failure { kind: FailureKind::NotRecorded, .. }) = report.failure else { return report };
+        let message = &self.messages[report.delivered_count];
+        if message.is_timer
+            && let Ok(response) = self.settle(host, Some(message.position)).await
+        {
+            return self.create_report(Ok(response), Some(&error));
+        }
+        report
+    }
+
+    async fn settle(
+        &self,
+        host: &Host,
+        skipped_position: Option<Position>,
+    ) -> Result<(Receipt, Sequence), CallError> {
+        let operation = InternalOperation::Settle { origin: self.origin.clone(), skipped_position };
+        send_request(host, &self.receiver, operation).await
+    }
+
+    /// `error` is that of the first message that the receipt in `response` does not show as finished.
+    fn create_report(
+        &self,
+        response: Result<(Receipt, Sequence), CallError>,
+        error: Option<&CallError>,
+    ) -> DeliveryReport {
+        let row = response.as_ref().ok().and_then(|(receipt, _)| *receipt);
+        // A receiver passes a failed message only in a delivery that was read after the outbox had recorded the failure.
+        let delivered_count = self.messages.partition_point(|message| {
+            row.is_some_and(|row| {
+                message.position < row.position
+                    || (message.position == row.position && row.state == RunState::Finished)
+            })
+        });
+        let failure = self.messages.get(delivered_count).and_then(|message| {
+            let kind = match row.filter(|row| row.position == message.position).map(|row| row.state) {
+                Some(RunState::Skipped) => FailureKind::Skipped,
+                Some(_) => FailureKind::Unfinished,
+                None if error.is_some() && !response.as_ref().is_err_and(CallError::is_transient) => {
+                    FailureKind::NotRecorded
+                }
+                None => return None,
+            };
+            let error = match (error, kind) {
+                (Some(error), _) => error.to_string(),
+                (None, FailureKind::Skipped) => "the run failed without an effect".into(),
+                (None, _) => INTERRUPTION_MESSAGE.into(),
+            };
+            Some(Failure { index: message.position.index, method: message.method.clone(), kind, error })
+        });
+        DeliveryReport {
+            receiver: self.receiver.clone(),
+            message_count: self.messages.len(),
+            delivered_count,
+            last_delivered_index: self.messages[..delivered_count]
+                .last()
+                .map(|message| message.position.index),
+            failure,
+            receiver_sequence: response.map(|(_, sequence)| sequence),
+        }
+    }
+}

@@ -1,0 +1,255 @@
+//! The job in which a dispatcher records its deliveries, queues the due timers and starts the next deliveries.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use futures::FutureExt;
+use pindb_protocol::{EntityKey, Mutation};
+use pindb_storage::Session;
+
+use super::delivery::{Batch, DeliveryReport, FailureKind};
+use super::dispatcher::{Dispatcher, MAX_BATCH_COUNT, UNAVAILABLE_RETRY_DELAY_MS};
+use super::outbox::{self, MessageState, OutboxRow};
+use super::{Origin, OutboxState};
+use crate::alarms::compute_retry_delay_ms;
+use crate::gate::Output;
+use crate::slot::Slot;
+use crate::state::EntityState;
+use crate::store::Store;
+use crate::{CallError, TransferMemory};
+
+const MAX_DELIVERIES_IN_FLIGHT: usize = 1024;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The memory of a message beside its texts.
+const MESSAGE_OVERHEAD_BYTES: usize = 128;
+/// The first delay after a failed run. It doubles up to 25.6 s.
+const FAILURE_RETRY_DELAY_MS: u64 = 100;
+const MAX_ERROR_BYTES: usize = 1024;
+/// An unreachable receiver is logged once, after about two seconds of delays.
+const LOGGED_UNANSWERED_COUNT: u32 = 8;
+
+impl Store<'_> {
+    /// Returns the delay before the receiver's next delivery.
+    fn record_delivery(&mut self, report: &DeliveryReport, now_ms: i64) -> Result<Duration, CallError> {
+        if let Some(index) = report.last_delivered_index {
+            let state = self.transaction.outbox.as_mut().expect("the outbox is open");
+            outbox::delete_delivered_rows(&self.session, &report.receiver, index, &mut state.backlog)?;
+        }
+        let Some(failure) = &report.failure else { return Ok(Duration::ZERO) };
+        // A later message may have replaced it, or an operator may have discarded it.
+        let Some(row) = outbox::read_queued_row(&self.session, &report.receiver, failure.index)? else {
+            return Ok(Duration::ZERO);
+        };
+        self.delete_message(&row)?;
+        let delay_ms = compute_retry_delay_ms(FAILURE_RETRY_DELAY_MS, row.attempt_count);
+        let (state, due_time_ms, delay_ms) = match failure.kind {
+            FailureKind::NotRecorded => (MessageState::Queued, 0, delay_ms),
+            FailureKind::Skipped => (MessageState::Postponed, now_ms + delay_ms as i64, 0),
+            FailureKind::Unfinished => (MessageState::Stopped, 0, 0),
+        };
+        let error = Some(failure.error[..failure.error.floor_char_boundary(MAX_ERROR_BYTES)].to_owned());
+        let attempt_count = row.attempt_count.saturating_add(1);
+        self.insert_message(&OutboxRow { state, due_time_ms, attempt_count, error, ..row })?;
+        Ok(Duration::from_millis(delay_ms))
+    }
+
+    /// Returns the outbox's state afterwards.
+    fn queue_due_timers(&mut self, now_ms: i64) -> Result<OutboxState, CallError> {
+        let state = self.open_outbox()?;
+        if state.next_timer_ms.is_some_and(|time_ms| time_ms <= now_ms) {
+            // Timers alone never slow their sender.
+            let config = &self.slot.get_host().config;
+            let free_fraction = (0.5 - state.backlog.compute_fill(config)).max(0.0);
+            let max_count = (free_fraction * config.max_message_backlog as f64).ceil() as usize;
+            for row in outbox::read_due_timers(&self.session, now_ms, max_count.min(MAX_BATCH_COUNT))? {
+                self.requeue_message(row)?;
+            }
+            let next_timer_ms = outbox::find_next_timer_ms(&self.session)?;
+            self.transaction.outbox.as_mut().expect("the outbox is open").next_timer_ms = next_timer_ms;
+        }
+        self.open_outbox()
+    }
+}
+
+impl EntityState {
+    pub(super) fn run_dispatcher_step(
+        &mut self,
+        slot: &Arc<Slot>,
+        dispatcher: &Arc<Dispatcher>,
+    ) -> Result<(), CallError> {
+        let now_ms = slot.get_host().environment.get_wall_time_ms() as i64;
+        let (reports, sequence) =
+            (std::mem::take(&mut dispatcher.state.lock().reports), self.get_stored().metadata.sequence);
+        let (delays, outbox_state) = match self.record_deliveries(slot, &reports, now_ms) {
+            Ok(result) => result,
+            Err(error) => {
+                dispatcher.state.lock().reports.extend(reports);
+                return Err(error);
+            }
+        };
+        for (report, delay) in
+            reports.into_iter().zip(delays.into_iter().chain(std::iter::repeat(Duration::ZERO)))
+        {
+            finish_delivery(slot, dispatcher, report, delay);
+        }
+        let has_due_timer = outbox_state.next_timer_ms.is_some_and(|time_ms| time_ms <= now_ms);
+        let next_timer_ms = outbox_state.next_timer_ms.filter(|_| !has_due_timer);
+        slot.partition.messages.timers.schedule(&slot.key, next_timer_ms.map(|time_ms| time_ms as u64));
+        let has_space = outbox_state.backlog.compute_fill(&slot.get_host().config) < 0.5;
+        if has_space {
+            slot.message_delay_ms.store(0, Ordering::Relaxed);
+        }
+        let mut state = dispatcher.state.lock();
+        state.needs_step |= has_due_timer && has_space;
+        state.backlog = outbox_state.backlog;
+        drop(state);
+        let has_committed = self.get_stored().metadata.sequence != sequence;
+        self.start_deliveries(slot, dispatcher, has_committed)
+    }
+
+    /// Commits `reports` and the due timers. Returns each receiver's delay, and the outbox's state.
+    fn record_deliveries(
+        &mut self,
+        slot: &Arc<Slot>,
+        reports: &[DeliveryReport],
+        now_ms: i64,
+    ) -> Result<(Vec<Duration>, OutboxState), CallError> {
+        if self.get_stored().metadata.message_time_ms.is_none() {
+            return Ok(Default::default());
+        }
+        self.change_tables(slot, |store| {
+            let reports = if store.open_outbox()?.has_table { reports } else { &[] };
+            let delays = reports.iter().map(|report| store.record_delivery(report, now_ms));
+            Ok((delays.collect::<Result<_, _>>()?, store.queue_due_timers(now_ms)?))
+        })
+    }
+
+    fn start_deliveries(
+        &mut self,
+        slot: &Arc<Slot>,
+        dispatcher: &Arc<Dispatcher>,
+        has_committed: bool,
+    ) -> Result<(), CallError> {
+        let mut batches = Vec::new();
+        let has_backlog = dispatcher.state.lock().backlog.message_count > 0;
+        let read_batches = |session: &Session| read_batches(slot, dispatcher, session, &mut batches);
+        let result =
+            if has_backlog { self.read_table(slot, outbox::TABLE_NAME, read_batches) } else { Ok(None) };
+        if let Ok(None) = result {
+            let state = &mut *dispatcher.state.lock();
+            state.ready_receivers.drain(..).for_each(|receiver| _ = state.streams.remove(&receiver));
+            state.has_all_receivers = true;
+        }
+        if !batches.is_empty() {
+            let (sender, dispatcher) = (slot.clone(), dispatcher.clone());
+            let spawn_deliveries = async move {
+                for batch in batches {
+                    let (host, dispatcher) = (sender.partition.host.clone(), dispatcher.clone());
+                    sender.partition.tasks.spawn(async move {
+                        let report = batch.deliver(&host).await;
+                        dispatcher.request_step(|state| {
+                            state.in_flight_count -= 1;
+                            state.reports.push(report);
+                        });
+                    });
+                }
+            };
+            if Mutation::SendUnconfirmedMessages.is_active() {
+                slot.partition.tasks.spawn(spawn_deliveries);
+            } else {
+                slot.send_output(
+                    self.get_stored().metadata.sequence,
+                    has_committed,
+                    Output::Task(spawn_deliveries.boxed()),
+                );
+            }
+        }
+        result.map(drop)
+    }
+}
+
+/// Follows the commit of `report`.
+fn finish_delivery(slot: &Slot, dispatcher: &Arc<Dispatcher>, report: DeliveryReport, mut delay: Duration) {
+    let (metrics, receiver) = (&slot.get_host().metrics, report.receiver);
+    metrics.delivered_messages.increment(report.delivered_count as u64);
+    if let Some(failure) = &report.failure {
+        metrics.failed_message_runs.increment(1);
+        let (method, is_retried) = (&failure.method, failure.kind != FailureKind::Unfinished);
+        tracing::warn!(sender = %slot.key, %receiver, method, is_retried, error = failure.error, "a message failed");
+    }
+    let state = &mut *dispatcher.state.lock();
+    let stream = state.streams.get_mut(&receiver).expect("a stream outlasts its delivery");
+    match &report.receiver_sequence {
+        Ok(sequence) => {
+            (stream.receiver_sequence, stream.unanswered_count) = (*sequence, 0);
+            stream.max_batch_count = (4 * stream.max_batch_count).min(MAX_BATCH_COUNT);
+        }
+        Err(error) => {
+            let delay_ms = compute_retry_delay_ms(UNAVAILABLE_RETRY_DELAY_MS, stream.unanswered_count);
+            delay = delay.max(Duration::from_millis(delay_ms));
+            stream.unanswered_count += 1;
+            if stream.unanswered_count == LOGGED_UNANSWERED_COUNT {
+                tracing::warn!(sender = %slot.key, %receiver, %error, "a receiver accepts no message");
+            }
+        }
+    }
+    if report.receiver_sequence.is_err() || report.failure.is_some() {
+        stream.max_batch_count = report.message_count.div_ceil(4);
+    }
+    state.last_error = report.receiver_sequence.err().map(|error| format!("{receiver}: {error}"));
+    if delay.is_zero() {
+        state.ready_receivers.push_back(receiver);
+    } else {
+        dispatcher.schedule_retry(slot, receiver, delay);
+    }
+}
+
+/// Reads a batch for each ready receiver, and ends the streams that have no message.
+fn read_batches(
+    slot: &Arc<Slot>,
+    dispatcher: &Arc<Dispatcher>,
+    session: &Session,
+    batches: &mut Vec<Batch>,
+) -> rusqlite::Result<()> {
+    // A page fault can block, so the state is not locked during a query. Only jobs of the entity remove a receiver.
+    if !dispatcher.state.lock().has_all_receivers {
+        let (receivers, mut state) = (outbox::list_receivers(session)?, dispatcher.state.lock());
+        state.add_receivers(receivers);
+        state.has_all_receivers = true;
+    }
+    while let Some((receiver, origin, max_count)) = peek_ready_stream(slot, dispatcher) {
+        let mut memory = TransferMemory::new(slot.get_host(), Arc::downgrade(slot));
+        let (mut messages, mut batch_bytes, mut has_memory) = (Vec::new(), 0, true);
+        outbox::visit_queued_messages(session, &receiver, |message| {
+            let byte_count = MESSAGE_OVERHEAD_BYTES + message.method.len() + message.arguments.len();
+            has_memory = memory.reserve_bytes(byte_count).is_ok();
+            messages.extend(has_memory.then_some(message));
+            batch_bytes += byte_count;
+            has_memory && messages.len() < max_count && batch_bytes < MAX_BATCH_BYTES
+        })?;
+        let mut state = dispatcher.state.lock();
+        state.ready_receivers.pop_front();
+        if !messages.is_empty() {
+            state.in_flight_count += 1;
+            batches.push(Batch { receiver, origin, messages: messages.into(), _memory: memory });
+        } else if has_memory {
+            state.streams.remove(&receiver);
+        } else {
+            dispatcher.schedule_retry(slot, receiver, Duration::from_millis(CallError::RETRY_AFTER_MS));
+            state.needs_step = true;
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Returns the first ready receiver, with the origin and the largest size of its next batch.
+fn peek_ready_stream(slot: &Slot, dispatcher: &Dispatcher) -> Option<(EntityKey, Origin, usize)> {
+    let state = dispatcher.state.lock();
+    let receiver =
+        state.ready_receivers.front().filter(|_| state.in_flight_count < MAX_DELIVERIES_IN_FLIGHT)?;
+    let stream = &state.streams[receiver];
+    let origin = Origin { sender: slot.key.clone(), receiver_sequence: stream.receiver_sequence };
+    Some((receiver.clone(), origin, stream.max_batch_count))
+}

@@ -1,0 +1,366 @@
+//! Messages between Rust entities: their limits, their failures, and deletions and replacements of both ends.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use pindb_protocol::{EntityKey, PartitionSource, ProtocolVersion};
+
+use crate::fixtures::*;
+
+const HOUR_MS: u64 = 3_600_000;
+
+/// `append` fails for a value in the table `refused`.
+fn create_mailbox_class(method: &str) -> NativeClass<()> {
+    NativeClass::new("Mailbox")
+        .with_migration("CREATE TABLE log (value); CREATE TABLE refused (value)")
+        .with_method(
+            "send",
+            |_, turn, (name, values, delay_ms, key): (String, Vec<i64>, u64, Option<String>)| {
+                let options =
+                    SendOptions { delay: Duration::from_millis(delay_ms), replacement_key: key.as_deref() };
+                values.iter().try_for_each(|value| {
+                    turn.send_message(get_key(&name), "append", &format!("[{value}]"), options)
+                })
+            },
+        )
+        .with_method(method, |_, turn, (value,): (i64,)| {
+            let session = turn.get_session()?;
+            session.prepare("INSERT INTO log VALUES (?)")?.execute([value])?;
+            match session.prepare("SELECT 1 FROM refused WHERE value = ?")?.exists([value])? {
+                true => Err(EntityError::new(format!("{value} is refused"))),
+                false => Ok(()),
+            }
+        })
+}
+
+fn get_key(name: &str) -> EntityKey {
+    EntityKey::new("Mailbox", name).unwrap()
+}
+
+fn create_mailboxes(method: &str) -> Arc<dyn Application> {
+    Arc::new(NativeApplication::default().with_class(create_mailbox_class(method)))
+}
+
+fn start_mailboxes(config: HostConfig) -> TestHost {
+    TestHost::start_simulated(create_mailboxes("append"), config)
+}
+
+/// Sends `values` from `a` to `b`.
+async fn send_values(
+    host: &TestHost,
+    values: &[i64],
+    delay_ms: u64,
+    key: Option<&str>,
+) -> Result<Value, CallError> {
+    host.call_method("Mailbox", "a", "send", json!(["b", values, delay_ms, key])).await
+}
+
+/// Lets every retry come due, and returns the log of `name`.
+async fn read_final_log(host: &TestHost, name: &str) -> Vec<i64> {
+    tokio::time::sleep(Duration::from_secs(30)).await;
+    let rows = host.run_sql("Mailbox", name, "SELECT value FROM log ORDER BY rowid").await.unwrap();
+    rows.as_array().unwrap().iter().map(|row| row[0].as_i64().unwrap()).collect()
+}
+
+async fn set_refused_value(host: &TestHost, value: i64) {
+    host.run_sql("Mailbox", "b", &format!("DELETE FROM refused; INSERT INTO refused VALUES ({value})"))
+        .await
+        .unwrap();
+}
+
+async fn run_operation(host: &TestHost, name: &str, operation: Operation) -> Value {
+    host.execute_json(Request::new(get_key(name), operation)).await.unwrap()
+}
+
+async fn run_request(host: &TestHost, request: MessageRequest) -> Value {
+    run_operation(host, "a", Operation::Messages(Box::new(request))).await
+}
+
+async fn describe_outbox(host: &TestHost) -> OutboxDescription {
+    serde_json::from_value(run_operation(host, "a", Operation::Inspect).await["messages"].take()).unwrap()
+}
+
+async fn export_file(host: &TestHost, name: &str) -> Vec<u8> {
+    use futures::TryStreamExt;
+    let export =
+        host.runtime.export_database(&Request::new(get_key(name), Operation::Inspect)).await.unwrap();
+    export.chunks.try_collect::<Vec<_>>().await.unwrap().concat()
+}
+
+#[tokio::test(start_paused = true)]
+async fn messages_run_once_and_in_order_and_share_their_commits() {
+    let host = start_mailboxes(HostConfig::default());
+    let values = Vec::from_iter(0..10_000);
+    for chunk in values.chunks(2500) {
+        send_values(&host, chunk, 0, None).await.unwrap();
+    }
+    assert_eq!(read_final_log(&host, "b").await, values);
+    assert_eq!(describe_outbox(&host).await, OutboxDescription::default());
+    let records = host.log.take_confirmed_records();
+    assert!(records.len() < values.len() / 10, "{} records", records.len());
+    assert_eq!(
+        records.iter().rfind(|record| record.key == get_key("a")).unwrap().metadata.message_time_ms,
+        None
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_of_a_lost_or_refused_commit_does_not_run() {
+    let mut host = start_mailboxes(HostConfig::default());
+    host.log.set_refusal(Some(pindb_protocol::AppendRefusal::NoQuorum));
+    assert_refused(send_values(&host, &[1], 0, None).await, ErrorCode::NoQuorum);
+    host.log.set_refusal(None);
+    host.log.set_paused(true);
+    let request =
+        spawn_request(&host, create_call_request("Mailbox", "a", "send", &json!(["b", [2], 0, null])));
+    run_until_idle().await;
+    // The commit, and the quorum round of the dispatcher's read.
+    assert_eq!(host.log.get_unconfirmed_count(), 2);
+    host.fail_over();
+    request.await.unwrap().unwrap_err();
+    send_values(&host, &[3], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [3]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failover_after_any_commit_neither_loses_nor_repeats_a_message() {
+    for confirmed_count in 1..12 {
+        let mut host = start_mailboxes(HostConfig::default());
+        host.log.set_paused(true);
+        let _request = spawn_request(
+            &host,
+            create_call_request("Mailbox", "a", "send", &json!(["b", [1, 2, 3], 0, null])),
+        );
+        for _ in 0..confirmed_count {
+            run_until_idle().await;
+            if host.log.get_unconfirmed_count() > 0 {
+                host.log.confirm_next();
+            }
+        }
+        host.fail_over();
+        assert_eq!(read_final_log(&host, "b").await, [1, 2, 3], "confirmed_count = {confirmed_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timer_of_an_evicted_or_dormant_sender_runs_without_a_request() {
+    for (is_demoted, is_failed_over) in [(false, false), (true, false), (false, true), (true, true)] {
+        let mut host = start_mailboxes(HostConfig {
+            small_database_percent: 0,
+            max_cached_instances: 0,
+            ..Default::default()
+        });
+        host.source.enable_disk_cache();
+        send_values(&host, &[2], 100 * HOUR_MS, None).await.unwrap();
+        send_values(&host, &[0], HOUR_MS, Some("key")).await.unwrap();
+        send_values(&host, &[1], 50 * HOUR_MS, Some("key")).await.unwrap();
+        for (hours, expected) in [(0, &[][..]), (2, &[]), (49, &[]), (51, &[1]), (99, &[1]), (101, &[1, 2])] {
+            host.archive_log();
+            if is_demoted {
+                host.source.demote_entities();
+            }
+            tokio::time::sleep(Duration::from_secs(20)).await;
+            assert_eq!(host.count_cached_entities(), 0);
+            if is_failed_over {
+                host.fail_over();
+            }
+            host.environment.set_wall_clock_offset_ms((hours * HOUR_MS) as i64);
+            assert_eq!(
+                read_final_log(&host, "b").await,
+                expected,
+                "{hours} hours, {is_demoted}, {is_failed_over}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failing_message_holds_back_later_ones_until_it_succeeds_is_replaced_or_is_discarded() {
+    let host = start_mailboxes(HostConfig::default());
+    set_refused_value(&host, 2).await;
+    send_values(&host, &[1, 2, 3], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [1]);
+    let outbox = describe_outbox(&host).await;
+    assert_eq!(
+        (outbox.backlog_count, outbox.failed_count, outbox.last_error.as_deref()),
+        (2, 1, Some("2 is refused"))
+    );
+    let query = ListQuery { limit: 9, work: Some(UnfinishedWork::Messages), ..Default::default() };
+    assert_eq!(
+        Vec::from_iter(host.runtime.list_entities(query).await.entities.into_iter().map(|entity| entity.0)),
+        [get_key("a")]
+    );
+    set_refused_value(&host, 4).await;
+    assert_eq!(read_final_log(&host, "b").await, [1, 2, 3]);
+
+    send_values(&host, &[4], 0, Some("key")).await.unwrap();
+    run_until_idle().await;
+    send_values(&host, &[5], 0, Some("key")).await.unwrap();
+    send_values(&host, &[4, 6], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [1, 2, 3, 5]);
+    let messages = run_request(&host, MessageRequest::List { limit: 9 }).await["messages"].take();
+    assert_eq!((&messages[0]["arguments"], &messages[1]["arguments"]), (&json!([4]), &json!([6])));
+    let selection = MessageSelection::Id(messages[0]["id"].as_str().unwrap().into());
+    assert_eq!(
+        run_request(&host, MessageRequest::Discard(selection)).await,
+        json!({ "count": 1, "remaining_count": 0 })
+    );
+    run_until_idle().await;
+    assert_eq!(describe_outbox(&host).await, OutboxDescription::default());
+    assert_eq!(read_final_log(&host, "b").await, [1, 2, 3, 5, 6]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failing_timer_holds_back_nothing() {
+    let host = start_mailboxes(HostConfig::default());
+    set_refused_value(&host, 1).await;
+    send_values(&host, &[1, 2], HOUR_MS, None).await.unwrap();
+    host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+    assert_eq!(read_final_log(&host, "b").await, [2]);
+    send_values(&host, &[3], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [2, 3]);
+    assert_eq!(describe_outbox(&host).await.failed_count, 1);
+    set_refused_value(&host, 0).await;
+    host.environment.set_wall_clock_offset_ms(2 * HOUR_MS as i64);
+    assert_eq!(read_final_log(&host, "b").await, [2, 3, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_message_waits_for_a_deployment_that_has_its_method() {
+    let host = start_mailboxes(HostConfig::default());
+    send_values(&host, &[1], HOUR_MS, None).await.unwrap();
+    host.runtime.set_application(create_mailboxes("renamed"));
+    let message = assert_refused(send_values(&host, &[2], 0, None).await, ErrorCode::ApplicationError);
+    assert!(message.contains("has no method \"append\""), "{message}");
+    host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+    assert_eq!(read_final_log(&host, "b").await, [0; 0]);
+    assert!(describe_outbox(&host).await.last_error.unwrap().contains("has no method \"append\""));
+    host.runtime.set_application(create_mailboxes("append"));
+    run_request(&host, MessageRequest::Retry(MessageSelection::Failed)).await;
+    assert_eq!(read_final_log(&host, "b").await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_backlog_slows_its_sender_and_then_refuses_only_growth() {
+    let host = start_mailboxes(HostConfig { max_message_backlog: 10, ..Default::default() });
+    set_refused_value(&host, 0).await;
+    assert_refused(send_values(&host, &[9; 11], 0, None).await, ErrorCode::TooLarge);
+    let mut durations = Vec::new();
+    for value in 0..10 {
+        let start_time = tokio::time::Instant::now();
+        send_values(&host, &[value], 0, (value == 9).then_some("key")).await.unwrap();
+        durations.push(start_time.elapsed().as_millis());
+    }
+    assert!(durations[4] < 20 && durations[7] > 100 && durations[9] > durations[7], "{durations:?}");
+    assert_refused(send_values(&host, &[10], 0, None).await, ErrorCode::Overloaded);
+    send_values(&host, &[11], 0, Some("key")).await.unwrap();
+    send_values(&host, &Vec::from_iter(12..40), HOUR_MS, None).await.unwrap();
+    host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert_eq!(describe_outbox(&host).await.backlog_count, 10);
+    set_refused_value(&host, -1).await;
+    assert_eq!(read_final_log(&host, "b").await, Vec::from_iter((0..9).chain(11..40)));
+    let start_time = tokio::time::Instant::now();
+    send_values(&host, &[40], 0, None).await.unwrap();
+    assert!(start_time.elapsed().as_millis() < 20);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_inbox_stays_bounded_and_forgotten_senders_still_deliver() {
+    let host = start_mailboxes(HostConfig { max_inbox_senders: 8, ..Default::default() });
+    for value in 0..400 {
+        host.call_method("Mailbox", &(value % 200).to_string(), "send", json!(["b", [value], 0, null]))
+            .await
+            .unwrap();
+        run_until_idle().await;
+    }
+    assert_eq!(read_final_log(&host, "b").await, Vec::from_iter(0..400));
+    let (image, mut file) = (export_file(&host, "b").await, rusqlite::Connection::open_in_memory().unwrap());
+    file.deserialize_read_exact(rusqlite::MAIN_DB, &image[..], image.len(), false).unwrap();
+    let row_count: i64 = file.query_row("SELECT count(*) FROM _pindb_inbox", [], |row| row.get(0)).unwrap();
+    assert!(row_count <= 9, "{row_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deletion_waits_for_due_messages_and_reports_the_rest() {
+    let host = start_mailboxes(HostConfig::default());
+    send_values(&host, &[1, 2], HOUR_MS, None).await.unwrap();
+    let (_, deletion) =
+        tokio::join!(biased; send_values(&host, &[3], 0, None), run_operation(&host, "a", Operation::Delete));
+    assert_eq!(deletion, json!({ "deleted": true, "discarded_message_count": 2 }));
+    host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+    send_values(&host, &[4], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [3, 4]);
+    run_operation(&host, "b", Operation::Delete).await;
+    send_values(&host, &[5], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restore_fork_or_import_neither_revives_nor_drops_a_message() {
+    let host = start_mailboxes(HostConfig::default());
+    send_values(&host, &[1], HOUR_MS, None).await.unwrap();
+    host.archive_log();
+    let read_archived = async || host.source.restore_entity(&get_key("a")).await.unwrap();
+    let (restored, forked, image) =
+        (read_archived().await, read_archived().await, export_file(&host, "a").await);
+    host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+    assert_eq!(read_final_log(&host, "b").await, [1]);
+    send_values(&host, &[2], HOUR_MS, None).await.unwrap();
+    let options = ImportOptions { keeps_idempotency_keys: true, ..Default::default() };
+    host.runtime.restore_database(&get_key("a"), restored, options).await.unwrap();
+    host.runtime.restore_database(&get_key("fork"), forked, ImportOptions::default()).await.unwrap();
+    for name in ["a", "import"] {
+        let chunks = futures::stream::iter([Ok(image.clone().into())]);
+        host.runtime.import_database(&get_key(name), chunks, ImportOptions::default()).await.unwrap();
+    }
+    for name in ["a", "fork", "import"] {
+        host.call_method("Mailbox", name, "send", json!(["b", [3], 0, null])).await.unwrap();
+    }
+    assert_eq!(read_final_log(&host, "b").await, [1, 3, 3, 3]);
+    host.environment.set_wall_clock_offset_ms(3 * HOUR_MS as i64);
+    assert_eq!(read_final_log(&host, "b").await, [1, 3, 3, 3, 2]);
+}
+
+/// Keeps a copy of each delivery.
+struct RecordingRouter(Arc<Runtime>, Arc<parking_lot::Mutex<Vec<Request>>>);
+
+impl Router for RecordingRouter {
+    fn route_request(
+        &self,
+        request: Request,
+    ) -> futures::future::BoxFuture<'static, Result<Response, CallError>> {
+        let runtime = self.0.clone();
+        self.1.lock().extend(matches!(request.operation, Operation::Deliver(_)).then(|| request.clone()));
+        Box::pin(async move { runtime.execute(request).await })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_delivery_runs_nothing_after_a_restore_or_a_cleanup() {
+    let (host, deliveries) =
+        (start_mailboxes(HostConfig { max_inbox_senders: 1, ..Default::default() }), Arc::default());
+    host.runtime.set_router(Arc::new(RecordingRouter(host.runtime.clone(), Arc::clone(&deliveries))));
+    set_refused_value(&host, 0).await;
+    host.archive_log();
+    let restored = host.source.restore_entity(&get_key("b")).await.unwrap();
+    for name in ["a", "c", "d"] {
+        host.call_method("Mailbox", name, "send", json!(["b", [1], 0, null])).await.unwrap();
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+    assert_eq!(read_final_log(&host, "b").await, [1, 1, 1]);
+    host.runtime.restore_database(&get_key("b"), restored, ImportOptions::default()).await.unwrap();
+    let requests = std::mem::take(&mut *deliveries.lock());
+    for request in requests {
+        host.runtime.execute(request).await.unwrap();
+    }
+    assert_eq!(read_final_log(&host, "b").await, [0; 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_with_an_older_node_refuses_to_send() {
+    let host = start_mailboxes(HostConfig::default());
+    *host.cluster_version.lock() = ProtocolVersion::V3;
+    let message = assert_refused(send_values(&host, &[1], 0, None).await, ErrorCode::ApplicationError);
+    assert!(message.contains("upgraded"), "{message}");
+}
