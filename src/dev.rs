@@ -37,9 +37,17 @@ pub struct Arguments {
     /// Override a configuration key on every node, such as host.cache_mib=64
     #[arg(long = "set", value_name = "KEY=VALUE")]
     overrides: Vec<String>,
+    /// Set env.NAME, over the application's variables and secrets.toml
+    #[arg(long = "env", value_name = "NAME=VALUE", value_parser = parse_assignment)]
+    secrets: Vec<(String, String)>,
     /// Also stop when standard input closes, as it does when the program that started the cluster dies
     #[arg(long)]
     stop_with_stdin: bool,
+}
+
+fn parse_assignment(text: &str) -> anyhow::Result<(String, String)> {
+    let (name, value) = text.split_once('=').context("expected NAME=VALUE")?;
+    Ok((name.into(), value.into()))
 }
 
 impl Arguments {
@@ -95,7 +103,8 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         first_port: arguments.port,
         overrides: arguments.overrides.clone(),
     };
-    let mut source = ApplicationSource::new(arguments.app_directory.clone());
+    let mut source = ApplicationSource::new(arguments.app_directory.clone())
+        .with_secrets(arguments.secrets.into_iter().collect());
     let application = source.load_application()?;
     let cluster = tokio::select! {
         cluster = LocalCluster::start_with_buckets(options, Some(&application), arguments.buckets) => cluster?,

@@ -87,8 +87,7 @@ impl Deployments {
         runtime: Option<Arc<Runtime>>,
         native_application: Option<Arc<dyn Application>>,
     ) -> Self {
-        let environment = context.environment.clone();
-        pindb_javascript::set_module_clock(move || environment.get_application_time_ms());
+        pindb_javascript::set_module_clock(context.environment.clone());
         let is_native = native_application.is_some();
         let class_names = native_application
             .as_ref()

@@ -59,7 +59,8 @@ impl TestClock {
         self.offset_applied.notify_waiters();
     }
 
-    fn get_elapsed_time(&self) -> Duration {
+    /// A monotonic time that includes the offset.
+    pub fn get_elapsed_time(&self) -> Duration {
         self.start_time.elapsed() + Duration::from_millis(self.get_offset_ms())
     }
 

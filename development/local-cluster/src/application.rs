@@ -24,13 +24,19 @@ type FileVersion = Option<(u64, u64, i64, i64)>;
 pub struct ApplicationSource {
     /// `None` selects the built-in example.
     directory: Option<PathBuf>,
+    /// They replace the secrets of the directory.
+    secret_overrides: BTreeMap<String, String>,
     input_paths: Vec<PathBuf>,
     last_result: Option<Result<LocalApplication, String>>,
 }
 
 impl ApplicationSource {
     pub fn new(directory: Option<PathBuf>) -> Self {
-        Self { directory, input_paths: Vec::new(), last_result: None }
+        Self { directory, secret_overrides: BTreeMap::new(), input_paths: Vec::new(), last_result: None }
+    }
+
+    pub fn with_secrets(self, secret_overrides: BTreeMap<String, String>) -> Self {
+        Self { secret_overrides, ..self }
     }
 
     pub fn load_application(&mut self) -> Result<LocalApplication, BundleError> {
@@ -63,13 +69,15 @@ impl ApplicationSource {
 
     fn read_files(&mut self) -> Result<LocalApplication, BundleError> {
         self.input_paths.clear();
-        Ok(match &self.directory {
+        let mut application = match &self.directory {
             None => LocalApplication { bundle: bundle_example()?, secrets: BTreeMap::new() },
             Some(directory) => LocalApplication {
                 bundle: bundle_application_with_inputs(directory, &mut self.input_paths)?,
                 secrets: load_development_secrets(directory, &mut self.input_paths)?,
             },
-        })
+        };
+        application.secrets.extend(self.secret_overrides.clone());
+        Ok(application)
     }
 }
 
