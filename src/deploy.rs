@@ -89,6 +89,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             deployment["id"]
         ),
     }
+    for warning in response["warnings"].as_array().into_iter().flatten() {
+        eprintln!("warning: {}", format_value(warning));
+    }
     for (class, reason) in response["shared_classes"].as_object().into_iter().flatten() {
         println!("The calls of {class} share an instance, because {}.", format_value(reason));
     }

@@ -21,6 +21,7 @@ const WAIT_TIMEOUT_MS = 120_000;
 export interface NodeProcess {
   id: string;
   url: string;
+  public_url: string;
   pid: number;
   data_directory: string;
   command: string[];

@@ -42,6 +42,9 @@ pub struct NodeProcess {
     /// `"host"`, `"relay"` or both.
     pub roles: Vec<String>,
     pub url: String,
+    /// Where a host serves the application's default export.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub public_url: Option<String>,
     pub pid: u32,
     pub data_directory: PathBuf,
     /// The program and arguments that start this process again.

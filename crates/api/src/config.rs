@@ -1,5 +1,6 @@
 //! The `http` and `security` sections of a node's configuration.
 
+use std::net::SocketAddr;
 use std::path::PathBuf;
 
 use pindb_runtime::{CallError, ErrorCode};
@@ -26,6 +27,14 @@ pub struct HttpConfig {
     pub slow_request_ms: u64,
     /// The origins whose web pages may send requests, such as `["https://www.example.com"]`. `["*"]` allows all.
     pub cors_origins: Vec<AllowedOrigin>,
+    /// The address at which a host serves the application's default export to anyone, without a token.
+    pub public_listen: Option<SocketAddr>,
+    /// The public requests whose code may be in progress. One address gets at most half.
+    pub public_max_requests: usize,
+    /// The largest body of a public request.
+    pub public_max_body_mib: usize,
+    /// The time in which the default export must return a response.
+    pub public_timeout_ms: u64,
 }
 
 impl Default for HttpConfig {
@@ -38,6 +47,10 @@ impl Default for HttpConfig {
             default_timeout_ms: 30_000,
             slow_request_ms: 1_000,
             cors_origins: Vec::new(),
+            public_listen: None,
+            public_max_requests: 4_096,
+            public_max_body_mib: 100,
+            public_timeout_ms: 100_000,
         }
     }
 }

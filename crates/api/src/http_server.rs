@@ -27,8 +27,7 @@ pub use self::certificates::create_tls_acceptor;
 pub(crate) use self::certificates::{load_on_certificate_change, read_certificate_file};
 pub(crate) use self::connection::{Connection, MeteredStream};
 use self::handoff_delay::HandoffDelay;
-pub(crate) use self::limits::ConnectionLimits;
-use self::limits::ConnectionPermit;
+pub(crate) use self::limits::{ConnectionLimits, ConnectionPermit};
 pub use self::startup_server::StartupServer;
 pub(crate) use self::unpaced_body::UnpacedBody;
 use self::unpaced_body::buffer_body;
@@ -49,14 +48,14 @@ mod limits;
 mod startup_server;
 mod unpaced_body;
 
-const MAX_HEADER_BYTES: usize = 64 << 10;
+pub(crate) const MAX_HEADER_BYTES: usize = 64 << 10;
 /// Replaces `http.idle_timeout_ms` while connections are refused.
 const SHORT_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A shutdown waits for a connection's first request until the connection is this old.
 const FIRST_REQUEST_GRACE_PERIOD: Duration = Duration::from_secs(2);
 /// Ends the last accepts of a shutdown even if clients connect as fast as they are accepted.
 const MAX_BACKLOG_CONNECTIONS: usize = 65_536;
-const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+pub(crate) const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(50);
 /// The start of HTTP/2's connection preface. No HTTP/1.1 method begins with it.
 const HTTP2_PREFIX: [u8; 3] = *b"PRI";
 

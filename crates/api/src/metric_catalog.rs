@@ -178,6 +178,8 @@ define_catalog! {
     Gauge pindb_standby_prepared_entities: "Busy entities of other hosts whose pages this host keeps ready.";
     Counter pindb_standby_prepared_restores_total: "Busy entities that this host took over with their pages ready.";
     Gauge pindb_standby_ready_partitions: "This host's partitions that have a ready standby.";
+    Counter pindb_worker_cron_runs_total: "Runs of the default export's scheduled handler.";
+    Counter pindb_worker_responses_total{status}: "Responses of the public listener, by the class of their status, such as 2xx.";
 
     Counter process_cpu_seconds_total: "The process's user and system CPU time.";
     Gauge process_open_fds: "Open file descriptors.";

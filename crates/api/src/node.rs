@@ -15,13 +15,16 @@ use tokio::sync::Semaphore;
 
 use crate::archive_lag::{ClusterLagQuery, HostLagQuery};
 use crate::call_router::CallRouter;
+use crate::cron_triggers::run_cron_triggers;
 use crate::deployments::{HoldClasses, follow_other_hosts};
 use crate::forwarded_transfers::ForwardedTransfers;
 use crate::http_server::ConnectionLimits;
 use crate::metric_history::{MetricHistory, record_samples};
 use crate::node_queries::QueryHandlers;
+use crate::public_server::PublicListenerQuery;
 use crate::query_service::QueryService;
 use crate::shared_manifest::{LoadedManifests, SharedManifest, start_propagation};
+use crate::streams::Streams;
 use crate::{Deployments, HttpConfig, OwnerProxy, TokenCache, routes};
 
 const CONCURRENT_HISTORY_READS: usize = 4;
@@ -130,7 +133,10 @@ impl Node {
         node.register_query::<HoldClasses>();
         node.register_query::<HostLagQuery>();
         node.register_query::<ClusterLagQuery>();
+        node.register_query::<PublicListenerQuery>();
         node.serve_queries();
+        Streams::start(&node);
+        node.context.tasks.spawn(run_cron_triggers(node.clone()));
         node.serve_scans();
         node.context.tasks.spawn(record_samples(node.clone()));
         node.context.tasks.spawn(follow_other_hosts(node.clone()));

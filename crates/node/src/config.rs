@@ -128,6 +128,11 @@ impl NodeConfig {
             require(is_valid, key, requirement)?;
         }
         require(!node.roles.is_empty(), "node.roles", "expected \"host\", \"relay\" or both".into())?;
+        require(
+            http.public_listen.is_none() || node.roles.contains(&Role::Host),
+            "http.public_listen",
+            "it needs the role \"host\" in node.roles".into(),
+        )?;
         for (address, advertised) in
             [(node.listen, &node.advertise_url), (node.peer_listen, &node.peer_advertise_address)]
         {

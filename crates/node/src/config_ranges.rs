@@ -13,11 +13,13 @@ const MAX_THREAD_COUNT: i64 = 4096;
 const MAX_INITIAL_COUNT: i64 = 1 << 20;
 
 /// The settings with which a node cannot work if they are 0.
-const POSITIVE_KEYS: [&str; 27] = [
+const POSITIVE_KEYS: [&str; 29] = [
     "http.max_connections",
     "http.read_timeout_ms",
     "http.idle_timeout_ms",
     "http.default_timeout_ms",
+    "http.public_max_requests",
+    "http.public_timeout_ms",
     "archive.min_demoted_names",
     "cluster.initial_hosts",
     "cluster.initial_site_hosts",

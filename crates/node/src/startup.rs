@@ -9,7 +9,7 @@ use object_store::ObjectStore;
 use object_store::client::{HttpConnector, ReqwestConnector};
 use pindb_api::{
     Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, SharedManifest, StartupServer,
-    TokenCache, create_tls_acceptor, install_recorder, refuse_forwarded_requests,
+    TokenCache, create_tls_acceptor, install_recorder, refuse_forwarded_requests, start_public_server,
 };
 use pindb_archive::{Archive, ArchiveError, LocalCacheDisk, ObjectStoreConfig, ReplicatedStore};
 use pindb_cluster::{
@@ -59,6 +59,7 @@ pub(crate) async fn start_node(
 
     let client_listener = bind_listener(config.node.listen, "node.listen")?;
     let peer_listener = bind_listener(config.node.peer_listen, "node.peer_listen")?;
+    let public_listener = bind_public_listener(&config)?;
     let uses_tls = config.security.client_tls.requires_encryption(config.node.listen.ip());
     let description =
         describe_node(&config, uses_tls, client_listener.local_addr()?, peer_listener.local_addr()?);
@@ -133,6 +134,10 @@ pub(crate) async fn start_node(
         record_used_secret(&config.node.data_directory, &config.security, &bucket_identity)?;
     let authority = config.security.create_authority()?;
     let tls_acceptor = create_acceptor(&config.security)?;
+    let public_tls_acceptor = (config.http.public_listen)
+        .filter(|address| config.security.client_tls.requires_encryption(address.ip()))
+        .map(|_| create_tls_acceptor(&config.security, &authority, &description.url))
+        .transpose()?;
     let owner_proxy = OwnerProxy::new(&config.security, &authority)?;
     archive.enable_version_records();
     let accepted_peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());
@@ -261,6 +266,9 @@ pub(crate) async fn start_node(
     }
     wait_for_object_store(|| async { Ok(node.reload_manifests().await?) }).await?;
     let server = startup_server.start_http_server(tls_acceptor, routes, node.clone())?;
+    if let Some(listener) = public_listener {
+        start_public_server(&node, listener, public_tls_acceptor);
+    }
     Ok((node, server))
 }
 
@@ -312,6 +320,17 @@ fn bind_listener(address: SocketAddr, config_key: &str) -> anyhow::Result<TcpLis
     socket.set_reuseaddr(true)?;
     let listener = socket.bind(address).and_then(|()| socket.listen(LISTEN_BACKLOG));
     listener.with_context(|| format!("cannot listen on {address} ({config_key})"))
+}
+
+fn bind_public_listener(config: &NodeConfig) -> anyhow::Result<Option<TcpListener>> {
+    match config.http.public_listen.map(|address| bind_listener(address, "http.public_listen")).transpose() {
+        // `pindb dev` has chosen the port, and a copy of one of its files may run beside the original node.
+        Err(error) if config.simulation.is_some() => {
+            tracing::warn!("this node will not serve the default export: {error:#}");
+            Ok(None)
+        }
+        result => result,
+    }
 }
 
 /// A failed handshake tells a peer that its requests were not sent. In the backlog they would wait for `step`, and have

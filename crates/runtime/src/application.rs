@@ -7,7 +7,7 @@ use pindb_protocol::{EntityKey, ProtocolVersion};
 
 use crate::initial_database::InitialImage;
 use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
-use crate::{CallError, Entity, EntityError, ErrorCode};
+use crate::{CallError, Entity, EntityError, ErrorCode, Worker};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClassDefinition {
@@ -32,6 +32,10 @@ pub trait Application: Send + Sync + 'static {
     /// Creates the in-memory instance for `key`, whose class is one of `list_classes`. The instance has no
     /// access to its database before its first event.
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError>;
+
+    fn get_worker(&self) -> Option<Arc<dyn Worker>> {
+        None
+    }
 
     /// Describes something that the application uses and that nodes of the given version lack. It may block.
     fn find_new_feature(&self, _version: ProtocolVersion) -> Option<String> {
@@ -126,6 +130,7 @@ pub struct DeployedCode {
     classes: BTreeMap<String, Arc<Class>>,
     /// A percentage of the entities, and the code that they run instead.
     share: Option<(u8, Box<Self>)>,
+    pub(crate) worker: Option<Arc<dyn Worker>>,
 }
 
 impl DeployedCode {
@@ -148,7 +153,7 @@ impl DeployedCode {
             };
             (definition.name.clone(), Arc::new(class))
         });
-        Self { classes: classes.collect(), share: None }
+        Self { classes: classes.collect(), share: None, worker: application.get_worker() }
     }
 
     /// Gives `percent` of the entities `code`. The entities of a share are in every larger one.

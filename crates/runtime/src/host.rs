@@ -1,7 +1,7 @@
 //! What all entities of a host share.
 
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, Weak};
+use std::sync::{Arc, OnceLock, Weak};
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::BoxFuture;
@@ -16,7 +16,7 @@ use crate::application::{Class, DeployedCode};
 use crate::handlers::HandlerTable;
 use crate::host_metrics::HostMetrics;
 use crate::instance_cache::InstanceCache;
-use crate::{CallError, ErrorCode, HostConfig, QuarantineList, Request, Response};
+use crate::{CallError, ErrorCode, HostConfig, QuarantineList, Request, Response, StreamRouter};
 
 /// Each suspended turn holds a thread and an isolate. With fewer, a few endless calls would hold up their whole method.
 const MAX_SUSPENDED_TURNS_PER_HANDLER: usize = 16;
@@ -35,6 +35,7 @@ pub(crate) struct Host {
     pub tasks: TaskScope,
     pub deployment: ArcSwapOption<DeployedCode>,
     pub router: ArcSwapOption<Arc<dyn Router>>,
+    pub stream_router: OnceLock<Arc<dyn StreamRouter>>,
     pub quarantine: ArcSwap<QuarantineList>,
     pub handlers: HandlerTable,
     pub memory: Arc<MemoryBudget>,

@@ -24,7 +24,8 @@ pub(crate) enum Interruption {
 }
 
 struct Limits {
-    slot: Arc<Slot>,
+    /// `None` for the Worker.
+    slot: Option<Arc<Slot>>,
     cpu_time: Duration,
     deadline: Option<Instant>,
 }
@@ -43,8 +44,15 @@ pub struct Interrupt(Arc<InterruptState>);
 
 impl Interrupt {
     pub(crate) fn new(slot: Arc<Slot>, cpu_time: Duration, deadline: Option<Instant>) -> Self {
-        let limits = Some(Limits { slot, cpu_time, deadline });
-        Self(Arc::new(InterruptState { limits, ..InterruptState::default() }))
+        Self::with_limits(Limits { slot: Some(slot), cpu_time, deadline })
+    }
+
+    pub(crate) fn for_worker(cpu_time: Duration) -> Self {
+        Self::with_limits(Limits { slot: None, cpu_time, deadline: None })
+    }
+
+    fn with_limits(limits: Limits) -> Self {
+        Self(Arc::new(InterruptState { limits: Some(limits), ..InterruptState::default() }))
     }
 
     /// Whether the turn must end with an error. Code that may run for long calls this every 100 µs or so, on
@@ -55,15 +63,16 @@ impl Interrupt {
             && let Some(limits) = &self.0.limits
             && let Some(SliceProgress { cpu_time, is_evicted }) = yield_in_turn()
         {
+            let slot = limits.slot.as_deref();
             if cpu_time > limits.cpu_time {
                 let message =
                     format!("the code passed its CPU time limit of {} ms", limits.cpu_time.as_millis());
                 self.stop(CallError::not_applied(ErrorCode::LimitExceeded, message));
             } else if limits.deadline.is_some_and(|deadline| Instant::now() >= deadline) {
                 self.stop(CallError::deadline_exceeded());
-            } else if limits.slot.partition.is_closed() {
+            } else if slot.is_some_and(|slot| slot.partition.is_closed()) {
                 self.stop(CallError::not_owner());
-            } else if limits.slot.get_interruption().is_some_and(|kind| self.is_stopped_by(kind)) {
+            } else if slot.and_then(Slot::get_interruption).is_some_and(|kind| self.is_stopped_by(kind)) {
                 let message = "the code was stopped because an operator's request was waiting for the entity";
                 self.stop(CallError::not_applied(ErrorCode::Unavailable, message));
             } else if is_evicted {

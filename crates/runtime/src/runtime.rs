@@ -93,6 +93,7 @@ impl Runtime {
             tasks: tasks.child(),
             deployment: Default::default(),
             router: Default::default(),
+            stream_router: Default::default(),
             quarantine: Default::default(),
             output_turn: Default::default(),
             activation: Default::default(),

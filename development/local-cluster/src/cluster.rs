@@ -116,6 +116,8 @@ impl LocalCluster {
             remove_file_if_present(&directory.get_fault_path(&id))?;
             let process = spawn_process(&options.executable, "node", &id, &directory, &options.overrides)?;
             cluster_file.nodes.push(NodeProcess {
+                public_url: (node.roles.iter().any(|role| role == "host"))
+                    .then(|| format!("{scheme}://{}", ports.get_public_address(node_index))),
                 site: node.site,
                 roles: node.roles,
                 url: format!("{scheme}://{}", ports.get_client_address(node_index)),

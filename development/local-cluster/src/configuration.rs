@@ -55,7 +55,7 @@ pub(crate) fn write_config_files(
     let mut uses_tls = false;
     for (node_index, node) in topology.nodes.iter().enumerate() {
         let node_id = format_node_id(node_index);
-        let table = convert_to_toml(json!({
+        let mut table = convert_to_toml(json!({
             "node": {
                 "id": node_id,
                 "site": node.site,
@@ -77,6 +77,10 @@ pub(crate) fn write_config_files(
                 "round_trip_ms": topology.get_round_trips_ms(&node.site),
             },
         }));
+        if node.roles.iter().any(|role| role == "host") {
+            let http = convert_to_toml(json!({ "public_listen": ports.get_public_address(node_index) }));
+            table.insert("http".to_owned(), http.into());
+        }
         write_private_file(&directory.get_config_path(&node_id), &table.to_string())?;
         let config = NodeConfig::from_table(table, overrides)
             .map_err(|error| LocalClusterError::Configuration(error.to_string()))?;

@@ -9,14 +9,15 @@ pub const DEFAULT_FIRST_PORT: u16 = 7400;
 
 /// Even the largest cluster that starts in this range ends below 32768, where the kernel's ephemeral ports
 /// begin. An outgoing connection therefore never takes the port of a node that is down.
-const RANDOM_FIRST_PORTS: Range<u16> = 10_000..30_000;
+const RANDOM_FIRST_PORTS: Range<u16> = 10_000..29_000;
 const MAX_RANDOM_ATTEMPTS: usize = 200;
 
-/// The clients' ports of all nodes, then their peer ports, the object store's, the fault endpoint's and those of further
-/// object stores.
+/// The clients' ports of all nodes, then their peer ports, the object store's, the fault endpoint's, those of further
+/// object stores, and the nodes' public ports.
 pub(crate) struct PortRange {
     first_port: u16,
     node_count: usize,
+    bucket_count: usize,
     /// A UDP socket with each port's number. It does not conflict with the TCP listener, and it keeps other
     /// local clusters from selecting the port while its process is starting or down.
     _reservations: Vec<UdpSocket>,
@@ -46,7 +47,7 @@ impl PortRange {
     }
 
     fn reserve(first_port: u16, node_count: usize, bucket_count: usize) -> Result<Self, LocalClusterError> {
-        let count = 2 * node_count + 1 + bucket_count;
+        let count = 3 * node_count + 1 + bucket_count;
         let reserve_port = |offset: usize| {
             let port = u16::try_from(usize::from(first_port) + offset)
                 .map_err(|_| "the last port is 65535".to_owned())?;
@@ -56,7 +57,9 @@ impl PortRange {
                 .map_err(|error| format!("port {port} cannot be bound: {error}"))
         };
         match (0..count).map(reserve_port).collect() {
-            Ok(reservations) => Ok(Self { first_port, node_count, _reservations: reservations }),
+            Ok(reservations) => {
+                Ok(Self { first_port, node_count, bucket_count, _reservations: reservations })
+            }
             Err(reason) => Err(LocalClusterError::PortsUnavailable { first_port, count, reason }),
         }
     }
@@ -75,6 +78,10 @@ impl PortRange {
 
     pub fn get_object_store_address(&self, bucket_index: usize) -> SocketAddr {
         self.get_address(2 * self.node_count + if bucket_index == 0 { 0 } else { 1 + bucket_index })
+    }
+
+    pub fn get_public_address(&self, node_index: usize) -> SocketAddr {
+        self.get_address(2 * self.node_count + 1 + self.bucket_count + node_index)
     }
 
     pub fn get_fault_address(&self) -> SocketAddr {

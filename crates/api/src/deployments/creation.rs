@@ -13,12 +13,14 @@ use super::compatibility::{check_partial_deployment, hash_classes};
 use super::rollback::select_rollback_target;
 use super::{Deployment, DeploymentManifest, Deployments, reject_request, try_update_manifest};
 use crate::node::Node;
+use crate::public_server::check_public_listener;
 
 #[derive(Serialize)]
 pub(crate) struct CreatedDeployment {
     deployment: Deployment,
     /// The reason for each class whose calls share an instance.
     shared_classes: BTreeMap<String, String>,
+    warnings: Vec<String>,
 }
 
 pub(crate) enum BundleSource {
@@ -99,7 +101,8 @@ impl Deployments {
             };
             if try_update_manifest(&self.archive, manifest.version, append_deployment).await? {
                 self.spawn_bundle_collection();
-                return Ok(CreatedDeployment { deployment, shared_classes });
+                let warnings = Vec::from_iter(check_public_listener(node, &*application).await);
+                return Ok(CreatedDeployment { deployment, shared_classes, warnings });
             }
         }
     }

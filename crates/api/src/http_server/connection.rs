@@ -127,11 +127,15 @@ pub(crate) struct MeteredStream<S> {
 
 impl<S> MeteredStream<S> {
     pub fn for_web_socket(inner: S, memory: Arc<MemoryBudget>) -> Self {
+        Self::new(inner, memory, None)
+    }
+
+    pub fn new(inner: S, memory: Arc<MemoryBudget>, permit: Option<ConnectionPermit>) -> Self {
         Self {
             inner,
             prefix: Bytes::new(),
             connection: Connection::new(0, memory.clone(), memory, HandoffDelay::default()),
-            _permit: None,
+            _permit: permit,
         }
     }
 }

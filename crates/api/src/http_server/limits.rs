@@ -13,6 +13,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 const REQUEST_RESERVE_DIVISOR: usize = 8;
 
 pub(crate) struct ConnectionLimits {
+    max_clients: usize,
     clients: Arc<Semaphore>,
     descriptors: Arc<Semaphore>,
     web_sockets: Arc<Semaphore>,
@@ -25,6 +26,14 @@ pub(crate) struct ConnectionLimits {
 pub(crate) struct ConnectionPermit {
     _permits: Vec<OwnedSemaphorePermit>,
     _token: TaskTrackerToken,
+    _attachment: Option<Box<dyn Send + Sync>>,
+}
+
+impl ConnectionPermit {
+    /// Keeps `attachment` for as long as the permit.
+    pub fn with_attachment(self, attachment: impl Send + Sync + 'static) -> Self {
+        Self { _attachment: Some(Box::new(attachment)), ..self }
+    }
 }
 
 impl ConnectionLimits {
@@ -34,6 +43,7 @@ impl ConnectionLimits {
         let descriptor_count = (descriptor_limit / 4 * 3).min(Semaphore::MAX_PERMITS);
         let client_count = max_connections.min(descriptor_count);
         Arc::new(Self {
+            max_clients: client_count,
             clients: Semaphore::new(client_count).into(),
             descriptors: Semaphore::new(descriptor_count).into(),
             web_sockets: Semaphore::new(client_count - client_count / REQUEST_RESERVE_DIVISOR).into(),
@@ -43,7 +53,16 @@ impl ConnectionLimits {
         })
     }
 
-    pub(super) fn admit_client(&self) -> Option<ConnectionPermit> {
+    pub fn get_max_clients(&self) -> usize {
+        self.max_clients
+    }
+
+    /// Spawns a task for which the server's shutdown waits.
+    pub fn spawn_tracked(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.connections.spawn(task);
+    }
+
+    pub fn admit_client(&self) -> Option<ConnectionPermit> {
         self.acquire_permits(&[&self.clients, &self.descriptors])
     }
 
@@ -67,7 +86,7 @@ impl ConnectionLimits {
             self.connection_refused.notify_waiters();
             return None;
         };
-        Some(ConnectionPermit { _permits: permits, _token: self.connections.token() })
+        Some(ConnectionPermit { _permits: permits, _token: self.connections.token(), _attachment: None })
     }
 }
 

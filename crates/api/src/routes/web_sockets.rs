@@ -14,9 +14,13 @@ use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
 use futures::Stream;
+use futures::future::OptionFuture;
 use hyper::upgrade::OnUpgrade;
 use hyper_util::rt::TokioIo;
-use pindb_runtime::{ErrorCode, RECONNECT_CLOSE_CODE, WebSocketFrame, WebSocketInput, WebSocketOutput};
+use pindb_runtime::{
+    ErrorCode, RECONNECT_CLOSE_CODE, WebSocketConnection, WebSocketFrame, WebSocketOutput, WebSocketReceiver,
+    select_close_code,
+};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
@@ -26,7 +30,7 @@ use super::error::{ApiError, ApiResult};
 use super::extractors::EntityTarget;
 use super::owner_routes::{APPLICATION_RESPONSE_HEADER, get_runtime};
 use super::web_socket_handshake::{HandshakeResponse, describe_request};
-use crate::http_server::MeteredStream;
+use crate::http_server::{ConnectionPermit, MeteredStream};
 use crate::node::Node;
 use crate::web_socket_codec::{
     ClientEvent, Closure, DRAIN_TIMEOUT, EventQueue, FrameWriter, MessageReader, PING_INTERVAL,
@@ -62,12 +66,32 @@ async fn open_web_socket(
         let marker = [(APPLICATION_RESPONSE_HEADER, "true")];
         return Ok((handshake.status, handshake.headers, marker, Body::from(handshake.body)).into_response());
     }
+    spawn_web_socket(
+        node,
+        connection,
+        WebSocketConnection { input: Box::new(input), output },
+        permit,
+        Some(token_end),
+    );
+    Ok(handshake.accept_upgrade(upgrade, &key))
+}
+
+/// Serves a client once its connection is upgraded. The socket closes with the reason that `token_end` yields. A client
+/// without a token is not told the causes of failures.
+pub(crate) fn spawn_web_socket(
+    node: Arc<Node>,
+    upgrade: OnUpgrade,
+    WebSocketConnection { input, output }: WebSocketConnection,
+    permit: ConnectionPermit,
+    token_end: Option<impl Future<Output = &'static str> + Send + 'static>,
+) {
     tokio::spawn(async move {
-        let Ok(stream) = connection.await else { return };
+        let Ok(stream) = upgrade.await else { return };
         let shutdown = node.connection_limits.shutdown.child_token();
+        let is_public = token_end.is_none();
         let interruption = async {
             tokio::select! {
-                reason = token_end => Closure::new(close_code::POLICY, reason),
+                Some(reason) = OptionFuture::from(token_end) => Closure::new(close_code::POLICY, reason),
                 () = shutdown.cancelled() => Closure::new(RECONNECT_CLOSE_CODE, SHUTDOWN_REASON),
                 () = node.cluster.wait_until_isolated() => {
                     Closure::new(RECONNECT_CLOSE_CODE, "the host is cut off from the cluster")
@@ -79,18 +103,18 @@ async fn open_web_socket(
         connection
             .run_until_stalled(
                 STALL_TIMEOUT,
-                Box::pin(exchange_messages(stream, input, output, interruption)),
+                Box::pin(exchange_messages(stream, input, output, is_public, interruption)),
             )
             .await;
         drop(permit);
     });
-    Ok(handshake.accept_upgrade(upgrade, &key))
 }
 
 async fn exchange_messages(
     stream: MeteredStream<impl AsyncRead + AsyncWrite + Unpin>,
-    input: WebSocketInput,
+    input: Box<dyn WebSocketReceiver>,
     mut output: WebSocketOutput,
+    is_public: bool,
     interruption: impl Future<Output = Closure>,
 ) {
     let (connection, (ping_sender, mut pings)) =
@@ -101,7 +125,7 @@ async fn exchange_messages(
     let (mut writer, mut last_event) = (FrameWriter::new(write_half), LastEvent::Message);
     let (mut closure, is_from_entity) = tokio::select! {
         closure = send_frames(&mut writer, &mut output, &mut pings) => (closure, true),
-        closure = receive_messages(&mut events, &input, &mut last_event) => (closure, false),
+        closure = receive_messages(&mut events, &*input, is_public, &mut last_event) => (closure, false),
         closure = interruption => (closure, false),
     };
     let is_abnormal = closure.code == close_code::ABNORMAL;
@@ -209,7 +233,8 @@ async fn send_frames(
 
 async fn receive_messages(
     events: &mut EventQueue<impl Stream<Item = ClientEvent>>,
-    input: &WebSocketInput,
+    input: &dyn WebSocketReceiver,
+    is_public: bool,
     last_event: &mut LastEvent,
 ) -> Closure {
     loop {
@@ -219,7 +244,7 @@ async fn receive_messages(
                 ClientEvent::Close(closure) => {
                     if closure.code == RECONNECT_CLOSE_CODE && closure.reason == SHUTDOWN_REASON {
                         *last_event = LastEvent::ForwarderShutdown;
-                        Box::pin(input.wait_for_replies(DRAIN_TIMEOUT)).await;
+                        input.wait_for_replies(DRAIN_TIMEOUT).await;
                     } else {
                         *last_event = LastEvent::Close;
                     }
@@ -232,13 +257,8 @@ async fn receive_messages(
             };
         let result = events.read_ahead_during(input.deliver_charged_message(message, charge)).await;
         if let Err(error) = result {
-            let code = match error.code {
-                ErrorCode::NotOwner | ErrorCode::NoOwner => RECONNECT_CLOSE_CODE,
-                ErrorCode::TooLarge => close_code::SIZE,
-                code if matches!(code.get_http_status(), 429 | 503 | 504) => close_code::AGAIN,
-                _ => close_code::ERROR,
-            };
-            return Closure::new(code, error);
+            let code = select_close_code(&error);
+            return if is_public { Closure::new(code, "") } else { Closure::new(code, error) };
         }
     }
 }

@@ -19,12 +19,17 @@ use crate::memory::TransferMemory;
 use crate::read_only::InstanceAccess;
 use crate::{
     Answer, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, SendOptions, StepState,
-    TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState, migrations,
+    StreamRouter, TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState,
+    migrations,
 };
 
 impl Turn for ActiveTurn<'_> {
     fn get_key(&self) -> &EntityKey {
         &self.store.slot.key
+    }
+
+    fn get_stream_router(&self) -> Option<Arc<dyn StreamRouter>> {
+        self.store.slot.get_host().stream_router.get().cloned()
     }
 
     fn get_wall_time_ms(&self) -> u64 {

@@ -1,0 +1,160 @@
+//! Runs the Worker's `scheduled` handler at least once for each cron tick. See docs/worker.md.
+//!
+//! The *leader* is the owner of one fixed name's partition, so it fails over like an entity. It records a tick in the
+//! bucket after the tick's run, and a new leader continues from that record.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{BoxFuture, OptionFuture};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use pindb_cluster::Route;
+use pindb_protocol::EntityKey;
+use pindb_runtime::{ErrorCode, WORKER_CLASS};
+use serde::{Deserialize, Serialize};
+use tokio::time::MissedTickBehavior;
+
+use crate::node::Node;
+
+#[cfg(test)]
+mod tests;
+
+const RECORD_PATH: &str = "application/cron-ticks";
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+const STORE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// A Unix time in milliseconds for each cron expression.
+type Ticks = BTreeMap<String, u64>;
+
+#[derive(Default, Serialize, Deserialize)]
+struct TickRecord {
+    /// The latest tick that needs no run.
+    finished_ticks: Ticks,
+}
+
+trait CronHost: Send + Sync + 'static {
+    /// Returns the latest tick of each deployed expression, or `None` unless this node is the leader.
+    fn list_due_ticks(&self) -> Option<Ticks>;
+
+    fn read_ticks(&self) -> impl Future<Output = anyhow::Result<Ticks>> + Send;
+
+    /// Applies [`merge_ticks`] to the record.
+    fn store_ticks(&self, ticks: &Ticks) -> impl Future<Output = anyhow::Result<()>> + Send;
+
+    /// Returns false if the host, and not the handler, has failed the run.
+    fn run_tick(&self, cron: &str, time_ms: u64) -> impl Future<Output = bool> + Send;
+}
+
+/// Keeps the expressions of `ticks`. A former leader cannot lower a time.
+fn merge_ticks(stored_ticks: &Ticks, ticks: &Ticks) -> Ticks {
+    let merge_tick =
+        |(cron, time_ms): (&String, &u64)| (cron.clone(), *stored_ticks.get(cron).unwrap_or(&0).max(time_ms));
+    ticks.iter().map(merge_tick).collect()
+}
+
+pub(crate) async fn run_cron_triggers(node: Arc<Node>) {
+    run_ticks(&*node).await;
+}
+
+async fn run_ticks(host: &impl CronHost) {
+    // `None` until this node has read the record as the leader.
+    let mut finished_ticks: Option<Ticks> = None;
+    let (mut stored_ticks, mut store) = (Ticks::new(), None::<BoxFuture<'_, anyhow::Result<Ticks>>>);
+    let (mut runs, mut running_crons) = (FuturesUnordered::new(), BTreeSet::new());
+    let mut polls = tokio::time::interval(POLL_INTERVAL);
+    polls.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    loop {
+        tokio::select! {
+            biased;
+            Some((cron, time_ms, is_finished)) = runs.next() => {
+                running_crons.remove(&cron);
+                match finished_ticks.as_mut().and_then(|ticks| ticks.get_mut(&cron)) {
+                    Some(finished_ms) if is_finished => *finished_ms = u64::max(*finished_ms, time_ms),
+                    _ => continue,
+                }
+            }
+            Some(result) = OptionFuture::from(store.as_mut()) => {
+                store = None;
+                match result {
+                    Ok(ticks) => stored_ticks = ticks,
+                    Err(error) => tracing::warn!(%error, "cannot record the finished cron ticks"),
+                }
+                continue;
+            }
+            _ = polls.tick() => {}
+        }
+        let Some(due_ticks) = host.list_due_ticks() else {
+            finished_ticks = None;
+            continue;
+        };
+        if finished_ticks.is_none() && !due_ticks.is_empty() {
+            match host.read_ticks().await {
+                Ok(ticks) => (stored_ticks, finished_ticks) = (ticks.clone(), Some(ticks)),
+                Err(error) => tracing::warn!(%error, "cannot read the finished cron ticks"),
+            }
+        }
+        let Some(ticks) = &mut finished_ticks else { continue };
+        ticks.retain(|cron, _| due_ticks.contains_key(cron));
+        for (cron, time_ms) in due_ticks {
+            // A new expression begins with its next tick.
+            if time_ms > *ticks.entry(cron.clone()).or_insert(time_ms) && running_crons.insert(cron.clone()) {
+                runs.push(async move {
+                    let is_finished = host.run_tick(&cron, time_ms).await;
+                    (cron, time_ms, is_finished)
+                });
+            }
+        }
+        if store.is_none() && *ticks != stored_ticks {
+            let ticks = ticks.clone();
+            store = Some(async move { host.store_ticks(&ticks).await.map(|()| ticks) }.boxed());
+        }
+    }
+}
+
+impl CronHost for Node {
+    fn list_due_ticks(&self) -> Option<Ticks> {
+        let runtime = self.runtime.as_ref().filter(|runtime| runtime.has_application())?;
+        let Some(worker) = runtime.get_worker() else { return Some(Ticks::new()) };
+        let leader_key = EntityKey::new(WORKER_CLASS, "scheduled").expect("the class and the name are valid");
+        matches!(self.cluster.get_route(&leader_key), Route::Local { .. })
+            .then(|| worker.list_previous_ticks(self.context.environment.get_application_time_ms()))
+    }
+
+    async fn read_ticks(&self) -> anyhow::Result<Ticks> {
+        let record =
+            tokio::time::timeout(STORE_TIMEOUT, self.archive.read_manifest::<TickRecord>(RECORD_PATH));
+        Ok(record.await??.unwrap_or_default().finished_ticks)
+    }
+
+    async fn store_ticks(&self, ticks: &Ticks) -> anyhow::Result<()> {
+        let merge_record = |record: &TickRecord| {
+            Ok::<_, std::convert::Infallible>(TickRecord {
+                finished_ticks: merge_ticks(&record.finished_ticks, ticks),
+            })
+        };
+        let update = async {
+            if self.archive.read_manifest::<TickRecord>(RECORD_PATH).await?.is_none() {
+                self.archive.create_manifest(RECORD_PATH, TickRecord::default()).await?;
+            }
+            self.archive.update_manifest(RECORD_PATH, merge_record).await?;
+            Ok(())
+        };
+        tokio::time::timeout(STORE_TIMEOUT, update).await?
+    }
+
+    async fn run_tick(&self, cron: &str, time_ms: u64) -> bool {
+        let Some((runtime, worker)) =
+            self.runtime.as_ref().and_then(|runtime| Some((runtime, runtime.get_worker()?)))
+        else {
+            return false;
+        };
+        // The first event loop, which runs this task, also serves replication.
+        let (runtime, cron) = (runtime.clone(), cron.to_owned());
+        let run = async move { runtime.run_scheduled_handler(&*worker, &cron, time_ms).await };
+        let Ok(Some(result)) = self.context.tasks.select_call_scope().spawn(run).await else { return false };
+        metrics::counter!("pindb_worker_cron_runs_total").increment(1);
+        !result.is_err_and(|error| matches!(error.code, ErrorCode::Overloaded | ErrorCode::Unavailable))
+    }
+}

@@ -1,0 +1,174 @@
+//! The listener `http.public_listen`, whose every request goes to the Worker's `fetch` handler. See docs/worker.md.
+
+use std::convert::Infallible;
+use std::net::IpAddr;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use pindb_runtime::{Application, CallError};
+use serde::{Deserialize, Serialize};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::watch;
+use tokio_rustls::TlsAcceptor;
+
+use self::quota::ClientQuota;
+use crate::http_server::{ACCEPT_RETRY_INTERVAL, MAX_HEADER_BYTES, MeteredStream};
+use crate::node::Node;
+use crate::node_queries::NodeQuery;
+
+mod exchange;
+mod quota;
+
+const MAX_CONCURRENT_STREAMS: u32 = 128;
+/// The unread request bodies of one HTTP/2 connection, and the unsent data of one of its responses.
+const HTTP2_WINDOW_BYTES: u32 = 256 << 10;
+
+pub(crate) struct PublicServer {
+    node: Arc<Node>,
+    tls_acceptor: Option<TlsAcceptor>,
+    connections: Arc<ClientQuota>,
+    requests: Arc<ClientQuota>,
+}
+
+/// What the requests of one connection share.
+struct Client {
+    address: IpAddr,
+    /// The requests whose responses have not ended.
+    request_count: watch::Sender<usize>,
+}
+
+/// Serves `listener` until the shutdown of the node's HTTP server, which waits for its requests too.
+pub fn start_public_server(node: &Arc<Node>, listener: TcpListener, tls_acceptor: Option<TlsAcceptor>) {
+    let (config, limits) = (&node.http_config, &node.connection_limits);
+    let server = Arc::new(PublicServer {
+        node: node.clone(),
+        tls_acceptor,
+        connections: ClientQuota::new(limits.get_max_clients() / 2),
+        requests: ClientQuota::new(config.public_max_requests),
+    });
+    limits.spawn_tracked(server.accept_connections(listener));
+}
+
+impl PublicServer {
+    async fn accept_connections(self: Arc<Self>, listener: TcpListener) {
+        let limits = &self.node.connection_limits;
+        while let Some(result) = limits.shutdown.run_until_cancelled(listener.accept()).await {
+            let (socket, address) =
+                match result.and_then(|(socket, address)| Ok((socket.into_std()?, address))) {
+                    Ok((socket, address)) => (socket, address.ip().to_canonical()),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a public connection");
+                        tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
+                        continue;
+                    }
+                };
+            let Some(share) = self.connections.try_acquire(address) else {
+                metrics::counter!("pindb_http_refused_connections_total").increment(1);
+                continue;
+            };
+            let Some(permit) = limits.admit_client() else { continue };
+            let connection = self.clone().serve_socket(socket, address, permit.with_attachment(share));
+            self.node.context.tasks.select_call_scope().get_runtime().spawn(connection);
+        }
+    }
+
+    async fn serve_socket(
+        self: Arc<Self>,
+        socket: std::net::TcpStream,
+        address: IpAddr,
+        permit: crate::http_server::ConnectionPermit,
+    ) -> std::io::Result<()> {
+        let socket = TcpStream::from_std(socket)?;
+        socket.set_nodelay(true)?;
+        let memory = self.node.memory.clone();
+        match &self.tls_acceptor {
+            None => self.serve_connection(MeteredStream::new(socket, memory, Some(permit)), address).await,
+            Some(acceptor) => {
+                let stream = tokio::time::timeout(self.get_read_timeout(), acceptor.accept(socket)).await??;
+                self.serve_connection(MeteredStream::new(Box::new(stream), memory, Some(permit)), address)
+                    .await;
+            }
+        }
+        Ok(())
+    }
+
+    fn get_read_timeout(&self) -> Duration {
+        Duration::from_millis(self.node.http_config.read_timeout_ms)
+    }
+
+    async fn serve_connection(
+        self: &Arc<Self>,
+        stream: MeteredStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
+        address: IpAddr,
+    ) {
+        let client = Arc::new(Client { address, request_count: watch::Sender::new(0) });
+        let (server, mut request_counts) = (self.clone(), client.request_count.subscribe());
+        let service = hyper::service::service_fn(move |request| {
+            let response = server.clone().serve_request(request, client.clone());
+            async { Ok::<_, Infallible>(response.await) }
+        });
+        let mut builder = hyper_util::server::conn::auto::Builder::new(TokioExecutor::new());
+        builder.http1().max_buf_size(MAX_HEADER_BYTES);
+        (builder.http2().timer(TokioTimer::new()))
+            .enable_connect_protocol()
+            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
+            .max_header_list_size(MAX_HEADER_BYTES as u32)
+            .initial_connection_window_size(HTTP2_WINDOW_BYTES)
+            .initial_stream_window_size(HTTP2_WINDOW_BYTES)
+            .max_send_buf_size(HTTP2_WINDOW_BYTES as usize);
+        let connection = stream.connection.clone();
+        let mut session = pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
+        let idle_timeout = Duration::from_millis(self.node.http_config.idle_timeout_ms);
+        let shutdown = self.node.connection_limits.shutdown.child_token();
+        let exchange = async {
+            tokio::select! {
+                biased;
+                _ = &mut session => return,
+                () = wait_until_idle(&mut request_counts, self.get_read_timeout(), idle_timeout) => return,
+                () = shutdown.cancelled() => session.as_mut().graceful_shutdown(),
+            }
+            _ = session.await;
+        };
+        connection.run_until_stalled(idle_timeout, exchange).await;
+    }
+}
+
+/// Returns once a connection has had no request for `first_timeout` from its start, or later for `timeout`.
+async fn wait_until_idle(
+    request_counts: &mut watch::Receiver<usize>,
+    first_timeout: Duration,
+    timeout: Duration,
+) {
+    tokio::time::sleep(first_timeout.min(timeout)).await;
+    while request_counts.has_changed().unwrap_or(false) || *request_counts.borrow() > 0 {
+        request_counts.mark_unchanged();
+        tokio::time::sleep(timeout).await;
+    }
+}
+
+/// Asks whether a node has the listener.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PublicListenerQuery;
+
+impl NodeQuery for PublicListenerQuery {
+    const NAME: &str = "public_listener";
+    const TIMEOUT: Duration = Duration::from_secs(2);
+    type Reply = bool;
+
+    async fn answer(self, node: Arc<Node>) -> Result<bool, CallError> {
+        Ok(node.http_config.public_listen.is_some())
+    }
+}
+
+/// Returns a warning if `application` has a `fetch` handler that no node would run.
+pub(crate) async fn check_public_listener(node: &Node, application: &dyn Application) -> Option<String> {
+    application.get_worker().filter(|worker| worker.has_fetch_handler())?;
+    let has_listener = node.http_config.public_listen.is_some()
+        || node.query_responsive_nodes(&PublicListenerQuery).await.replies.into_values().any(|reply| reply);
+    (!has_listener).then(|| {
+        "the default export's fetch() will not run, because no node has http.public_listen".to_owned()
+    })
+}

@@ -1,0 +1,308 @@
+//! Converts between HTTP messages and those of the Worker.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::http::request::Parts;
+use axum::http::uri::Authority;
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
+use http_body_util::{BodyExt, LengthLimitError, Limited};
+use hyper::body::{Body as _, Incoming};
+use hyper::ext::{Protocol, ReasonPhrase};
+use hyper::upgrade::OnUpgrade;
+use pindb_flow_control::MemoryCharge;
+use pindb_runtime::{BodyError, CallError, ErrorCode, MessageBody, WorkerRequest, WorkerResponse};
+use tokio::time::timeout;
+
+use super::{Client, PublicServer};
+use crate::draining_body::DrainingBody;
+use crate::routes::spawn_web_socket;
+
+/// A body of a known length up to this is read before the Worker starts, which saves it a turn.
+const MAX_BUFFERED_BODY_BYTES: u64 = 64 << 10;
+/// Replaces any value that the client has sent.
+const CLIENT_ADDRESS_HEADER: &str = "cf-connecting-ip";
+/// The headers that describe one connection or the framing of one message, which only the server may set.
+const CONNECTION_HEADERS: [&str; 8] = [
+    "connection",
+    "content-length",
+    "keep-alive",
+    "proxy-connection",
+    "sec-websocket-accept",
+    "sec-websocket-extensions",
+    "transfer-encoding",
+    "upgrade",
+];
+
+/// Counts a request of a connection until it is dropped.
+struct ActiveRequest(Arc<Client>);
+
+impl Drop for ActiveRequest {
+    fn drop(&mut self) {
+        self.0.request_count.send_modify(|count| *count -= 1);
+    }
+}
+
+struct UnsentBody {
+    bytes: Bytes,
+    _charge: MemoryCharge,
+    _request: ActiveRequest,
+}
+
+impl AsRef<[u8]> for UnsentBody {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+/// What the response to a request depends on.
+struct RequestProperties {
+    is_head: bool,
+    upgrade: Option<Upgrade>,
+}
+
+/// A valid WebSocket handshake.
+struct Upgrade {
+    connection: OnUpgrade,
+    /// `Sec-WebSocket-Key`, which HTTP/2 does not have.
+    key: Option<HeaderValue>,
+}
+
+/// The response to a request that the Worker has not answered. It says no more than its status.
+fn create_error_response(status: StatusCode) -> Response {
+    let mut response = (status, status.canonical_reason().unwrap_or_default()).into_response();
+    if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
+        response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
+    }
+    response
+}
+
+fn select_status(error: &CallError) -> StatusCode {
+    match error.code {
+        ErrorCode::NotFound => StatusCode::NOT_FOUND,
+        ErrorCode::Overloaded | ErrorCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
+        _ => StatusCode::INTERNAL_SERVER_ERROR,
+    }
+}
+
+impl PublicServer {
+    pub(super) async fn serve_request(
+        self: Arc<Self>,
+        request: Request<Incoming>,
+        client: Arc<Client>,
+    ) -> Response {
+        client.request_count.send_modify(|count| *count += 1);
+        let request = DrainingBody::wrap_request(request);
+        let response =
+            self.run_worker(request, ActiveRequest(client)).await.unwrap_or_else(create_error_response);
+        let class = ["1xx", "2xx", "3xx", "4xx", "5xx"][usize::from(response.status().as_u16() / 100) - 1];
+        metrics::counter!("pindb_worker_responses_total", "status" => class).increment(1);
+        response
+    }
+
+    async fn run_worker(
+        &self,
+        request: Request<DrainingBody<Incoming>>,
+        active_request: ActiveRequest,
+    ) -> Result<Response, StatusCode> {
+        let (node, address) = (&self.node, active_request.0.address);
+        let share = self.requests.try_acquire(address).ok_or(StatusCode::TOO_MANY_REQUESTS)?;
+        let (mut parts, body) = request.into_parts();
+        let url = self.format_url(&mut parts).ok_or(StatusCode::BAD_REQUEST)?;
+        let properties =
+            RequestProperties { is_head: parts.method == Method::HEAD, upgrade: take_upgrade(&mut parts)? };
+        let is_too_large = Arc::new(AtomicBool::new(false));
+        let body = match parts.method {
+            Method::GET | Method::HEAD => MessageBody::Empty,
+            Method::CONNECT => return Err(StatusCode::NOT_IMPLEMENTED),
+            _ => self.convert_request_body(body, is_too_large.clone()).await?,
+        };
+        parts.headers.remove(CLIENT_ADDRESS_HEADER);
+        let mut headers = list_headers(&parts.headers);
+        headers.push((CLIENT_ADDRESS_HEADER.to_owned(), address.to_string()));
+        let request = WorkerRequest {
+            method: parts.method.as_str().to_owned(),
+            url,
+            headers,
+            body,
+            client_id: share.client_id,
+        };
+        let runtime = node.runtime.as_ref().expect("only a host has the listener");
+        let (invocation, response) =
+            runtime.create_fetch_invocation(request).map_err(|error| select_status(&error))?;
+        node.connection_limits.spawn_tracked(async move {
+            invocation.await;
+            drop(share);
+        });
+        match timeout(Duration::from_millis(node.http_config.public_timeout_ms), response).await {
+            Ok(Ok(Ok(response))) => self.convert_response(response, properties, active_request),
+            _ if is_too_large.load(Ordering::Relaxed) => Err(StatusCode::PAYLOAD_TOO_LARGE),
+            Ok(Ok(Err(error))) => Err(select_status(&error)),
+            Ok(Err(_)) => Err(StatusCode::INTERNAL_SERVER_ERROR),
+            Err(_) => Err(StatusCode::GATEWAY_TIMEOUT),
+        }
+    }
+
+    /// Also gives an HTTP/2 request the `Host` header that it would have in HTTP/1.1.
+    fn format_url(&self, parts: &mut Parts) -> Option<String> {
+        // Parsing keeps a `Host` header with a slash from changing the path.
+        let authority = match parts.uri.authority() {
+            Some(authority) => authority.clone(),
+            None => Authority::try_from(parts.headers.get(header::HOST)?.as_bytes()).ok()?,
+        };
+        parts.headers.insert(header::HOST, authority.as_str().try_into().ok()?);
+        let scheme = if self.tls_acceptor.is_some() { "https" } else { "http" };
+        let path =
+            parts.uri.path_and_query().map(|path| path.as_str()).filter(|path| path.starts_with('/'))?;
+        let url = url::Url::parse(&format!("{scheme}://{authority}{path}")).ok()?;
+        (!authority.as_str().contains('@')).then(|| url.into())
+    }
+
+    async fn convert_request_body(
+        &self,
+        body: DrainingBody<Incoming>,
+        is_too_large: Arc<AtomicBool>,
+    ) -> Result<MessageBody, StatusCode> {
+        let (max_bytes, read_timeout) =
+            (self.node.http_config.public_max_body_mib << 20, self.get_read_timeout());
+        let length = body.size_hint().exact();
+        match length {
+            Some(0) => return Ok(MessageBody::Empty),
+            Some(byte_count) if byte_count > max_bytes as u64 => return Err(StatusCode::PAYLOAD_TOO_LARGE),
+            Some(..=MAX_BUFFERED_BODY_BYTES) => {
+                let body =
+                    timeout(read_timeout, body.collect()).await.map_err(|_| StatusCode::REQUEST_TIMEOUT)?;
+                return Ok(MessageBody::Bytes(body.map_err(|_| StatusCode::BAD_REQUEST)?.to_bytes()));
+            }
+            _ => {}
+        }
+        let chunks = Limited::new(body, max_bytes).into_data_stream().map_err(move |error| {
+            is_too_large.store(error.is::<LengthLimitError>(), Ordering::Relaxed);
+            BodyError::new(format!("cannot read the request's body: {error}"))
+        });
+        let read_chunk = move |mut chunks: pindb_runtime::BodyStream| async move {
+            let chunk = timeout(read_timeout, chunks.try_next()).await;
+            let chunk =
+                chunk.map_err(|_| BodyError::new("the client has stopped sending the request's body"))??;
+            Ok(chunk.map(|chunk| (chunk, chunks)))
+        };
+        Ok(MessageBody::Stream(futures::stream::try_unfold(chunks.boxed(), read_chunk).boxed(), length))
+    }
+
+    fn convert_response(
+        &self,
+        WorkerResponse { status, status_text, headers, body }: WorkerResponse,
+        RequestProperties { is_head, upgrade }: RequestProperties,
+        active_request: ActiveRequest,
+    ) -> Result<Response, StatusCode> {
+        let mut response = Response::new(Body::empty());
+        *response.status_mut() = status.try_into().map_err(|_| reject_response("its status is 0"))?;
+        if let Ok(reason) = ReasonPhrase::try_from(status_text)
+            && !reason.as_bytes().is_empty()
+        {
+            response.extensions_mut().insert(reason);
+        }
+        for (name, value) in headers {
+            let describes_omitted_body =
+                is_head && name == "content-length" && matches!(body, MessageBody::Empty);
+            if CONNECTION_HEADERS.contains(&name.as_str()) && !describes_omitted_body {
+                continue;
+            }
+            let header =
+                HeaderName::try_from(&name).ok().zip(HeaderValue::from_maybe_shared(Bytes::from(value)).ok());
+            let appended =
+                header.and_then(|(name, value)| response.headers_mut().try_append(name, value).ok());
+            appended.ok_or_else(|| reject_response(&format!("the header {name} is invalid")))?;
+        }
+        match body {
+            MessageBody::Empty => {}
+            MessageBody::Bytes(bytes) if is_head => {
+                response.headers_mut().insert(header::CONTENT_LENGTH, bytes.len().into());
+            }
+            MessageBody::Bytes(bytes) => {
+                *response.body_mut() = Body::from(self.charge_output(bytes, active_request)?)
+            }
+            MessageBody::Stream(chunks, length) => {
+                response.headers_mut().extend(length.map(|length| (header::CONTENT_LENGTH, length.into())));
+                if !is_head {
+                    *response.body_mut() = Body::from_stream(chunks.inspect(move |_| _ = &active_request));
+                }
+            }
+            MessageBody::WebSocket(connection) => {
+                let Upgrade { connection: upgrade, key } = upgrade
+                    .ok_or_else(|| reject_response("it has a webSocket, but the request is no upgrade"))?;
+                let permit =
+                    self.node.connection_limits.admit_web_socket().map_err(|error| select_status(&error))?;
+                spawn_web_socket(
+                    self.node.clone(),
+                    upgrade,
+                    *connection,
+                    permit,
+                    None::<std::future::Pending<_>>,
+                );
+                let Some(key) = key else { return Ok((StatusCode::OK, response).into_response()) };
+                let accept_key = tungstenite::handshake::derive_accept_key(key.as_bytes());
+                let connection_headers = [
+                    (header::CONNECTION, "upgrade"),
+                    (header::UPGRADE, "websocket"),
+                    (header::SEC_WEBSOCKET_ACCEPT, &accept_key),
+                ];
+                return Ok((connection_headers, response).into_response());
+            }
+        }
+        Ok(response)
+    }
+
+    /// Counts a large body in the node's request share until it is sent. It never takes the reserve of small calls.
+    fn charge_output(&self, bytes: Bytes, request: ActiveRequest) -> Result<Bytes, StatusCode> {
+        if bytes.len() as u64 <= MAX_BUFFERED_BODY_BYTES {
+            return Ok(bytes);
+        }
+        let charge =
+            self.node.memory.try_charge_bytes(bytes.len(), 0).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+        Ok(Bytes::from_owner(UnsentBody { bytes, _charge: charge, _request: request }))
+    }
+}
+
+fn reject_response(reason: &str) -> StatusCode {
+    let (class, name) = (pindb_runtime::WORKER_CLASS, "fetch");
+    tracing::error!(target: "pindb::application", class, name, "cannot send the response, because {reason}");
+    StatusCode::INTERNAL_SERVER_ERROR
+}
+
+/// Presents an HTTP/2 handshake (RFC 8441) as one of HTTP/1.1, which is what applications test for.
+fn take_upgrade(parts: &mut Parts) -> Result<Option<Upgrade>, StatusCode> {
+    let Parts { method, headers, extensions, .. } = parts;
+    let is_http2 = extensions.get::<Protocol>().is_some_and(|protocol| protocol.as_str() == "websocket");
+    if is_http2 {
+        *method = Method::GET;
+    } else if !headers
+        .get(header::UPGRADE)
+        .is_some_and(|value| value.as_bytes().eq_ignore_ascii_case(b"websocket"))
+    {
+        return Ok(None);
+    }
+    headers.insert(header::UPGRADE, HeaderValue::from_static("websocket"));
+    let key = headers.get(header::SEC_WEBSOCKET_KEY).filter(|_| !is_http2).cloned();
+    let is_valid = *method == Method::GET
+        && (is_http2 || key.is_some())
+        && headers.get(header::SEC_WEBSOCKET_VERSION).is_some_and(|version| version == "13");
+    let connection = extensions.remove().filter(|_| is_valid).ok_or(StatusCode::BAD_REQUEST)?;
+    Ok(Some(Upgrade { connection, key }))
+}
+
+/// HTTP/2 splits the `Cookie` header, whose parts must be joined with a semicolon and not with a comma.
+fn list_headers(headers: &HeaderMap) -> Vec<(String, String)> {
+    let join_values = |name: &HeaderName| {
+        let values = Vec::from_iter(
+            headers.get_all(name).iter().map(|value| String::from_utf8_lossy(value.as_bytes())),
+        );
+        (name.as_str().to_owned(), values.join(if name == header::COOKIE { "; " } else { ", " }))
+    };
+    headers.keys().map(join_values).collect()
+}

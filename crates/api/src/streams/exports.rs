@@ -1,0 +1,117 @@
+//! The streams that this node offers to readers. Each has a task that answers its reads.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use parking_lot::Mutex;
+use pindb_flow_control::MemoryBudget;
+use pindb_protocol::encode_versioned;
+use pindb_runtime::BodyStream;
+use pindb_transport::{NodeContext, Responder};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::{Batch, MESSAGE_VERSION, Message, POLL_TIMEOUT};
+
+/// A stream is dropped once its reader has not asked for a batch for this long.
+pub(super) const LEASE_DURATION: Duration = Duration::from_secs(120);
+/// A stream is read ahead up to this size, which is what one round trip can carry.
+pub(super) const MAX_BATCH_BYTES: usize = 1 << 20;
+/// The memory of a chunk besides its data.
+const CHUNK_OVERHEAD_BYTES: usize = 64;
+
+type Read = (u64, Responder);
+
+pub(super) struct Exports {
+    pub context: NodeContext,
+    memory: Arc<MemoryBudget>,
+    streams: Mutex<HashMap<u64, mpsc::UnboundedSender<Read>>>,
+}
+
+fn reject_read(responder: Responder) {
+    let end = Some(Err("the stream has expired, or has already been read".to_owned()));
+    responder(encode_versioned(MESSAGE_VERSION, &Batch { chunks: Vec::new(), end }));
+}
+
+impl Exports {
+    pub fn new(context: NodeContext, memory: Arc<MemoryBudget>) -> Arc<Self> {
+        Arc::new(Self { context, memory, streams: Mutex::default() })
+    }
+
+    /// Returns the stream's id, which cannot be guessed. Its chunks keep their boundaries.
+    pub fn export_stream(self: &Arc<Self>, stream: BodyStream) -> u64 {
+        let (stream_id, (sender, mut reads)) =
+            (self.context.environment.generate_random(), mpsc::unbounded_channel());
+        self.streams.lock().insert(stream_id, sender);
+        let exports = self.clone();
+        self.context.tasks.select_call_scope().spawn(async move {
+            exports.answer_reads(stream, &mut reads).await;
+            exports.cancel_stream(stream_id);
+            while let Some((_, responder)) = reads.recv().await {
+                reject_read(responder);
+            }
+        });
+        stream_id
+    }
+
+    pub fn cancel_stream(&self, stream_id: u64) {
+        self.streams.lock().remove(&stream_id);
+    }
+
+    pub fn handle_message(&self, message: Message, responder: Option<Responder>) {
+        match (message, responder) {
+            (Message::Read { stream_id, batch_index }, Some(responder)) => {
+                let streams = self.streams.lock();
+                match streams.get(&stream_id) {
+                    Some(reads) => drop(reads.send((batch_index, responder))),
+                    None => reject_read(responder),
+                }
+            }
+            (Message::Cancel { stream_id }, _) => self.cancel_stream(stream_id),
+            _ => {}
+        }
+    }
+
+    async fn answer_reads(&self, mut stream: BodyStream, reads: &mut mpsc::UnboundedReceiver<Read>) {
+        for next_index in 0.. {
+            let (mut batch, mut charge) = (Batch::default(), self.memory.charge_bytes(0));
+            let (mut responder, mut deadline) = (None, Instant::now() + LEASE_DURATION);
+            loop {
+                let (byte_count, is_empty) = (charge.get_byte_count(), batch.chunks.is_empty());
+                // When memory is low, a stream still advances by one chunk for each read.
+                let has_space = match self.memory.is_low() {
+                    true => is_empty && responder.is_some(),
+                    false => byte_count < MAX_BATCH_BYTES,
+                };
+                let is_ready = responder.is_some() && (!is_empty || batch.end.is_some());
+                tokio::select! {
+                    biased;
+                    read = reads.recv() => match read {
+                        Some((index, reader)) if index == next_index && responder.is_none() => {
+                            (responder, deadline) = (Some(reader), Instant::now() + POLL_TIMEOUT);
+                        }
+                        Some((_, reader)) => reject_read(reader),
+                        None => return responder.into_iter().for_each(reject_read),
+                    },
+                    item = stream.next(), if has_space && batch.end.is_none() => match item {
+                        Some(Ok(chunk)) => {
+                            charge.add_bytes(CHUNK_OVERHEAD_BYTES + chunk.len());
+                            batch.chunks.push(chunk);
+                        }
+                        Some(Err(error)) => batch.end = Some(Err(error.to_string())),
+                        None => batch.end = Some(Ok(())),
+                    },
+                    () = std::future::ready(()), if is_ready => break,
+                    () = tokio::time::sleep_until(deadline) => break,
+                }
+            }
+            let Some(responder) = responder else { return };
+            responder(encode_versioned(MESSAGE_VERSION, &batch));
+            if batch.end.is_some() {
+                return;
+            }
+        }
+    }
+}

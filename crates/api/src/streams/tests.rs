@@ -1,0 +1,115 @@
+//! Streams between two nodes in virtual time, on a network that loses, repeats and reorders messages.
+
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use pindb_executor::{SeededEnvironment, TaskScope};
+use pindb_flow_control::MemoryBudget;
+use pindb_protocol::BootId;
+use pindb_transport::{AcceptedPeers, MemoryNetwork, NodeContext, PeerAddress};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use tokio::time::sleep;
+
+use super::exports::{LEASE_DURATION, MAX_BATCH_BYTES};
+use super::*;
+
+const NODE_IDS: [&str; 2] = ["source", "reader"];
+
+fn start_nodes(network: &Arc<MemoryNetwork>, memory: &Arc<MemoryBudget>) -> [Streams; 2] {
+    let format_address = |node_id: &str| PeerAddress { site: "site".into(), address: node_id.to_owned() };
+    NODE_IDS.map(|node_id| {
+        let instance =
+            NodeInstance { node_id: node_id.into(), boot_id: BootId(u64::from(node_id.as_bytes()[0])) };
+        let tasks = TaskScope::new_single_threaded();
+        let peers =
+            AcceptedPeers::new(instance.boot_id, tasks.clone(), |_| async { Ok(ProtocolVersion::CURRENT) });
+        let network = network.connect(instance.clone(), format_address(node_id), peers, &tasks);
+        NODE_IDS.iter().for_each(|peer| network.set_address(&(*peer).into(), format_address(peer)));
+        let environment = Arc::new(SeededEnvironment::new(1));
+        let context = NodeContext { instance, site: "site".into(), network, environment, tasks };
+        let exports = Exports::new(context.clone(), memory.clone());
+        let receiver = exports.clone();
+        let handler = move |_: &NodeInstance, payload: Bytes, responder: Option<Responder>| {
+            receiver.handle_message(decode_versioned(MESSAGE_VERSION, &payload).unwrap(), responder);
+        };
+        context.network.register_handler(Service::Streams, Arc::new(handler));
+        Streams { node: Weak::new(), exports }
+    })
+}
+
+/// Returns the bytes before the end or the first error, and whether the stream was complete.
+async fn read_stream(mut stream: BodyStream) -> (Vec<u8>, bool) {
+    let mut bytes = Vec::new();
+    while let Some(chunk) = stream.next().await {
+        let Ok(chunk) = chunk else { return (bytes, false) };
+        bytes.extend_from_slice(&chunk);
+    }
+    (bytes, true)
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_reader_gets_the_whole_body_or_a_prefix_and_an_error() {
+    let (mut complete_count, mut failed_count) = (0, 0);
+    for seed in 0..300 {
+        let (mut random, network) = (StdRng::seed_from_u64(seed), MemoryNetwork::new());
+        let memory = MemoryBudget::new(random.random_range(0..=1) << 30);
+        let nodes = start_nodes(&network, &memory);
+        let create_chunk = |index: u8| {
+            let byte_count = [0, 1, 100, MAX_CHUNK_BYTES + 1][random.random_range(0..4)];
+            (Bytes::from(vec![index; byte_count]), [0, 0, 5, 25_000][random.random_range(0..4)])
+        };
+        let chunks: Vec<_> = (0..8).map(create_chunk).collect();
+        let body = chunks.iter().map(|(chunk, _)| &chunk[..]).collect::<Vec<_>>().concat();
+        let source = futures::stream::iter(chunks).then(|(chunk, delay_ms)| async move {
+            sleep(Duration::from_millis(delay_ms)).await;
+            Ok(chunk)
+        });
+        let (is_lossy, reader_index) = (random.random_bool(0.5), random.random_range(0..2));
+        let second_reader_delay = Duration::from_millis(random.random_range(1_000..60_000));
+        network.set_delivery_policy(move |_| {
+            let copy_count =
+                if is_lossy && random.random_bool(0.1) { 2 * random.random_range(0..2) } else { 1 };
+            (0..copy_count).map(|_| Duration::from_millis(random.random_range(0..50))).collect()
+        });
+        let handle = nodes[0].export_body(source.boxed());
+        // A call that starts again after a reset carries the same handle.
+        let read_again = async {
+            sleep(second_reader_delay).await;
+            read_stream(nodes[1].import_body(&handle)).await
+        };
+        let (first, second) = tokio::join!(read_stream(nodes[reader_index].import_body(&handle)), read_again);
+        assert!(first.1 || is_lossy, "seed {seed}");
+        *(if first.1 { &mut complete_count } else { &mut failed_count }) += 1;
+        for (bytes, is_complete) in [first, second] {
+            assert!(body.starts_with(&bytes) && (!is_complete || bytes.len() == body.len()), "seed {seed}");
+        }
+        sleep(2 * LEASE_DURATION).await;
+        assert_eq!(memory.get_used_bytes(), 0, "seed {seed}");
+    }
+    assert!(complete_count > 100 && failed_count > 20, "{complete_count} complete, {failed_count} failed");
+}
+
+#[tokio::test(start_paused = true)]
+async fn source_waits_for_its_reader_and_is_dropped_without_one() {
+    for is_cancelled in [true, false] {
+        let nodes = start_nodes(&MemoryNetwork::new(), &MemoryBudget::new(1 << 30));
+        let produced_bytes = Arc::new(AtomicUsize::new(0));
+        let counter = produced_bytes.clone();
+        let source = futures::stream::repeat_with(move || {
+            counter.fetch_add(1024, Relaxed);
+            Ok(Bytes::from(vec![0; 1024]))
+        });
+        let mut stream = nodes[1].import_body(&nodes[0].export_body(source.boxed()));
+        stream.next().await.unwrap().unwrap();
+        sleep(LEASE_DURATION / 2).await;
+        assert!(produced_bytes.load(Relaxed) <= 2 * MAX_BATCH_BYTES);
+        assert_eq!(Arc::strong_count(&produced_bytes), 2);
+        let stream = (!is_cancelled).then_some(stream);
+        sleep(if is_cancelled { Duration::from_secs(1) } else { LEASE_DURATION }).await;
+        assert_eq!(Arc::strong_count(&produced_bytes), 1);
+        if let Some(stream) = stream {
+            assert!(!read_stream(stream).await.1);
+        }
+    }
+}

@@ -1,0 +1,267 @@
+//! Runs the turns of one invocation on the scheduler, and decides when it ends.
+
+use std::sync::Arc;
+use std::task::{Poll, Wake, Waker};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::OptionFuture;
+use pindb_executor::{Group, set_slice_handler};
+use pindb_flow_control::Flow;
+use pindb_protocol::EntityKey;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::invocation::{HANDLER_CALL_ID, SocketEvent};
+use super::{Invocation, MessageBody, WORKER_CLASS, Worker, WorkerResponse};
+use crate::host::Host;
+use crate::panic_guard::catch_entity_panic;
+use crate::{
+    BodyStream, CallError, CallId, Entity, ErrorCode, Event, Interrupt, OperationId, OperationOutput, Turn,
+    WebSocketEvent, compute_handler_id,
+};
+
+/// How long code may run on after its response has ended or its client has left.
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a `scheduled` handler may run, with its background work.
+const SCHEDULED_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+/// See [`Entity::poll_reserve`].
+const RESERVATION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const INTERNAL_ERROR_CLOSE_CODE: u16 = 1011;
+
+type Responder = oneshot::Sender<Result<WorkerResponse, CallError>>;
+
+enum Input {
+    Call { call_id: CallId, method: &'static str, arguments: String },
+    Completion(OperationId, OperationOutput),
+    Socket(SocketEvent),
+}
+
+/// What moves to the scheduler for each turn.
+struct Instance {
+    entity: Box<dyn Entity>,
+    invocation: Invocation,
+}
+
+#[derive(Default)]
+struct Wakeup(Notify);
+
+impl Wake for Wakeup {
+    fn wake(self: Arc<Self>) {
+        self.0.notify_one();
+    }
+}
+
+pub(super) struct Driver {
+    host: Arc<Host>,
+    handler_name: &'static str,
+    flow: Flow,
+    /// `None` only during a turn.
+    instance: Option<Box<Instance>>,
+    wakeup: Arc<Wakeup>,
+    socket_events: mpsc::UnboundedReceiver<SocketEvent>,
+    responder: Option<Responder>,
+    /// While a response's body is being sent. It yields an error if the client leaves first.
+    body_end: Option<oneshot::Receiver<()>>,
+    deadline: Option<Instant>,
+}
+
+impl Driver {
+    pub fn new(
+        host: Arc<Host>,
+        worker: &dyn Worker,
+        handler_name: &'static str,
+        body: MessageBody,
+        client_id: u64,
+    ) -> Self {
+        let key = EntityKey::new(WORKER_CLASS, handler_name).expect("the class and the name are valid");
+        let (socket_event_sender, socket_events) = mpsc::unbounded_channel();
+        let entity = worker.create_instance(&key);
+        let invocation = Invocation::new(host.clone(), key, body, socket_event_sender);
+        Self {
+            flow: host.create_flow(compute_handler_id(WORKER_CLASS, handler_name), client_id, false),
+            host,
+            handler_name,
+            instance: Some(Box::new(Instance { entity, invocation })),
+            wakeup: Arc::default(),
+            socket_events,
+            responder: None,
+            body_end: None,
+            deadline: None,
+        }
+    }
+
+    /// Runs the handler. A failure is logged, and is the response unless one has been sent.
+    pub async fn run(mut self, arguments: String, responder: Option<Responder>) -> Result<(), CallError> {
+        self.deadline = responder.is_none().then(|| Instant::now() + SCHEDULED_TIMEOUT);
+        self.responder = responder;
+        let result = self.run_turns(arguments).await;
+        if let Err(error) = &result {
+            self.report_failure(error.clone());
+        }
+        let Instance { entity, mut invocation } = *self.instance.take().expect("no turn is running");
+        drop((entity, self));
+        for socket_id in invocation.list_web_sockets(None) {
+            invocation.close_web_socket(socket_id, INTERNAL_ERROR_CLOSE_CODE, "");
+        }
+        // A call that was not awaited still reaches its entity.
+        let operations = invocation.operations.values();
+        operations.filter(|operation| !operation.is_entity_call).for_each(|task| task.abort_handle.abort());
+        while invocation.futures.next().await.is_some() {}
+        result
+    }
+
+    fn get_instance(&mut self) -> &mut Instance {
+        self.instance.as_mut().expect("no turn is running")
+    }
+
+    fn report_failure(&mut self, error: CallError) {
+        let (class, name) = (WORKER_CLASS, self.handler_name);
+        if error.code != ErrorCode::Overloaded {
+            tracing::error!(target: "pindb::application", class, name, "{}", error.get_description());
+        }
+        if let Some(responder) = self.responder.take() {
+            _ = responder.send(Err(error));
+        }
+    }
+
+    async fn run_turns(&mut self, arguments: String) -> Result<(), CallError> {
+        let mut input = Some(Input::Call { call_id: HANDLER_CALL_ID, method: self.handler_name, arguments });
+        let mut has_handler_ended = false;
+        loop {
+            if let Some(input) = input {
+                self.run_turn(input).await?;
+            }
+            if let Some(response) = self.get_instance().invocation.response.take() {
+                self.send_response(response);
+            }
+            if let Some(result) = self.get_instance().invocation.handler_result.take() {
+                has_handler_ended = true;
+                if let Err(error) = result {
+                    self.report_failure(error.into());
+                }
+            }
+            let is_sending_body = self.body_end.is_some();
+            let Instance { entity, invocation } = self.get_instance();
+            let has_sockets = !invocation.web_sockets.is_empty();
+            let has_work = !has_handler_ended || invocation.has_background_work;
+            // Another invocation may settle a promise through a module-level variable.
+            let can_continue =
+                has_sockets || !invocation.operations.is_empty() || (has_work && entity.may_request_turn());
+            if !can_continue && !has_handler_ended {
+                return Err(create_failure("the handler awaits a promise that nothing can settle"));
+            }
+            if !can_continue || !(has_work || has_sockets || is_sending_body) {
+                return Ok(());
+            }
+            if self.responder.is_none() && !is_sending_body && !has_sockets {
+                self.deadline.get_or_insert_with(|| Instant::now() + BACKGROUND_TIMEOUT);
+            }
+            input = self.wait_for_input().await?;
+        }
+    }
+
+    fn send_response(&mut self, mut response: WorkerResponse) {
+        let Some(responder) = self.responder.take() else { return };
+        if let MessageBody::Stream(stream, length) = response.body {
+            let (sender, receiver) = oneshot::channel();
+            self.body_end = Some(receiver);
+            response.body = MessageBody::Stream(report_end(stream, sender), length);
+        }
+        _ = responder.send(Ok(response));
+    }
+
+    /// Returns `None` after a change that needs no turn.
+    async fn wait_for_input(&mut self) -> Result<Option<Input>, CallError> {
+        let Instance { entity, invocation } = &mut **self.instance.as_mut().expect("no turn is running");
+        let has_client_left = tokio::select! {
+            biased;
+            Some(completion) = invocation.futures.next(), if self.deadline.is_none_or(|time| Instant::now() < time) => {
+                let completion = completion.filter(|(id, _)| invocation.operations.remove(id).is_some());
+                return Ok(completion.map(|(operation_id, output)| Input::Completion(operation_id, output)));
+            }
+            Some(()) = OptionFuture::from(self.deadline.map(tokio::time::sleep_until)) => {
+                return Err(create_failure("the handler or its waitUntil() work passed its time limit"));
+            }
+            Some(event) = self.socket_events.recv() => return Ok(Some(Input::Socket(event))),
+            Some(result) = OptionFuture::from(self.body_end.as_mut()) => result.is_err(),
+            Some(()) = OptionFuture::from(self.responder.as_mut().map(Responder::closed)) => true,
+            () = self.wakeup.0.notified() => {
+                let operation_id = OperationId(invocation.allocate_id());
+                return Ok(entity.take_turn_request().then_some(Input::Completion(operation_id, OperationOutput::Timer)));
+            }
+        };
+        (self.responder, self.body_end) = (None, None);
+        let call_id = CallId(invocation.allocate_id());
+        Ok(has_client_left.then(|| Input::Call { call_id, method: "abort", arguments: "[]".to_owned() }))
+    }
+
+    async fn run_turn(&mut self, mut input: Input) -> Result<(), CallError> {
+        let mut was_woken = false;
+        loop {
+            let (mut instance, waker) =
+                (self.instance.take().expect("no turn is running"), self.wakeup.clone());
+            let handler_id = self.flow.handler_id;
+            let run_slice = move || {
+                set_slice_handler(handler_id);
+                let result = catch_entity_panic(|| instance.try_run_turn(input, &Waker::from(waker)));
+                (instance, result)
+            };
+            let (instance, result) =
+                self.host.scheduler.run_flow_closure(Group::Public, self.flow, run_slice).await;
+            if let Some(reason) = self.instance.insert(instance).invocation.interrupt.get_reason() {
+                return Err(reason.clone());
+            }
+            let Some(deferred_input) = result? else { break };
+            (input, was_woken) = (deferred_input, true);
+            _ = tokio::time::timeout(RESERVATION_RETRY_INTERVAL, self.wakeup.0.notified()).await;
+        }
+        // The wait may have consumed the wake-up of a request for a turn.
+        if was_woken {
+            self.wakeup.0.notify_one();
+        }
+        Ok(())
+    }
+}
+
+impl Instance {
+    /// Returns `input` if the instance must wait for its isolate.
+    fn try_run_turn(&mut self, input: Input, waker: &Waker) -> Result<Option<Input>, crate::EntityError> {
+        let handler_name = if let Input::Call { method, .. } = &input { method } else { "" };
+        let Poll::Ready(reservation) = self.entity.poll_reserve(handler_name, waker) else {
+            return Ok(Some(input));
+        };
+        let Self { entity, invocation } = self;
+        invocation.interrupt =
+            Interrupt::for_worker(Duration::from_millis(invocation.host.config.max_turn_cpu_ms));
+        let result = reservation.and_then(|()| match input {
+            Input::Call { call_id, method, arguments } => {
+                entity.handle_event(Event::Call { call_id, method, arguments: &arguments }, invocation)
+            }
+            Input::Completion(operation_id, output) => {
+                entity.handle_event(Event::OperationCompleted { operation_id, output }, invocation)
+            }
+            Input::Socket((socket_id, event, _completion)) => {
+                let is_close = matches!(event, WebSocketEvent::Close { .. });
+                let call_id = CallId(invocation.allocate_id());
+                entity.handle_event(Event::WebSocket { call_id, socket_id, event }, invocation)?;
+                if is_close {
+                    invocation.web_sockets.remove(socket_id);
+                }
+                Ok(())
+            }
+        });
+        entity.release_reservation();
+        result.map(|()| None)
+    }
+}
+
+fn create_failure(message: &str) -> CallError {
+    CallError::unknown(ErrorCode::ApplicationError, message)
+}
+
+/// Signals `sender` at the end of `stream`, and drops it if the stream is dropped before.
+fn report_end(stream: BodyStream, sender: oneshot::Sender<()>) -> BodyStream {
+    let end = futures::stream::once(async move { _ = sender.send(()) });
+    stream.chain(end.filter_map(|()| async { None })).boxed()
+}

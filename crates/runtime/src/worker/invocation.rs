@@ -1,0 +1,210 @@
+//! The state of one request or cron tick of the Worker, between and during its turns.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::{AbortHandle, Abortable, BoxFuture};
+use futures::stream::FuturesUnordered;
+use pindb_flow_control::MemoryCharge;
+use pindb_protocol::EntityKey;
+use tokio::sync::{mpsc, oneshot};
+
+use super::{MessageBody, WorkerResponse};
+use crate::host::Host;
+use crate::web_socket::{ABNORMAL_CLOSE_CODE, WebSockets, create_frame_channel};
+use crate::{
+    CallError, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, Request,
+    WebSocketConnection, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketReceiver,
+};
+
+/// The call that starts an invocation.
+pub(super) const HANDLER_CALL_ID: CallId = CallId(1);
+/// All of a node's public requests are one client of an entity, so that they cannot crowd out the clients with tokens.
+const PUBLIC_CLIENT_ID: u64 = u64::MAX;
+
+/// An event of a socket. Its sender is dropped once the event's turn has run.
+pub(super) type SocketEvent = (WebSocketId, WebSocketEvent, Option<oneshot::Sender<()>>);
+
+pub(super) struct PendingOperation {
+    pub abort_handle: AbortHandle,
+    pub is_entity_call: bool,
+}
+
+pub struct Invocation {
+    pub(super) host: Arc<Host>,
+    pub(super) key: EntityKey,
+    pub(super) interrupt: Interrupt,
+    pub(super) request_body: MessageBody,
+    /// Set by the handler, and taken by the driver at the end of the turn.
+    pub(super) response: Option<WorkerResponse>,
+    pub(super) handler_result: Option<Result<(), EntityError>>,
+    pub(super) has_background_work: bool,
+    pub(super) operations: BTreeMap<OperationId, PendingOperation>,
+    /// An aborted operation yields `None`.
+    pub(super) futures: FuturesUnordered<BoxFuture<'static, Option<(OperationId, OperationOutput)>>>,
+    pub(super) web_sockets: WebSockets,
+    entity_sockets: BTreeMap<OperationId, oneshot::Receiver<WebSocketConnection>>,
+    socket_event_sender: mpsc::UnboundedSender<SocketEvent>,
+    last_id: u64,
+}
+
+impl Invocation {
+    pub(super) fn new(
+        host: Arc<Host>,
+        key: EntityKey,
+        request_body: MessageBody,
+        socket_event_sender: mpsc::UnboundedSender<SocketEvent>,
+    ) -> Self {
+        Self {
+            host,
+            key,
+            interrupt: Interrupt::default(),
+            request_body,
+            response: None,
+            handler_result: None,
+            has_background_work: false,
+            operations: BTreeMap::new(),
+            futures: FuturesUnordered::new(),
+            web_sockets: WebSockets::default(),
+            entity_sockets: BTreeMap::new(),
+            socket_event_sender,
+            last_id: HANDLER_CALL_ID.0,
+        }
+    }
+
+    pub fn take_request_body(&mut self) -> MessageBody {
+        std::mem::take(&mut self.request_body)
+    }
+
+    pub fn send_response(&mut self, response: WorkerResponse) {
+        self.response = Some(response);
+    }
+
+    /// Calls an entity as a client does.
+    pub fn send_request(&mut self, mut request: Request) -> Result<OperationId, EntityError> {
+        let router =
+            self.host.router.load_full().ok_or_else(|| EntityError::new("this host cannot call entities"))?;
+        request.client_id = PUBLIC_CLIENT_ID;
+        let reply = router.route_request(request);
+        self.start_operation(
+            true,
+            reply.map(|reply| OperationOutput::EntityCall(reply.map(|reply| reply.body))),
+        )
+    }
+
+    /// Creates a socket whose events the instance receives, and returns its other end.
+    pub fn create_web_socket(&mut self) -> Result<(WebSocketId, WebSocketConnection), EntityError> {
+        let socket_id = WebSocketId(self.allocate_id());
+        let (sender, output) = create_frame_channel(&self.host);
+        self.web_sockets
+            .insert(socket_id, sender, &self.host.config)
+            .map_err(|error| EntityError::from(&error))?;
+        let input = WorkerSocket {
+            socket_id,
+            events: self.socket_event_sender.clone(),
+            closure: (ABNORMAL_CLOSE_CODE, String::new()),
+        };
+        Ok((socket_id, WebSocketConnection { input: Box::new(input), output }))
+    }
+
+    /// Connects to an entity. The operation yields the entity's response to [`WebSocketEvent::Open`].
+    pub fn open_entity_socket(
+        &mut self,
+        key: EntityKey,
+        url: String,
+        headers: Vec<(String, String)>,
+    ) -> Result<OperationId, EntityError> {
+        let router = self.host.stream_router.get().filter(|router| router.is_supported_by_cluster());
+        let router =
+            router.ok_or_else(|| EntityError::new("a WebSocket to an entity needs every node upgraded"))?;
+        let (opening, (sender, receiver)) = (router.open_web_socket(key, url, headers), oneshot::channel());
+        let operation_id = self.start_operation(false, async move {
+            OperationOutput::EntityCall(opening.await.map(|mut connection| {
+                let open_result = std::mem::take(&mut connection.output.open_result);
+                _ = sender.send(connection);
+                open_result
+            }))
+        })?;
+        self.entity_sockets.insert(operation_id, receiver);
+        Ok(operation_id)
+    }
+
+    /// Returns the connection that [`Self::open_entity_socket`] has made in `operation_id`.
+    pub fn take_entity_socket(
+        &mut self,
+        operation_id: OperationId,
+    ) -> Result<WebSocketConnection, EntityError> {
+        let connection =
+            self.entity_sockets.remove(&operation_id).and_then(|mut receiver| receiver.try_recv().ok());
+        connection.ok_or_else(|| EntityError::new("the WebSocket has already been accepted or returned"))
+    }
+
+    /// Makes the instance the client of the connection of `operation_id`.
+    pub fn accept_entity_socket(&mut self, operation_id: OperationId) -> Result<WebSocketId, EntityError> {
+        let connection = self.take_entity_socket(operation_id)?;
+        let (socket_id, own_connection) = self.create_web_socket()?;
+        self.host.tasks.select_call_scope().spawn(own_connection.bridge_with(connection));
+        Ok(socket_id)
+    }
+
+    pub(super) fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub(super) fn start_operation(
+        &mut self,
+        is_entity_call: bool,
+        operation: impl Future<Output = OperationOutput> + Send + 'static,
+    ) -> Result<OperationId, EntityError> {
+        let limit = self.host.config.max_operations_per_entity;
+        if self.operations.len() >= limit {
+            return Err(EntityError::new(format!(
+                "the request already has {limit} unfinished calls, timers and tasks"
+            )));
+        }
+        let (operation_id, (abort_handle, registration)) =
+            (OperationId(self.allocate_id()), AbortHandle::new_pair());
+        self.operations.insert(operation_id, PendingOperation { abort_handle, is_entity_call });
+        let operation = Abortable::new(operation, registration);
+        self.futures.push(operation.map(move |output| Some((operation_id, output.ok()?))).boxed());
+        Ok(operation_id)
+    }
+}
+
+/// Carries a peer's messages to an invocation. Dropping it delivers the close event.
+struct WorkerSocket {
+    socket_id: WebSocketId,
+    events: mpsc::UnboundedSender<SocketEvent>,
+    closure: (u16, String),
+}
+
+impl WebSocketReceiver for WorkerSocket {
+    fn deliver_charged_message(
+        &self,
+        message: WebSocketMessage,
+        charge: MemoryCharge,
+    ) -> BoxFuture<'_, Result<(), CallError>> {
+        let (sender, receiver) = oneshot::channel();
+        let is_sent =
+            self.events.send((self.socket_id, WebSocketEvent::Message(message), Some(sender))).is_ok();
+        Box::pin(async move {
+            _ = receiver.await;
+            drop(charge);
+            let create_error = || CallError::not_applied(ErrorCode::ApplicationError, "the Worker has ended");
+            is_sent.then_some(()).ok_or_else(create_error)
+        })
+    }
+
+    fn close(mut self: Box<Self>, code: u16, reason: String) {
+        self.closure = (code, reason);
+    }
+}
+
+impl Drop for WorkerSocket {
+    fn drop(&mut self) {
+        let (code, reason) = std::mem::take(&mut self.closure);
+        _ = self.events.send((self.socket_id, WebSocketEvent::Close { code, reason }, None));
+    }
+}
