@@ -37,6 +37,7 @@ mod sql;
 mod status;
 mod token;
 mod top;
+mod unfinished_work;
 
 #[global_allocator]
 static ALLOCATOR: pindb_node::Allocator = pindb_node::Allocator;
@@ -92,6 +93,10 @@ enum Command {
     Top(top::Arguments),
     /// List, inspect, export, import, restore, fork, delete or move entities
     Entity(entity::Arguments),
+    /// List the unfinished calls of durable methods
+    Durable(unfinished_work::DurableArguments),
+    /// List, retry or discard the undelivered messages of ctx.send
+    Message(unfinished_work::MessageArguments),
     /// Print the archived commits of all entities, with their events, as lines of JSON
     Changes(changes::Arguments),
     /// Apply the pending migrations of every entity of a class
@@ -125,6 +130,8 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Status(arguments) => run_async(status::run(arguments)),
         Command::Top(arguments) => run_async(top::run(arguments)),
         Command::Entity(arguments) => run_async(entity::run(arguments)),
+        Command::Durable(arguments) => run_async(unfinished_work::run_durable_command(arguments)),
+        Command::Message(arguments) => run_async(unfinished_work::run_message_command(arguments)),
         Command::Changes(arguments) => run_async(changes::run(arguments)),
         Command::Migrate(arguments) => run_async(migrate::run(arguments)),
         Command::Logs(arguments) => run_async(logs::run(arguments)),

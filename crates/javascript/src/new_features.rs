@@ -14,8 +14,11 @@ use crate::module_table::ModuleTable;
 /// The methods of `ctx`, with the version that introduced each.
 const METHODS: [(&str, ProtocolVersion); 2] =
     [("getCall", ProtocolVersion::V4), ("withStorage", ProtocolVersion::V4)];
+/// Those whose names other objects have too, so that they count only on a receiver named `ctx`.
+const AMBIGUOUS_METHODS: [(&str, ProtocolVersion); 1] = [("send", ProtocolVersion::V4)];
 /// The exports of "pindb:runtime", likewise.
-const EXPORTS: [(&str, ProtocolVersion); 1] = [("storage", ProtocolVersion::V4)];
+const EXPORTS: [(&str, ProtocolVersion); 2] =
+    [("storage", ProtocolVersion::V4), ("NonRetryableError", ProtocolVersion::V4)];
 
 /// Describes the first use of something that nodes of `version` lack. It must run on the parser's stack.
 pub(crate) fn find_new_feature(modules: &ModuleTable, version: ProtocolVersion) -> Option<String> {
@@ -72,7 +75,12 @@ impl<'a> Visit<'a> for FeatureFinder<'_> {
         self.check_node_import(node);
         match node {
             AstKind::StaticMemberExpression(member) => {
-                self.check_name(&METHODS, &member.property.name, member.span)
+                self.check_name(&METHODS, &member.property.name, member.span);
+                let receiver_name =
+                    member.object.as_member_expression().and_then(|receiver| receiver.static_property_name());
+                if receiver_name == Some("ctx") {
+                    self.check_name(&AMBIGUOUS_METHODS, &member.property.name, member.span);
+                }
             }
             AstKind::ImportDeclaration(import) if import.source.value == "pindb:runtime" => {
                 for specifier in import.specifiers.iter().flatten() {

@@ -294,6 +294,8 @@ fn features_that_older_nodes_lack_are_found() {
         (format_class("static instancePerCall = true; count = 0;"), Some("instancePerCall in Test")),
         (format_class("run() {\nthis.ctx.getCall(); }"), Some("getCall (index.js:2:1)")),
         (format_class("run() { this.ctx.withStorage(f); }"), Some("withStorage")),
+        (format_class("run() { this.ctx.send(stub, 'run', []); }"), Some("send")),
+        (format_class("run(socket) { socket.send('text'); }"), None),
         (format_class("") + "import { storage as s } from 'pindb:runtime';", Some("storage")),
         (format_class("") + "export { storage } from 'pindb:runtime';", Some("storage")),
     ] {
