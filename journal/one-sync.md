@@ -45,4 +45,21 @@ counterexamples, among them one slot, no marker, and a slot with only the frame'
 
 - Up to twice the written bytes for frames of 4 to 112 KiB, and up to 6% of each data file.
 - Two separate damages, to the last frame and to its mirror, are invisible in the half second before the record. So was damage to the last frame and its record.
-- A single data file that is replaced by its own copy from that half second is no longer detected. It equals a power loss before the sync. The same rollback of the whole directory was never detected.
+
+## An earlier copy of the data file
+
+The first version did not detect a data file that was replaced by its own copy from the half second before the record. Two syncs had detected that.
+
+One fdatasync changes one file. After a power loss, that file's earlier copy therefore gives the same *contents* as a power loss before the sync, which must not stop a recovery.
+No record or rule of the recovery can tell the two apart. Only the page cache or the file's metadata can.
+
+| Option | Verdict |
+|---|---|
+| **Write the end into `catalog-a` after the sync and before the acknowledgement, without syncing it** | Chosen. It costs one `pwrite`, and detects every earlier copy unless the machine has lost power. It has its own sector, since a power loss may tear it. |
+| **The data file's creation time in its marker** | Chosen too. After a power loss it detects a copy that is a new file, by the rule that `catalog-a` has. |
+| The file's change time, for a copy that overwrites it in place | Rejected by argument. `chown -R`, which Kubernetes runs on each mount, changes it too, so a cluster's power loss would need an operator. |
+| The mirror in a second file, with two concurrent syncs | Not built. It is the only option that detects everything, but it gives back the second sync's CPU time. |
+| The mirror in a second file, with `sync_file_range` before the one sync | Rejected. Its manual page promises no durability. |
+
+**One case that two syncs detected remains:** a power loss within 0.5 s of a write, followed by a copy from those 0.5 s that overwrites the data file in place, beside the current catalog. It loses a write only
+if it happens on two relays, and a third has lost its data too. The model has a counterexample for it, `OverwriteWithCopyAfterPowerLoss`, and one for the lack of each of the two records.

@@ -9,7 +9,7 @@ use pindb_protocol::BootId;
 use crate::catalog::{
     CATALOG_BYTES, Catalog, CatalogStore, DATA_FILE_PREFIX, FileDescription, format_file_name,
 };
-use crate::mirror::{has_marker, write_marker};
+use crate::mirror::{MarkerState, read_marker, write_marker};
 use crate::state::{DataFile, MAX_FILE_BYTES, MIN_FILE_BYTES};
 use crate::{Disk, DiskLimits, DiskLog};
 
@@ -80,20 +80,22 @@ impl Allocator {
         if recycled_files.is_empty() && surplus_files.is_empty() {
             return Ok(());
         }
-        if log.is_mirroring_enabled() {
-            self.add_markers(log, &mut recycled_files).await?;
-        }
+        self.add_markers(log, &mut recycled_files).await?;
         self.publish_files(log, recycled_files).await?;
         surplus_files
             .iter()
             .try_for_each(|file| self.disk.remove_file(&format_file_name(file.description.number)))
     }
 
-    /// Gives format 2 to each of the unreferenced `files` that has format 1 or a damaged marker.
+    /// Writes the marker of each of the unreferenced `files` that needs format 2, or whose marker is damaged or copied.
     async fn add_markers(&self, log: &DiskLog, files: &mut [DataFile]) -> io::Result<()> {
         let mut are_files_listed = true;
         for file in files {
-            if !file.description.has_mirrors || !has_marker(file)? {
+            let needs_marker = match file.description.has_mirrors {
+                true => read_marker(file)? != MarkerState::Original,
+                false => log.is_mirroring_enabled(),
+            };
+            if needs_marker {
                 if std::mem::take(&mut are_files_listed) {
                     self.publish_files(log, Vec::new()).await?;
                 }

@@ -17,7 +17,7 @@ use crate::catalog::{CATALOG_BYTES, COPY_NAMES, CatalogStore, MAX_BOOT_COUNT};
 use crate::flusher::run_flusher;
 use crate::frame::{ENTRY_HEADER_BYTES, FRAME_HEADER_BYTES, decode_entry};
 use crate::mirror::get_mirror_area_bytes;
-use crate::replay::replay_files;
+use crate::replay::{Replay, replay_files};
 use crate::state::{MIN_FILE_BYTES, State};
 use crate::watermarks::{RunProgress, Watermarks, is_rolled_back};
 use crate::{Disk, DiskContents, DiskLimits};
@@ -90,8 +90,10 @@ impl DiskLog {
             let (catalog_store, catalog) = CatalogStore::open(&*disk)?;
             let watermarks = Watermarks::new(disk.open_file(COPY_NAMES[0])?);
             let synced_ends = watermarks.read_synced_ends()?;
-            let (state, mut contents) =
-                replay_files(&*disk, catalog.unwrap_or_default(), &synced_ends).await?;
+            let mut recorded_ends = Vec::from_iter(watermarks.read_acknowledged_end()?);
+            recorded_ends.extend(synced_ends.iter().map(|end| end.file_end));
+            let Replay { state, mut contents, has_copied_data_file } =
+                replay_files(&*disk, catalog.unwrap_or_default(), &recorded_ends).await?;
             let has_own_run =
                 |runs: &Vec<RunProgress>| runs.iter().any(|run| contents.boot_ids.contains(&run.boot_id));
             if published_runs.as_ref().is_none_or(has_own_run) {
@@ -102,8 +104,9 @@ impl DiskLog {
             let is_rolled_back = published_runs.map(|runs| {
                 contents.boot_ids.last().is_some_and(|&last_id| is_rolled_back(last_id, &synced_ends, &runs))
             });
-            contents.copied_boot_ids =
-                watermarks.detect_copied_boots(&contents.boot_ids, is_rolled_back).await?;
+            contents.copied_boot_ids = watermarks
+                .detect_copied_boots(&contents.boot_ids, is_rolled_back, has_copied_data_file)
+                .await?;
             let expired_count = contents.boot_ids.len().saturating_sub(MAX_BOOT_COUNT - 1);
             let boot_ids = [&contents.boot_ids[expired_count..], &[boot_id]].concat();
             let log = Arc::new(Self {

@@ -8,17 +8,16 @@ use pindb_protocol::Mutation;
 use crate::disk::CACHE_PAGE_BYTES;
 use crate::frame::encode_frame;
 use crate::mirror::MirrorWriter;
-use crate::watermarks::{RunProgress, SyncedEnd};
+use crate::watermarks::{FileEnd, RunProgress, SyncedEnd};
 use crate::{DiskLog, DiskLogListener};
 
 /// At least one whole tick passes between a frame and the tick that is this much later.
 const DELAY_TICK_COUNT: u64 = 2;
 
-/// The end of the last frame with batches, while the catalog has no record of it.
+/// The end of the last frame with batches, while the catalog has no synced record of it.
 #[derive(Clone, Copy)]
 struct UnrecordedEnd {
-    salt: u64,
-    end_offset: usize,
+    file_end: FileEnd,
     due_tick: u64,
 }
 
@@ -65,11 +64,14 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
         file.handle.sync_data().await?;
         if !entries.is_empty() {
             let due_tick = unrecorded_end.map_or(tick + DELAY_TICK_COUNT, |end| end.due_tick);
-            unrecorded_end = Some(UnrecordedEnd { salt: position.salt, end_offset, due_tick });
+            let file_end = FileEnd { salt: position.salt, end_offset };
+            unrecorded_end = Some(UnrecordedEnd { file_end, due_tick });
             // Without a mirror or a record, damage to an acknowledged frame would look like a torn write.
             if let Some(end) = unrecorded_end.take_if(|_| mirror_bytes.is_none()) {
                 record_synced_end(log, end).await?;
                 sync_counter.increment(1);
+            } else if !Mutation::R2SkipAcknowledgedEnd.is_active() {
+                log.watermarks.record_acknowledged_end(file_end)?;
             }
         }
         log.state.lock().finish_frame(file.description.number, entries);
@@ -84,9 +86,7 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
 async fn record_synced_end(log: &DiskLog, end: UnrecordedEnd) -> io::Result<()> {
     let previous = log.get_progress();
     let progress = RunProgress { frame_count: previous.frame_count + 1, ..previous };
-    log.watermarks
-        .record_synced_end(SyncedEnd { salt: end.salt, end_offset: end.end_offset, progress })
-        .await?;
+    log.watermarks.record_synced_end(SyncedEnd { file_end: end.file_end, progress }).await?;
     *log.progress.lock() = progress;
     Ok(())
 }

@@ -39,6 +39,12 @@ impl LocalDisk {
         directory.try_lock().map_err(|error| {
             io::Error::other(format!("cannot lock {}; another process may use it: {error}", path.display()))
         })?;
+        if directory.metadata()?.created().is_err() {
+            tracing::warn!(
+                path = %path.display(),
+                "the file system has no creation times, so the relay cannot tell its files from copies of them"
+            );
+        }
         Ok(Arc::new(Self { path, directory, sync_delay_us: Arc::default() }))
     }
 

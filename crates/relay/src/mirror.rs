@@ -3,11 +3,13 @@
 //! ```text
 //! file = slot, slot, marker, frame*
 //! slot = checksum: u64, frame_offset: u32, frame_bytes: u32, frame
+//! marker = text, creation_time_ns: u64
 //! ```
 //!
 //! A frame and its copy in a slot, the *mirror*, share an fdatasync. Either one suffices, so a start need not tell a torn
 //! write from damage. The slots alternate, so that a torn mirror leaves that of the last acknowledged frame. Contiguous
-//! damage to both a mirror and its frame includes the marker, which is constant. Frame offsets start behind the marker.
+//! damage to both a mirror and its frame includes the marker, which is constant while the file has frames. Frame
+//! offsets start behind the marker.
 
 use std::io;
 
@@ -41,13 +43,28 @@ fn get_marker_offset(file: &DataFile) -> u64 {
     (SLOT_COUNT * get_slot_bytes(file.description.size_bytes)) as u64
 }
 
-pub(crate) fn has_marker(file: &DataFile) -> io::Result<bool> {
-    Ok(file.handle.read_at(get_marker_offset(file), MARKER.len())? == MARKER)
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum MarkerState {
+    Original,
+    /// The marker was written to a file with another creation time.
+    Copied,
+    Damaged,
+}
+
+pub(crate) fn read_marker(file: &DataFile) -> io::Result<MarkerState> {
+    let marker = file.handle.read_at(get_marker_offset(file), MARKER.len() + size_of::<u64>())?;
+    let Some(recorded_time_ns) = marker.strip_prefix(MARKER).map(|mut field| field.get_u64_le()) else {
+        return Ok(MarkerState::Damaged);
+    };
+    let is_copy = recorded_time_ns != 0
+        && file.handle.get_creation_time_ns().is_some_and(|time_ns| time_ns != recorded_time_ns);
+    Ok(if is_copy { MarkerState::Copied } else { MarkerState::Original })
 }
 
 /// The catalog must not list `file`, whose frames this may damage.
 pub(crate) async fn write_marker(file: &DataFile) -> io::Result<()> {
     let mut page = MARKER.to_vec();
+    page.put_u64_le(file.handle.get_creation_time_ns().unwrap_or(0));
     page.resize(CACHE_PAGE_BYTES, 0);
     file.handle.write_at(get_marker_offset(file), &page)?;
     file.handle.sync_data().await

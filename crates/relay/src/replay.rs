@@ -7,9 +7,9 @@ use std::ops::RangeInclusive;
 use pindb_protocol::{BatchIndex, BootId, LogId};
 
 use crate::catalog::{Catalog, format_file_name, read_whole_file};
-use crate::mirror::{has_marker, restore_frames};
+use crate::mirror::{MarkerState, read_marker, restore_frames};
 use crate::state::{DataFile, State};
-use crate::watermarks::SyncedEnd;
+use crate::watermarks::FileEnd;
 use crate::{Disk, scan_file};
 
 /// What earlier runs left on a disk. All of it is synced.
@@ -24,15 +24,22 @@ pub struct DiskContents {
     pub logs: BTreeMap<LogId, RangeInclusive<BatchIndex>>,
 }
 
+pub(crate) struct Replay {
+    pub state: State,
+    pub contents: DiskContents,
+    /// Whether a file whose end the catalog lacks was replaced by a copy.
+    pub has_copied_data_file: bool,
+}
+
 /// Reads the files of `catalog`. All of them are full in the returned state, so that this run never writes
 /// behind a torn frame.
 pub(crate) async fn replay_files(
     disk: &dyn Disk,
     catalog: Catalog,
-    synced_ends: &[SyncedEnd],
-) -> io::Result<(State, DiskContents)> {
+    recorded_ends: &[FileEnd],
+) -> io::Result<Replay> {
     let mut state = State::default();
-    let mut corruption = None;
+    let (mut corruption, mut has_copied_data_file) = (None, false);
     // The end of the previous file, if the catalog did not confirm it.
     let mut unconfirmed_end_offset = None;
     for description in catalog.files {
@@ -51,8 +58,12 @@ pub(crate) async fn replay_files(
                     "restored torn or damaged frames from their mirrors"
                 );
             }
-            if description.end_offset.is_none() && !has_marker(&file)? {
-                corruption.get_or_insert(format!("the marker of {name} is damaged"));
+            if description.end_offset.is_none() {
+                let marker_state = read_marker(&file)?;
+                has_copied_data_file |= marker_state == MarkerState::Copied;
+                if marker_state == MarkerState::Damaged {
+                    corruption.get_or_insert(format!("the marker of {name} is damaged"));
+                }
             }
         }
         let scanned = scan_file(description.salt, &data[description.get_frames_offset()..]);
@@ -69,7 +80,7 @@ pub(crate) async fn replay_files(
             Some(expected) => scanned.end_offset == expected,
             None => {
                 !scanned.has_later_frame
-                    && synced_ends
+                    && recorded_ends
                         .iter()
                         .all(|end| end.salt != description.salt || end.end_offset <= scanned.end_offset)
             }
@@ -97,5 +108,5 @@ pub(crate) async fn replay_files(
         metrics::counter!("pindb_relay_corruptions_total").increment(1);
         contents.boot_ids.clear();
     }
-    Ok((state, contents))
+    Ok(Replay { state, contents, has_copied_data_file })
 }

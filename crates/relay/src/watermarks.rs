@@ -1,4 +1,4 @@
-//! Four records that reveal the loss of synced frames: the end and the number of the last one, whether the files are
+//! Records that reveal the loss of synced frames: the end and the number of the last one, whether the files are
 //! a copy, whether their last run had ended when they were copied, and whether their progress was published.
 //!
 //! Each is `checksum: u64, value: u64*` in a sector of its own, behind the catalog in `catalog-a`, so it
@@ -28,6 +28,8 @@ const PUBLICATION_OFFSET: usize = ORIGIN_OFFSET + SECTOR_BYTES;
 const EXIT_OFFSET: usize = ORIGIN_OFFSET + 4096 + SECTOR_BYTES;
 /// Written alternately, so that a torn write leaves the record of the last acknowledged frame.
 const SYNCED_END_OFFSETS: [usize; 2] = [EXIT_OFFSET - SECTOR_BYTES, EXIT_OFFSET + SECTOR_BYTES];
+/// Written without a sync, so it has a sector of its own that a power loss may tear.
+const ACKNOWLEDGED_END_OFFSET: usize = EXIT_OFFSET + 2 * SECTOR_BYTES;
 
 /// The record that a run has ended. A copy that has it holds every batch that the run acknowledged.
 pub struct ExitRecord {
@@ -70,9 +72,14 @@ pub struct RunProgress {
 
 /// The data file with `salt` was synced at least up to `end_offset`.
 #[derive(Clone, Copy)]
-pub(crate) struct SyncedEnd {
+pub(crate) struct FileEnd {
     pub salt: u64,
     pub end_offset: usize,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct SyncedEnd {
+    pub file_end: FileEnd,
     pub progress: RunProgress,
 }
 
@@ -106,7 +113,7 @@ impl Watermarks {
         for offset in SYNCED_END_OFFSETS {
             ends.extend(self.read_record(offset)?.map(|[salt, end_offset, boot_id, frame_count]| {
                 let progress = RunProgress { boot_id: BootId(boot_id), frame_count };
-                SyncedEnd { salt, end_offset: end_offset as usize, progress }
+                SyncedEnd { file_end: FileEnd { salt, end_offset: end_offset as usize }, progress }
             }));
         }
         Ok(ends)
@@ -124,8 +131,20 @@ impl Watermarks {
     pub async fn record_synced_end(&self, end: SyncedEnd) -> io::Result<()> {
         let RunProgress { boot_id, frame_count } = end.progress;
         let offset = SYNCED_END_OFFSETS[frame_count as usize % SYNCED_END_OFFSETS.len()];
-        self.write_record(offset, [end.salt, end.end_offset as u64, boot_id.0, frame_count])?;
+        let FileEnd { salt, end_offset } = end.file_end;
+        self.write_record(offset, [salt, end_offset as u64, boot_id.0, frame_count])?;
         self.file.sync_data().await
+    }
+
+    /// Records `end`, whose frame must already be synced, in the page cache. That outlives the process, and so
+    /// reveals an earlier copy of the data file until [`Self::record_synced_end`] has run.
+    pub fn record_acknowledged_end(&self, end: FileEnd) -> io::Result<()> {
+        self.write_record(ACKNOWLEDGED_END_OFFSET, [end.salt, end.end_offset as u64])
+    }
+
+    pub fn read_acknowledged_end(&self) -> io::Result<Option<FileEnd>> {
+        let record = self.read_record(ACKNOWLEDGED_END_OFFSET)?;
+        Ok(record.map(|[salt, end_offset]| FileEnd { salt, end_offset: end_offset as usize }))
     }
 
     pub fn has_publication_record(&self) -> io::Result<bool> {
@@ -139,17 +158,18 @@ impl Watermarks {
 
     /// Returns `boot_ids` up to the last run that may have outlived a copy of the files, and records it for later runs.
     /// A copy of a file has a new creation time. A snapshot of a volume has not, so only `is_rolled_back` reveals it.
-    /// If that is unknown (`None`), the files are treated like a copy.
+    /// If that is unknown (`None`), the files are treated like a copy, as they are with `has_copied_data_file`.
     pub async fn detect_copied_boots(
         &self,
         boot_ids: &[BootId],
         is_rolled_back: Option<bool>,
+        has_copied_data_file: bool,
     ) -> io::Result<Vec<BootId>> {
         let origin = self.read_record(ORIGIN_OFFSET)?;
         let mut last_copied_boot_id = origin.map(|[_, boot_id]| BootId(boot_id));
         let recorded_time_ns = origin.map(|[time_ns, _]| time_ns);
         let creation_time_ns = self.file.get_creation_time_ns().or(recorded_time_ns);
-        if is_rolled_back != Some(false) || creation_time_ns != recorded_time_ns {
+        if is_rolled_back != Some(false) || has_copied_data_file || creation_time_ns != recorded_time_ns {
             let exited_boot_id = self.read_record(EXIT_OFFSET)?.map(|[boot_id, _]| BootId(boot_id));
             let may_be_copy = origin.is_some() || is_rolled_back.is_none();
             if is_rolled_back == Some(true) || may_be_copy && exited_boot_id != boot_ids.last().copied() {

@@ -452,6 +452,62 @@ async fn an_old_copy_of_a_data_file_is_corruption_once_the_end_is_recorded() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn every_copy_of_a_data_file_that_lacks_an_acknowledged_frame_is_corruption_after_a_crash() {
+    for seed in 0..40 {
+        let mut random = StdRng::seed_from_u64(seed);
+        let disk = MemoryDisk::new(64 * MIB);
+        let mut run = Run::start(disk.clone(), 1).await;
+        let mut copies = Vec::new();
+        for index in 1..=random.random_range(1..8) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+            copies.push(disk.open_file("data-0000").unwrap().read_at(0, MIB as usize).unwrap());
+            run.store_batch(create_batch(LOG_ID, index, [10, 900, 30_000][random.random_range(0..3)])).await;
+            (0..random.random_range(0..4) / 3).for_each(|_| run.log.handle_tick());
+        }
+        drop(run);
+        assert_eq!(Run::start(disk.copy_disk(), 2).await.contents.boot_ids, [BootId(1)], "seed {seed}");
+        for (copy_index, copy) in copies.iter().enumerate() {
+            let disk = disk.copy_disk();
+            disk.open_file("data-0000").unwrap().write_at(0, copy).unwrap();
+            assert_eq!(Run::start(disk, 2).await.contents.boot_ids, [], "seed {seed}, copy {copy_index}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_data_file_that_was_replaced_after_a_power_loss_counts_as_a_copy() {
+    let directory = tempfile::tempdir().unwrap();
+    let [data_path, copy_path, catalog_path] =
+        ["data-0000", "copy", "catalog-a"].map(|name| directory.path().join(name));
+    let disk = LocalDisk::open(directory.path()).unwrap();
+    let mut run = Run::start(disk.clone(), 1).await;
+    run.store_batch(create_batch(LOG_ID, 1, 10)).await;
+    // Creation times have the resolution of the kernel's tick.
+    tokio::time::sleep(Duration::from_millis(30)).await;
+    std::fs::copy(&data_path, &copy_path).unwrap();
+    let durable_catalog = std::fs::read(&catalog_path).unwrap();
+    run.store_batch(create_batch(LOG_ID, 2, 10)).await;
+    run.tasks.cancel();
+    assert!(run.completions.recv().await.is_none());
+    std::fs::write(catalog_path, durable_catalog).unwrap();
+    std::fs::rename(copy_path, &data_path).unwrap();
+
+    let expected = Vec::from_iter(data_path.metadata().unwrap().created().ok().map(|_| BootId(1)));
+    for boot_id in [2, 3] {
+        let mut run = Run::start_with_options(disk.clone(), boot_id, LIMITS, false).await;
+        assert_eq!(run.contents.copied_boot_ids, expected, "only the run that the copy precedes is affected");
+        run.log.trim_log(LOG_ID, BatchIndex(u64::MAX));
+        // These batches need the recycled copy.
+        for index in 1..=10 {
+            run.store_batch(create_batch(LogId(boot_id), index, 900_000)).await;
+            run.log.trim_log(LogId(boot_id), BatchIndex(index));
+        }
+        run.tasks.cancel();
+        assert!(run.completions.recv().await.is_none());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn files_keep_format_1_until_mirroring_is_enabled_and_get_their_marker_when_recycled() {
     let disk = MemoryDisk::new(5 * MIB / 2);
     let read_catalog_format = || disk.open_file("catalog-a").unwrap().read_at(12, 1).unwrap()[0];

@@ -167,7 +167,17 @@ fn relying_on_a_prepared_segment_too_early_has_a_counterexample() {
 fn one_sync_with_a_mirror_hides_no_damage_and_survives_a_power_loss() {
     use RelayDiskFlaw::*;
     assert_correct("relay disk", run_checker(RelayDiskModel { flaw: None }));
-    for flaw in [SkipMirror, UseOneSlot, IgnoreMarker, AcknowledgeLargeFrameBeforeRecord, MirrorOnlyTheEnd] {
+    for flaw in [
+        SkipMirror,
+        UseOneSlot,
+        IgnoreMarker,
+        AcknowledgeLargeFrameBeforeRecord,
+        MirrorOnlyTheEnd,
+        SkipAcknowledgedEnd,
+        RecordAcknowledgedEndBeforeSync,
+        IgnoreCreationTime,
+        OverwriteWithCopyAfterPowerLoss,
+    ] {
         assert!(has_counterexample(run_checker(RelayDiskModel { flaw: Some(flaw) })), "{flaw:?}");
     }
 }

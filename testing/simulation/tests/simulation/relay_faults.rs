@@ -105,6 +105,33 @@ pub fn last_frame_is_damaged_on_every_relay_that_acknowledged_it() {
 }
 
 #[test]
+pub fn data_file_is_replaced_on_every_relay_that_acknowledged_a_write() {
+    check_scenario(Settings::default(), async |world, target| {
+        *world.traffic.lock() = None;
+        sleep_ms(1000).await;
+        let read_file =
+            |relay| world.get_disk(relay).open_file("data-0000").unwrap().read_at(0, 1 << 20).unwrap();
+        let copies = Vec::from_iter(target.relays[2..].iter().map(|&relay| (relay, read_file(relay))));
+        target.cut_owner_from(&target.relays[..2]);
+        target.call_owner(WRITE).await.unwrap();
+        world.list_nodes_except(&[]).into_iter().for_each(|node_index| world.get_process(node_index).kill());
+        let intact_disks =
+            Vec::from_iter(copies.iter().map(|(relay, _)| (*relay, world.get_disk(*relay).copy_disk())));
+        for (relay, copy) in &copies {
+            world.damage_disk(*relay, |disk| disk.open_file("data-0000").unwrap().write_at(0, copy).unwrap());
+        }
+        world.list_nodes_except(&[]).into_iter().for_each(|node_index| world.start_process(node_index));
+        sleep_ms(8000).await;
+        assert_eq!(world.simulator.get_count("relay_corruptions"), 3);
+        assert!(!target.is_log_closed());
+        for (relay, disk) in intact_disks {
+            world.cut_power(relay);
+            world.replace_disk(relay, disk);
+        }
+    });
+}
+
+#[test]
 fn second_process_takes_a_relays_id() {
     check_returning_relay(async |world, relay, old_disk| {
         world.replace_disk(relay, old_disk);
