@@ -25,6 +25,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [short-leases](short-leases.md) | A lease that is shorter than the failure timeout, and closed ports |
 | | [recovered-tail](recovered-tail.md) | Uploading a dead host's tail, or serving it from the relays |
 | | [failover-restore](failover-restore.md) | Restoring a full host, and a 10 GB database |
+| | [claim-reservations](claim-reservations.md) | Detecting a claim's rollback without a fourth round trip |
 | | [slow-store-failover](slow-store-failover.md) | A failover in three round trips, and manifests without replicas |
 | | [move-deadline](move-deadline.md) | One deadline for a move, and no reads from a former owner |
 | | [site-loss](site-loss.md) | Successors by spare capacity, and the loss of a site |

@@ -345,3 +345,11 @@ The verdicts on the changes after 1f10e8e6 are model-labelled, by a model that w
 
 `wrong_lengths_with_a_valid_checksum_stay_within_the_file` failed at random. It gives the first frame a random length and a matching checksum. A length that ends at the start of one of that frame's
 entries makes a valid frame with fewer entries, and the scan rightly goes on with the next frame. For those lengths the test now expects the entries without the omitted ones. Its inputs and its other expectations are unchanged.
+
+**Verdict,** model-labelled, by a model that wrote neither the test nor the change: as strict. The former expectation was wrong, since such a frame has valid checksums and can end in the original's last sector,
+so no scan can tell it from one that was written so. For those lengths the test now also refuses the omitted entries, which it had allowed. A longer length still fails the frame, since neither padding nor the next
+header is a valid entry. It passes 300,000 cases. Few random lengths end at an entry, so a usual run of 256 cases often skips the new branch.
+
+## The event before a log's closure
+
+Three tests in crates/replication/tests/replication/failover.rs list a relay's events exactly. Each now also expects `LogClosing` before `LogClosed`. Nothing else in them changed.

@@ -40,7 +40,8 @@ the put detects that before the partition is served.
 
 A review found that this was not enough, because the refused claim stays in the manifest, with the real owner's epoch and without its log. A claim from an earlier read
 of the real version, or that owner's split, then raised the epoch past the record. Both now compare the stored manifest with the version that they know. Also, an operator's repair
-between the put and the check made the refused claim succeed. manifest_repair.rs has all three. The simulation missed them, since it overwrites manifests but rolls none back.
+between the put and the check made the refused claim succeed. manifest_repair.rs has all three. The simulation missed them, since it then rolled no manifest back.
+Raising the record beside the start of serving also left a claim's rollback undetected for a while, which [reservations](claim-reservations.md) ended.
 
 ## Replicas
 

@@ -31,6 +31,7 @@ pub use partition_archive::PartitionArchive;
 pub use replicated_store::{ReplicatedStore, StoredCopy};
 pub use restore::history::RestoreTarget;
 pub use standby::{CatchUpMode, PartitionStandby};
+pub use store::claim_reservations::{ClaimReservation, ReservationRejection};
 pub use store::connection::{ObjectStoreConfig, connect_object_store};
 pub use store::credentials::CredentialSource;
 pub use store::listing_check::ListingCheckConnector;

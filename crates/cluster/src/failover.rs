@@ -21,6 +21,7 @@ use crate::membership::{Membership, publish_closed_log};
 use crate::messages::{
     Claim, NotAccepting, Notify, RequestBody, Suspect, WarmUp, WarmUpTail, send_message, send_request,
 };
+use crate::ownership::early_claim::request_reservations;
 use crate::placement::successors::{Assignment, SuccessorPlan};
 
 /// A suspicion that follows the start of a plan by this time begins a new plan. A recovery uses the latest at any age.
@@ -71,6 +72,9 @@ pub(crate) async fn handle_relay_events(cluster: Arc<Cluster>, relay: RelayServi
             }
             Ok(Ok(RelayEvent::TailUploaded { predicted_manifest })) => {
                 membership.context.tasks.spawn(announce_tail(cluster.clone(), Arc::new(predicted_manifest)));
+            }
+            Ok(Ok(RelayEvent::LogClosing { log_id, writer })) => {
+                membership.context.tasks.spawn(announce_closure(cluster.clone(), writer, log_id));
             }
             Ok(Ok(RelayEvent::LogClosed { manifest })) => {
                 membership.context.tasks.spawn(fail_over(cluster.clone(), Arc::new(manifest)));
@@ -130,6 +134,14 @@ async fn announce_tail(cluster: Arc<Cluster>, predicted_log: Arc<LogManifest>) {
     let nobody = Assignment::new();
     let ((), informed) = futures::join!(warm_up_successors(&cluster, &plan, log_id), send_tail(&nobody));
     send_tail(&informed).await;
+}
+
+/// Asks successors to reserve their claims while the put that closes the log is in flight.
+async fn announce_closure(cluster: Arc<Cluster>, writer: NodeId, log_id: LogId) {
+    let (membership, plan) = (&cluster.membership, get_plan(&cluster, &writer, log_id));
+    let partitions = membership.read_directory().routes().list_partitions(log_id);
+    let assignment = plan.successors.lock().await.assign_partitions(membership, &partitions).await;
+    request_reservations(&cluster, assignment, log_id);
 }
 
 /// Asks successors to claim the partitions of a closed log.

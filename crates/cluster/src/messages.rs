@@ -78,6 +78,7 @@ define_requests! {
     ConfirmUnserved on Calls -> bool;
     EndSplitReads on Control -> BootId;
     GetHostReport on Control -> HostReport;
+    ReserveClaims on Control -> ();
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -190,6 +191,13 @@ pub(crate) struct WarmUpTail {
     pub partitions: Vec<PartitionId>,
     /// Only a list of objects to read. No claim may rely on it.
     pub predicted_log: Arc<LogManifest>,
+}
+
+/// Tells a successor that `log_id` is about to be closed or to release `partitions`. A `Claim` of them follows.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReserveClaims {
+    pub partitions: Vec<PartitionId>,
+    pub log_id: LogId,
 }
 
 /// Asks a host to claim partitions. The reply does not wait for that; the new routes follow in a `Notify`.

@@ -14,6 +14,7 @@ use crate::membership::Membership;
 use crate::membership::acceptance::{vouch_for_directory, vouch_for_facts};
 use crate::messages::{self, MESSAGE_VERSION, NotAccepting, NotCoordinator, Request, RequestBody};
 use crate::ownership::claim::start_claims;
+use crate::ownership::early_claim::start_early_claims;
 use crate::ownership::warm_up::{prepare_move, prepare_standby, start_tail_warm_up, start_warm_up};
 use crate::placement::capacity::{get_spare_cores, handle_reservation};
 use crate::placement::rebalance::donate_partitions;
@@ -133,6 +134,12 @@ fn handle_request(
         Request::WarmUpTail(request) => {
             start_tail_warm_up(&cluster, request);
             send_reply::<messages::WarmUpTail>(responder, ());
+        }
+        Request::ReserveClaims(request) => {
+            if let Some(owned) = cluster.get_accepting_log() {
+                start_early_claims(&cluster, &owned, request);
+            }
+            send_reply::<messages::ReserveClaims>(responder, ());
         }
         Request::Claim(claim) => {
             if let Some(log) = claim.previous_log.as_ref().filter(|log| log.is_closed()) {

@@ -7,12 +7,13 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pindb_archive::{Archive, ArchiveError};
 use pindb_protocol::{
-    LogId, LogManifest, LogRejection, Recovery, RecoveryAction, RecoveryBlocked, RecoveryConfig,
+    LogChange, LogId, LogManifest, LogRejection, Recovery, RecoveryAction, RecoveryBlocked, RecoveryConfig,
     RecoveryReply, RecoveryRequest, RequestId, SegmentReference, WRITE_QUORUM, WireMessage,
 };
 use pindb_transport::{Lane, NodeContext, Service};
 use tokio::sync::Semaphore;
 
+use crate::RelayEvent;
 use crate::archive_requests::{change_manifest, upload_segment};
 use crate::blocked_recoveries::report_blocked_recovery;
 use crate::messaging::send_to_relays;
@@ -92,14 +93,14 @@ async fn wait_until_closed(archive: &Archive, log_id: LogId) -> LogManifest {
     }
 }
 
-/// `manifest` may be stale, because the put that closes the log checks the ensemble again. If the recovery uploads
-/// segments beyond `prepared_tail`, it calls `on_tail_uploaded` with the expected result of that put.
+/// `manifest` may be stale, because the put that closes the log checks the ensemble again. The recovery reports that
+/// put to `report_event`, and before it any segments that it has uploaded beyond `prepared_tail`.
 pub(crate) async fn run_recovery(
     context: &NodeContext,
     archive: &Archive,
     manifest: LogManifest,
     prepared_tail: Option<&PreparedTail>,
-    on_tail_uploaded: impl Fn(LogManifest),
+    report_event: impl Fn(RelayEvent),
 ) -> Result<LogManifest, RecoveryError> {
     if manifest.is_closed() {
         return Ok(manifest);
@@ -178,7 +179,10 @@ pub(crate) async fn run_recovery(
                     if copied_bytes > 0
                         && let Ok(predicted_manifest) = change.apply(&manifest)
                     {
-                        on_tail_uploaded(predicted_manifest);
+                        report_event(RelayEvent::TailUploaded { predicted_manifest });
+                    }
+                    if matches!(change, LogChange::Close { .. }) {
+                        report_event(RelayEvent::LogClosing { log_id, writer: writer.clone() });
                     }
                     pending.push(Box::pin(async move {
                         Completion::ManifestChanged(change_manifest(archive, log_id, &change).await)

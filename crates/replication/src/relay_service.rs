@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use pindb_archive::Archive;
 use pindb_executor::Timer;
 use pindb_protocol::{
-    Batch, BatchIndex, DiskContents, LinkDecoder, LinkError, LogId, LogManifest, NodeInstance,
+    Batch, BatchIndex, DiskContents, LinkDecoder, LinkError, LogId, LogManifest, NodeId, NodeInstance,
     ProtocolVersion, RecoveryReply, RecoveryRequest, RelayAction, RelayCore, RelayMessage, WireMessage,
 };
 use pindb_relay::{Disk, DiskLog, DiskLogListener, MAX_PAYLOAD_BYTES, StoredBatch};
@@ -48,6 +48,8 @@ pub enum RelayEvent {
     LogSuspected { log_id: LogId, writer: NodeInstance },
     /// The tail of a silent log is uploaded. `predicted_manifest` names its segments, and is not recorded.
     TailUploaded { predicted_manifest: LogManifest },
+    /// This relay's recovery has sealed the log, and sends the put that closes it.
+    LogClosing { log_id: LogId, writer: NodeId },
     /// This relay's recovery ended with the log closed.
     LogClosed { manifest: LogManifest },
 }
@@ -287,21 +289,17 @@ impl Relay {
             preparation.is_announced = true;
             let elapsed = self.context.environment.get_monotonic_time() - preparation.start_time;
             tracing::info!(%log_id, ?elapsed, "uploaded the tail of a silent log");
-            self.announce_tail(predicted_manifest);
+            drop(self.events.send(RelayEvent::TailUploaded { predicted_manifest }));
         }
-    }
-
-    fn announce_tail(&self, predicted_manifest: LogManifest) {
-        drop(self.events.send(RelayEvent::TailUploaded { predicted_manifest }));
     }
 
     async fn run_recovery(self: Arc<Self>, log_id: LogId) {
         let manifest = self.manifests.lock().get(&log_id).cloned();
         let tail = self.prepared_tails.lock().get(&log_id).map(|preparation| preparation.tail.clone());
-        let announce_tail = |predicted_manifest| self.announce_tail(predicted_manifest);
+        let report_event = |event| drop(self.events.send(event));
         let result = match manifest {
             Some(manifest) => {
-                run_recovery(&self.context, &self.archive, manifest, tail.as_ref(), announce_tail).await
+                run_recovery(&self.context, &self.archive, manifest, tail.as_ref(), report_event).await
             }
             None => recover_log(&self.context, &self.archive, log_id).await,
         };

@@ -40,6 +40,8 @@ pub struct StoreFaults {
     pub late_fraction: f64,
     /// Requests that are executed twice and return the second result, as after a client library's retry.
     pub duplicate_fraction: f64,
+    /// Whether the puts of partitions' epoch records fail, except those with a reservation.
+    pub fails_epoch_raises: bool,
 }
 
 const MAX_LATENESS_MS: u64 = 8000;
@@ -62,6 +64,11 @@ fn create_error(message: &'static str) -> Error {
 /// The path that the archive has asked for, also on one of three buckets.
 fn get_logical_path(path: &Path) -> &str {
     path.as_ref().strip_prefix("replicated/").unwrap_or(path.as_ref())
+}
+
+fn is_epoch_raise(path: &Path, content: &[u8]) -> bool {
+    path.as_ref().strip_prefix("epochs/").is_some_and(|name| !name.starts_with("logs/"))
+        && !String::from_utf8_lossy(content).contains("reservation")
 }
 
 impl StoreConnection {
@@ -119,6 +126,10 @@ impl ObjectStore for StoreConnection {
         let (path, content) = (path.clone(), Bytes::from(payload));
         self.simulator.increment_counter("bucket_puts");
         self.simulator.record_step(self.node_index, Step::Put(get_logical_path(&path)), &content);
+        if self.faults.lock().fails_epoch_raises && is_epoch_raise(&path, &content) {
+            sleep(Duration::from_millis(2 * self.one_way_delay_ms + 1)).await;
+            return Err(create_error("the request failed"));
+        }
         self.send_request(move |connection| {
             let (path, content, options) = (path.clone(), content.clone(), options.clone());
             async move {

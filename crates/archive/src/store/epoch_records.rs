@@ -10,6 +10,7 @@ use pindb_protocol::{Epoch, LogId, PartitionId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::claim_reservations::ClaimReservation;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::paths::{EPOCH_DIRECTORY, format_epoch_path, format_partition_path, parse_epoch_path};
@@ -17,12 +18,15 @@ use crate::format::paths::{EPOCH_DIRECTORY, format_epoch_path, format_partition_
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct EpochRecord {
     /// For a split partition, the first epoch of its children.
-    epoch: Epoch,
+    pub epoch: Epoch,
     /// The logs may be pruned up to this position.
-    replay_start: LogPosition,
+    pub replay_start: LogPosition,
     /// The log of the latest claim. A claim of a rolled-back manifest can repeat `epoch`, but has another log.
     #[serde(default)]
-    log_id: Option<LogId>,
+    pub log_id: Option<LogId>,
+    /// The latest claim that a host has begun, until the record is raised to a manifest that has it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reservation: Option<ClaimReservation>,
 }
 
 impl EpochRecord {
@@ -32,17 +36,31 @@ impl EpochRecord {
             _ => manifest,
         };
         let log_id = manifest.log_ranges.last().map(|range| range.log_id);
-        Self { epoch: manifest.epoch, replay_start: manifest.checkpoint.replay_start, log_id }
+        Self {
+            epoch: manifest.epoch,
+            replay_start: manifest.checkpoint.replay_start,
+            log_id,
+            reservation: None,
+        }
+    }
+
+    pub fn to_reserved_claim(self, reservation: ClaimReservation) -> Self {
+        Self { epoch: reservation.epoch, log_id: Some(reservation.log_id), reservation: None, ..self }
+    }
+
+    pub fn has_claim_reached_by(self, other: Self) -> bool {
+        let is_same_claim = self.epoch == other.epoch
+            && self.log_id.zip(other.log_id).is_none_or(|(left, right)| left == right);
+        self.epoch < other.epoch || is_same_claim
     }
 
     pub fn is_reached_by(self, other: Self) -> bool {
-        let is_same_claim = self.epoch == other.epoch
-            && self.log_id.zip(other.log_id).is_none_or(|(left, right)| left == right);
-        (self.epoch < other.epoch || is_same_claim) && self.replay_start <= other.replay_start
+        self.has_claim_reached_by(other) && self.replay_start <= other.replay_start
     }
 
     fn create_error(self, partition: PartitionId, problem: &str) -> ArchiveError {
-        let (path, epoch) = (format_epoch_path(partition), self.epoch);
+        let (path, epoch) =
+            (format_epoch_path(partition), self.reservation.map_or(self.epoch, |held| held.epoch));
         let problem = format!("{problem}, but {path} records a later state in epoch {epoch}");
         ArchiveError::from_damage(format_partition_path(partition), problem)
     }
@@ -81,14 +99,14 @@ impl Archive {
         manifest: Option<PartitionManifest>,
     ) -> Result<Option<PartitionManifest>> {
         let Some(record) = record else { return Ok(manifest) };
-        let is_current =
-            |manifest: &PartitionManifest| record.is_reached_by(EpochRecord::from_manifest(manifest));
-        if manifest.as_ref().is_some_and(is_current) {
-            return Ok(manifest);
+        if let Some(manifest) = manifest
+            && self.is_record_reached(record, &manifest).await?
+        {
+            return Ok(Some(manifest));
         }
         // The record bounds only a manifest that is read after it.
         match self.read_partition_manifest(partition).await? {
-            Some(manifest) if is_current(&manifest) => Ok(Some(manifest)),
+            Some(manifest) if self.is_record_reached(record, &manifest).await? => Ok(Some(manifest)),
             Some(manifest)
                 if self.has_relaxed_records() && !Box::pin(self.has_pruned_batches(&manifest)).await? =>
             {
@@ -97,6 +115,17 @@ impl Archive {
             Some(_) => Err(record.create_error(partition, EARLIER_VERSION)),
             None => Err(record.create_error(partition, "the manifest does not exist")),
         }
+    }
+
+    pub(super) async fn is_record_reached(
+        &self,
+        record: EpochRecord,
+        manifest: &PartitionManifest,
+    ) -> Result<bool> {
+        Ok(self
+            .resolve_reservation(record, manifest)
+            .await?
+            .is_reached_by(EpochRecord::from_manifest(manifest)))
     }
 
     /// Applies `claim` as `change_partition_manifest` does, and fails if the stored manifest was rolled back. `known` is a
@@ -127,11 +156,24 @@ impl Archive {
     /// Raises the partition's record to `manifest`, which must have been stored.
     /// Fails if `manifest` has a new epoch but derives from a version that was rolled back.
     pub async fn raise_epoch_record(&self, manifest: &PartitionManifest) -> Result<()> {
+        self.store_epoch_record(manifest, false).await
+    }
+
+    /// Like [`Self::raise_epoch_record`], but also fails if the record has a later claim or a reservation that `manifest`
+    /// lacks. A rollback can make a manifest name a previous owner again, which must not serve it.
+    pub async fn confirm_latest_claim(&self, manifest: &PartitionManifest) -> Result<()> {
+        self.store_epoch_record(manifest, true).await
+    }
+
+    async fn store_epoch_record(&self, manifest: &PartitionManifest, must_be_latest: bool) -> Result<()> {
         let (path, raised) = (format_epoch_path(manifest.partition), EpochRecord::from_manifest(manifest));
-        let raise_record = |current: &EpochRecord| match current.is_reached_by(raised) {
-            true => Ok(raised),
-            false if raised.is_reached_by(*current) => Ok(*current),
-            false => Err(current.create_error(manifest.partition, EARLIER_VERSION)),
+        let raise_record = |current: &EpochRecord| {
+            let reservation = current.reservation.filter(|held| !held.is_claimed_in(manifest));
+            match current.is_reached_by(raised) {
+                true if !must_be_latest || reservation.is_none() => Ok(EpochRecord { reservation, ..raised }),
+                false if !must_be_latest && raised.is_reached_by(*current) => Ok(*current),
+                _ => Err(current.create_error(manifest.partition, EARLIER_VERSION)),
+            }
         };
         // The first claim of a partition finds no record, so a read before the put would only load the object store.
         let is_first_claim = manifest.epoch == Epoch(1)
@@ -149,13 +191,23 @@ impl Archive {
         raised: T,
         raise_record: impl Fn(&T) -> Result<T>,
     ) -> Result<()> {
+        let result = self.upsert_record(path, raised, raise_record).await;
+        result.map_err(|(UpdateError::Archive(error) | UpdateError::Rejected(error))| error)
+    }
+
+    /// Applies `change` to the record at `path`, or creates it as `first`.
+    pub(super) async fn upsert_record<T: Copy + PartialEq + Serialize + DeserializeOwned, R>(
+        &self,
+        path: &str,
+        first: T,
+        change: impl Fn(&T) -> Result<T, R>,
+    ) -> Result<(), UpdateError<R>> {
         loop {
-            match self.update_manifest(path, &raise_record).await {
-                Ok(_) => return Ok(()),
+            match self.update_manifest(path, &change).await {
                 Err(UpdateError::Archive(ArchiveError::NotFound(_))) => {}
-                Err(UpdateError::Archive(error) | UpdateError::Rejected(error)) => return Err(error),
+                result => return result.map(drop),
             }
-            if self.create_manifest(path, raised).await? == raised {
+            if self.create_manifest(path, first).await? == first {
                 return Ok(());
             }
         }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use object_store::Error::{AlreadyExists, Precondition};
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Archive;
@@ -156,7 +157,14 @@ impl Archive {
         let credit = &self.shared.hedge_credit;
         let (mut delay_count, mut overdue_count) = (0_u32, None);
         loop {
-            if let Ok(Some(response)) = tokio::time::timeout(delay, attempts.next()).await {
+            if let Ok(Some(mut response)) = tokio::time::timeout(delay, attempts.next()).await {
+                // A conflict can answer the duplicate of a put that was applied, whose own response saves a read.
+                while matches!(response, Err(Precondition { .. } | AlreadyExists { .. }))
+                    && let Ok(Some(next)) =
+                        tokio::time::timeout(delay.max(MIN_HEDGE_DELAY), attempts.next()).await
+                {
+                    response = next.or(response);
+                }
                 if delay_count == 0 && response.is_ok() {
                     credit.add_credit(HEDGE_CREDIT_PER_TIMELY_RESPONSE, self.get_monotonic_time());
                 }

@@ -6,7 +6,6 @@ use object_store::path::Path;
 use pindb_protocol::LogManifest;
 use pindb_protocol::partition_manifest::PartitionManifest;
 
-use super::epoch_records::EpochRecord;
 use super::log_manifests::ProgressRecord;
 use super::manifests::{COPY_DIRECTORY, Envelope, has_other_format, parse_envelope};
 use crate::Archive;
@@ -55,11 +54,14 @@ impl Archive {
     async fn reaches_record(&self, path: &str, envelope: &Envelope) -> Result<bool> {
         let text = envelope.body.get();
         if let Some(partition) = parse_partition_path(path) {
-            let record = self.read_epoch_record(partition).await?;
-            Ok(serde_json::from_str(text).is_ok_and(|manifest: PartitionManifest| {
-                manifest.partition == partition
-                    && record.is_none_or(|record| record.is_reached_by(EpochRecord::from_manifest(&manifest)))
-            }))
+            let manifest = serde_json::from_str::<PartitionManifest>(text).ok();
+            let Some(manifest) = manifest.filter(|manifest| manifest.partition == partition) else {
+                return Ok(false);
+            };
+            match self.read_epoch_record(partition).await? {
+                Some(record) => self.is_record_reached(record, &manifest).await,
+                None => Ok(true),
+            }
         } else if let Some(log_id) = parse_log_path(path) {
             let record = self.read_progress_record(log_id).await?;
             Ok(serde_json::from_str(text).is_ok_and(|manifest: LogManifest| {

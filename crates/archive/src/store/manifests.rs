@@ -70,6 +70,11 @@ enum PutOutcome {
 }
 
 impl Envelope {
+    /// After a rollback, other puts can reach the same `version` again.
+    fn is_same_version(&self, other: &Self) -> bool {
+        (self.version, &self.nonces, self.body.get()) == (other.version, &other.nonces, other.body.get())
+    }
+
     /// The nonce of the put that wrote `version`, if it is still listed.
     fn get_nonce(&self, version: u64) -> Option<u64> {
         self.nonces.get(self.version.checked_sub(version)? as usize).copied()
@@ -305,10 +310,17 @@ impl Archive {
                 }
                 // A repair can store the same version with another ETag.
                 Ok(Some(current))
-                    if !current.envelope.nonces.is_empty()
-                        && base.is_some_and(|base| base.envelope.nonces == current.envelope.nonces) =>
+                    if base.is_some_and(|base| base.envelope.is_same_version(&current.envelope)) =>
                 {
                     mode = PutMode::Update(current.precondition);
+                }
+                Ok(Some(current)) if base.is_some() => {
+                    let problem = format!(
+                        "the manifest is an earlier version or derives from one: its version {} differs from the \
+                         one that this process has read",
+                        current.envelope.version
+                    );
+                    return Err(ArchiveError::from_damage(path, problem));
                 }
                 Ok(None) if base.is_some() => return Err(ArchiveError::NotFound(path.to_string())),
                 Ok(_) | Err(ArchiveError::Unavailable(_)) => {}

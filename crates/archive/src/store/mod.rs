@@ -1,6 +1,7 @@
 //! Requests to the object store: immutable objects, and manifests that change by conditional put (R11).
 
 pub mod capability_check;
+pub mod claim_reservations;
 mod clock;
 pub mod connection;
 pub mod credentials;

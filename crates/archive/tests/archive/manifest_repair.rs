@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
-use pindb_archive::{Archive, UpdateError};
+use pindb_archive::{Archive, ClaimReservation, ReservationRejection, UpdateError};
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
 use pindb_protocol::{BatchIndex, Epoch, LogId};
 
@@ -227,4 +227,81 @@ async fn a_manifest_of_settings_is_repaired_only_to_its_recorded_version() {
     assert_repair_is_refused(&archive, &path, &versions[0], "earlier than the recorded version").await;
     archive.repair_manifest("counter", versions[1].clone()).await.unwrap();
     assert_eq!(archive.read_checked_manifest("counter").await, Ok(Some(2)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_put_fails_if_a_rollback_and_another_put_have_reached_its_cached_version() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+    let ([earlier, later], _) = roll_back_claim(&cluster, &store).await;
+    earlier.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap();
+    earlier.claim_partition(LogId(2)).await.unwrap_err();
+    let claim = tokio::time::timeout(std::time::Duration::from_secs(60), later.claim_partition(LogId(3)));
+    let error = claim.await.expect("the put must not be repeated for ever").unwrap_err();
+    assert!(error.contains("earlier version"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reservation_shows_the_rollback_of_its_claim_once_that_has_a_commit() {
+    for has_commit in [false, true] {
+        let store = FaultyStore::new(1);
+        let cluster = TestCluster::new(store.clone(), Default::default(), 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+        let epoch = host.release_partition(&mut model, ROOT_PARTITION, false).await[0].epoch;
+        let path = format!("partitions/{ROOT_PARTITION}").into();
+        let (released_version, rival) =
+            (store.read_object(&path).await, Claimant::read_manifest(&cluster).await);
+        let mut owner = cluster.start_host().await;
+        let reservation =
+            ClaimReservation { epoch: epoch.next(), log_id: owner.log_id, first_batch: BatchIndex(1) };
+        owner.archive.reserve_claim(&rival.known, reservation, None).await.unwrap();
+        owner.claim_partition(ROOT_PARTITION, epoch, None).await;
+        if has_commit {
+            owner.append_commit(&mut model, &create_key(0), 2);
+            owner.archive_tail().await;
+        }
+        let claimed_version = store.read_object(&path).await;
+        write_object(&store, &path, Some(released_version.clone())).await;
+
+        let archive = cluster.create_archive();
+        assert_eq!(archive.read_checked_partition_manifest(ROOT_PARTITION).await.is_err(), has_commit);
+        let own = ClaimReservation { log_id: LogId(9), ..reservation };
+        let reserve_claim = async |ended| match rival.archive.reserve_claim(&rival.known, own, ended).await {
+            Err(UpdateError::Archive(error)) => panic!("{error}"),
+            Err(UpdateError::Rejected(rejection)) => Some(rejection),
+            Ok(()) => None,
+        };
+        assert_eq!(reserve_claim(None).await, Some(ReservationRejection::Held(reservation)));
+        assert_eq!(
+            reserve_claim(Some(reservation)).await,
+            has_commit.then_some(ReservationRejection::StaleManifest)
+        );
+        if has_commit {
+            assert_repair_is_refused(&archive, &path, &released_version, "earlier than the recorded version")
+                .await;
+            archive.repair_manifest(path.as_ref(), claimed_version).await.unwrap();
+            archive.read_checked_partition_manifest(ROOT_PARTITION).await.unwrap();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_previous_owner_cannot_confirm_its_claim_after_the_rollback_of_a_move() {
+    for is_record_raised in [false, true] {
+        let cluster = TestCluster::new(FaultyStore::new(1), Default::default(), 1);
+        let owner = cluster.start_first_host(1).await;
+        let successor = Claimant::read_manifest(&cluster).await;
+        owner.archive.confirm_latest_claim(&successor.known).await.unwrap();
+        let reservation = ClaimReservation {
+            epoch: successor.known.epoch.next(),
+            log_id: LogId(9),
+            first_batch: BatchIndex(1),
+        };
+        successor.archive.reserve_claim(&successor.known, reservation, None).await.unwrap();
+        if is_record_raised {
+            let claimed = successor.claim_partition(LogId(9)).await.unwrap();
+            successor.archive.raise_epoch_record(&claimed).await.unwrap();
+        }
+        assert!(owner.archive.confirm_latest_claim(&successor.known).await.unwrap_err().is_damage());
+    }
 }

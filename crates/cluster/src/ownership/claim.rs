@@ -12,6 +12,7 @@ use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, P
 use tokio::sync::OnceCell;
 
 use super::owned_log::{OwnedLog, ServedPartition};
+use super::reservation::{Reservation, ReservationOutcome, are_reservations_checked};
 use super::split_reads::end_split_reads;
 use super::stalled_claim::{monitor_claim, open_or_hand_over};
 use super::warm_up::read_speculatively;
@@ -33,20 +34,11 @@ const MAX_LOCK_RETRIES: u32 = 100;
 pub(crate) fn start_claims(
     cluster: &Arc<Cluster>,
     owned: &Arc<OwnedLog>,
-    Claim { partitions, previous_log, release }: Claim,
+    claim: Claim,
     requester: Option<NodeId>,
 ) {
-    let batch = Arc::new(ClaimBatch {
-        cluster: cluster.clone(),
-        owned: owned.clone(),
-        previous_log,
-        recovered_logs: Mutex::default(),
-        release,
-        requester,
-        split_children: Vec::new(),
-        is_group_initialized: partitions.iter().map(|partition| (partition.group, OnceCell::new())).collect(),
-    });
-    for partition in partitions.into_iter().filter(|partition| !batch.is_taken_over(partition)) {
+    let batch = ClaimBatch::new(cluster, owned, &claim, requester);
+    for partition in claim.partitions.into_iter().filter(|partition| !batch.is_taken_over(partition)) {
         let Some(log_id) = batch.find_unclosed_log(&partition) else {
             batch.start_claim(partition);
             continue;
@@ -82,7 +74,10 @@ pub(crate) async fn claim_children(
         split_children: children,
         is_group_initialized: BTreeMap::new(),
     };
-    join_all(partitions.into_iter().map(|partition| batch.claim_partition(partition))).await;
+    join_all(
+        partitions.into_iter().map(|partition| batch.claim_partition(partition, Reservation::default())),
+    )
+    .await;
 }
 
 /// Returns `None` if the partition's group is not in the directory.
@@ -96,7 +91,7 @@ pub(crate) fn build_route_fact(
     Some(Fact::Route(RouteFact { partition, root_count, epoch, log_id }))
 }
 
-/// Runs beside the start of serving. A rollback of the claim is detected only once this has returned.
+/// Runs beside the start of serving. Until it has returned, the claim's reservation shows a rollback.
 async fn raise_epoch_record(cluster: Arc<Cluster>, claimed: PartitionManifest) {
     let raise_record = || async {
         match cluster.archive.raise_epoch_record(&claimed).await {
@@ -135,7 +130,7 @@ fn publish_children(cluster: &Cluster, children: &[PartitionManifest]) {
     cluster.membership.publish_facts(routes.collect());
 }
 
-struct ClaimBatch {
+pub(super) struct ClaimBatch {
     cluster: Arc<Cluster>,
     owned: Arc<OwnedLog>,
     previous_log: Option<Arc<LogManifest>>,
@@ -149,6 +144,25 @@ struct ClaimBatch {
 }
 
 impl ClaimBatch {
+    pub fn new(
+        cluster: &Arc<Cluster>,
+        owned: &Arc<OwnedLog>,
+        claim: &Claim,
+        requester: Option<NodeId>,
+    ) -> Arc<Self> {
+        let groups = claim.partitions.iter().map(|partition| (partition.group, OnceCell::new()));
+        Arc::new(Self {
+            cluster: cluster.clone(),
+            owned: owned.clone(),
+            previous_log: claim.previous_log.clone(),
+            recovered_logs: Mutex::default(),
+            release: claim.release,
+            requester,
+            split_children: Vec::new(),
+            is_group_initialized: groups.collect(),
+        })
+    }
+
     /// Whether the request is about a failover in which another host already serves the partition.
     fn is_taken_over(&self, partition: &PartitionId) -> bool {
         let Some(closed_log) = self.get_closed_log() else { return false };
@@ -173,13 +187,20 @@ impl ClaimBatch {
     fn start_claim(self: &Arc<Self>, partition: PartitionId) {
         let (owned, batch) = (&self.owned, self.clone());
         if owned.lock_for_claim(partition, self.cluster.membership.get_time()) {
-            owned.tasks.spawn(async move { batch.claim_partition(partition).await });
+            owned.tasks.spawn(async move { batch.claim_partition(partition, Reservation::default()).await });
         } else if let Some(epoch) = owned.get_served_epoch(partition) {
             // The request shows that some node lacks the route.
             self.announce_route(partition, epoch);
-        } else if self.is_takeover() {
+        } else if self.is_takeover() && !self.resume_early_claim(partition) {
             owned.tasks.spawn(batch.claim_when_unlocked(partition));
         }
+    }
+
+    /// Returns false if no task has reserved the partition's claim and waits for this request.
+    fn resume_early_claim(self: &Arc<Self>, partition: PartitionId) -> bool {
+        // The lock is held during the send, since the task stops receiving once it has removed its entry.
+        let mut early_claims = self.owned.early_claims.lock();
+        early_claims.remove(&partition).is_some_and(|sender| sender.send(self.clone()).is_ok())
     }
 
     /// After a pause of this host, a later owner may have pruned what the claimed manifest names. Entity code
@@ -197,12 +218,13 @@ impl ClaimBatch {
                 return self.announce_route(partition, epoch);
             }
             if self.owned.lock_for_claim(partition, self.cluster.membership.get_time()) {
-                return self.claim_partition(partition).await;
+                return self.claim_partition(partition, Reservation::default()).await;
             }
         }
     }
 
-    async fn claim_partition(&self, partition: PartitionId) {
+    /// The caller holds the partition's lock.
+    pub async fn claim_partition(&self, partition: PartitionId, reservation: Reservation) {
         let Self { cluster, owned, .. } = self;
         let membership = &cluster.membership;
         let start_time = membership.get_time();
@@ -216,11 +238,21 @@ impl ClaimBatch {
             cluster.archive.defer_background_work(FIRST_CALL_PERIOD);
         }
         // A put that failed may have taken effect, so the lock is held until the manifest shows the outcome.
-        let claim = retry_until_success(membership, "claim a partition", || self.record_claim(partition));
+        let claim = retry_until_success(membership, "claim a partition", || async {
+            let Some(manifest) = self.record_claim(partition, &reservation).await? else {
+                reservation.cancel_reservation(cluster, partition).await;
+                return Ok::<_, ArchiveError>(None);
+            };
+            if reservation.is_stored_for(manifest.epoch) && are_reservations_checked(cluster) {
+                membership.context.tasks.spawn(raise_epoch_record(cluster.clone(), manifest.clone()));
+            } else {
+                cluster.archive.confirm_latest_claim(&manifest).await?;
+            }
+            Ok(Some(manifest))
+        });
         let Some(manifest) = monitor_claim(owned, claim).await else {
             return owned.unlock_partition(partition);
         };
-        membership.context.tasks.spawn(raise_epoch_record(cluster.clone(), manifest.clone()));
         let claim_time = membership.get_time();
         let known_logs = self.get_known_logs();
         let Some(source) = open_or_hand_over(cluster, owned, &manifest, &known_logs).await else { return };
@@ -257,7 +289,11 @@ impl ClaimBatch {
     }
 
     /// Returns the manifest once it names this host's log, or `None` if the partition cannot be claimed now.
-    async fn record_claim(&self, partition: PartitionId) -> Result<Option<PartitionManifest>, ArchiveError> {
+    async fn record_claim(
+        &self,
+        partition: PartitionId,
+        reservation: &Reservation,
+    ) -> Result<Option<PartitionManifest>, ArchiveError> {
         let cluster = &self.cluster;
         let start_time = cluster.membership.get_time();
         loop {
@@ -279,11 +315,23 @@ impl ClaimBatch {
                     Some(end_index)
                 }
             };
-            let claim = self.build_claim(manifest.epoch, previous_log_end);
             self.start_segment_reads(manifest.clone(), start_time);
+            let claim = match reservation.reserve_claim(cluster, &self.owned, &manifest).await? {
+                ReservationOutcome::Reserved => self.build_claim(manifest.epoch, previous_log_end),
+                ReservationOutcome::StaleManifest => continue,
+                ReservationOutcome::HeldByRunningHost => return Ok(None),
+                // That host may have published a route with the epoch, so no other log can have it.
+                ReservationOutcome::HeldByClosedLog { log, first_batch } => PartitionChange::Claim {
+                    previous_epoch: manifest.epoch,
+                    previous_log_end,
+                    node_id: log.writer.node_id.clone(),
+                    log_id: log.log_id,
+                    first_batch,
+                },
+            };
             match cluster.archive.record_claim(&manifest, claim).await {
-                Ok(manifest) => return Ok(Some(manifest)),
-                Err(UpdateError::Rejected(_)) => {}
+                Ok(manifest) if reservation.is_stored_for(manifest.epoch) => return Ok(Some(manifest)),
+                Ok(_) | Err(UpdateError::Rejected(_)) => {}
                 Err(UpdateError::Archive(error)) => return Err(error),
             }
         }

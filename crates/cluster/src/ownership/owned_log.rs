@@ -11,7 +11,9 @@ use pindb_archive::PartitionArchive;
 use pindb_executor::TaskScope;
 use pindb_protocol::{CommitLog, Epoch, LogId, NodeId, OwnedPartition, PartitionHost, PartitionId};
 use pindb_replication::HostLog;
+use tokio::sync::oneshot;
 
+use super::claim::ClaimBatch;
 use crate::standby::feed::StandbyReports;
 
 const SKIP_PERIOD: Duration = Duration::from_secs(30);
@@ -58,6 +60,8 @@ pub(crate) struct OwnedLog {
     pub skip_times: Mutex<BTreeMap<PartitionId, Duration>>,
     /// The start and the end of the latest successful probe of the object store for a stalled move.
     pub store_probe: tokio::sync::Mutex<Range<Duration>>,
+    /// The tasks that hold a partition's lock for a reservation, and wait for the request to claim it.
+    pub(super) early_claims: Mutex<BTreeMap<PartitionId, oneshot::Sender<Arc<ClaimBatch>>>>,
     partitions: Mutex<BTreeMap<PartitionId, PartitionState>>,
 }
 
@@ -75,6 +79,7 @@ impl OwnedLog {
             previous_owners: Mutex::default(),
             skip_times: Mutex::default(),
             store_probe: tokio::sync::Mutex::default(),
+            early_claims: Mutex::default(),
             partitions: Mutex::default(),
         }
     }
@@ -85,7 +90,7 @@ impl OwnedLog {
 
     /// Whether a quorum acknowledges a message that is sent after this call (R6).
     pub async fn confirm_quorum(&self) -> bool {
-        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let (sender, receiver) = oneshot::channel();
         self.log.confirm_quorum(Box::new(|result| _ = sender.send(result)));
         receiver.await == Ok(Ok(()))
     }

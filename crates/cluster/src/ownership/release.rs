@@ -12,6 +12,7 @@ use pindb_protocol::{NodeId, PartitionId};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::claim::{build_route_fact, claim_children, start_claims};
+use super::early_claim::request_reservations;
 use super::move_preparation::MovePreparation;
 use super::owned_log::{OwnedLog, ServedPartition};
 use super::stalled_claim::monitor_claim;
@@ -122,6 +123,11 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
         if closed.is_empty() {
             continue;
         }
+        let mut closed_assignment = Assignment::new();
+        for (served, successor) in &closed {
+            closed_assignment.entry(successor.clone()).or_default().push(served.partition);
+        }
+        request_reservations(&cluster, closed_assignment, owned.log_id());
         let Ok(last_batch) = owned.log.archive_all().await else { return };
         for (ServedPartition { partition, epoch, source, .. }, successor) in closed {
             let (cluster, task_owned, archive_duration) =

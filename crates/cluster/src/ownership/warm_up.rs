@@ -75,6 +75,10 @@ impl WarmManifests {
         self.refill_time = now + 2 * WARM_UP_BURST * WARM_UP_INTERVAL;
     }
 
+    pub fn get_manifest(&self, partition: PartitionId) -> Option<&PartitionManifest> {
+        self.manifests.get(&partition)?.1.as_ref()
+    }
+
     pub fn take_manifest(
         &mut self,
         partition: PartitionId,

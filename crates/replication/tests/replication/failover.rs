@@ -45,6 +45,7 @@ async fn writes_survive_the_owner_and_the_two_most_advanced_relays() {
         matches!(events.try_recv(), Ok(RelayEvent::LogSuspected { log_id, .. }) if log_id == log.log_id())
     );
     assert!(matches!(events.try_recv(), Ok(RelayEvent::TailUploaded { .. })));
+    assert!(matches!(events.try_recv(), Ok(RelayEvent::LogClosing { log_id, .. }) if log_id == log.log_id()));
     assert!(
         matches!(events.try_recv(), Ok(RelayEvent::LogClosed { manifest: closed }) if closed == manifest)
     );
@@ -413,6 +414,7 @@ async fn a_recovery_needs_one_put_and_no_read_after_the_seal_even_after_a_false_
     let failure_timeout = Duration::from_millis(LogConfig::default().failure_timeout_ms);
     let mut events = first_relay.relay.subscribe_events();
     tokio::time::sleep_until(crash_time + failure_timeout + 5 * ONE_WAY_DELAY + STORE_LATENCY).await;
+    assert!(matches!(events.try_recv(), Ok(RelayEvent::LogClosing { .. })));
     assert!(matches!(events.try_recv(), Ok(RelayEvent::LogClosed { manifest }) if manifest == prediction));
     entity.assert_restored(&cluster, &prediction).await;
 }
@@ -428,8 +430,12 @@ async fn the_first_relay_that_can_read_the_manifest_recovers_a_log_whose_port_is
         cluster.network.report_closed_port(&cluster.get_node(0).context.instance);
         sleep(Duration::from_millis(LogConfig::default().lease_period_ms) + STORE_LATENCY).await;
         let events: Vec<_> = std::iter::from_fn(|| events.try_recv().ok()).collect();
-        let [_, RelayEvent::TailUploaded { predicted_manifest }, RelayEvent::LogClosed { manifest }] =
-            &events[..]
+        let [
+            _,
+            RelayEvent::TailUploaded { predicted_manifest },
+            RelayEvent::LogClosing { .. },
+            RelayEvent::LogClosed { manifest },
+        ] = &events[..]
         else {
             panic!("unexpected events: {events:?}");
         };

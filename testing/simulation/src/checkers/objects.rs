@@ -29,6 +29,10 @@ pub struct ObjectChecker {
     stored: BTreeSet<(u64, String)>,
     /// The last version of each manifest that is damaged at present.
     damaged_versions: BTreeMap<String, Vec<u8>>,
+    /// The last two versions of each partition manifest.
+    recent_versions: BTreeMap<String, [Vec<u8>; 2]>,
+    /// The partition manifests that have the first of their `recent_versions` at present.
+    rolled_back_paths: BTreeSet<String>,
 }
 
 impl ObjectChecker {
@@ -56,11 +60,27 @@ impl ObjectChecker {
 
     /// Returns false if the manifest is damaged already.
     pub(crate) fn record_damage(&mut self, path: &str, content: &[u8]) -> bool {
-        *self.damaged_versions.entry(path.into()).or_insert_with(|| content.into()) == content
+        !self.rolled_back_paths.contains(path)
+            && *self.damaged_versions.entry(path.into()).or_insert_with(|| content.into()) == content
     }
 
     pub(crate) fn take_damaged_version(&mut self, path: &str) -> Option<Vec<u8>> {
         self.damaged_versions.remove(path)
+    }
+
+    /// Returns the version before the last one, if that is a claim and the manifest is intact.
+    pub(crate) fn record_rollback(&mut self, path: &str) -> Option<Vec<u8>> {
+        let versions =
+            self.recent_versions.get(path).filter(|_| !self.damaged_versions.contains_key(path))?;
+        let read_epoch =
+            |content: &[u8]| Some(parse_manifest::<PartitionManifest>(path, content).ok()?.epoch);
+        let is_claim = read_epoch(&versions[0])? < read_epoch(&versions[1])?;
+        (is_claim && self.rolled_back_paths.insert(path.into())).then(|| versions[0].clone())
+    }
+
+    /// Returns the last version, unless a put has followed the rollback.
+    pub(crate) fn take_rolled_back_version(&mut self, path: &str) -> Option<Vec<u8>> {
+        self.rolled_back_paths.remove(path).then(|| self.recent_versions[path][1].clone())
     }
 
     pub fn check_put(&mut self, path: &str, content: &[u8]) -> Result<ObjectEvent, Violation> {
@@ -71,6 +91,15 @@ impl ObjectChecker {
             return self.check_log(parse_manifest(path, content)?);
         }
         if path.starts_with("partitions/") {
+            let versions = self.recent_versions.entry(path.into()).or_default();
+            // A put may build on a rollback if the undone claim has no commit, which the checks of the calls verify.
+            if self.rolled_back_paths.remove(path) {
+                let earlier: PartitionManifest = parse_manifest(path, &versions[0])?;
+                self.partitions.insert(earlier.partition, earlier);
+                versions[1] = content.into();
+            } else {
+                *versions = [std::mem::take(&mut versions[1]), content.into()];
+            }
             return self.check_partition(parse_manifest(path, content)?);
         }
         let Some(id) = parse_object_id(path) else { return Ok(ObjectEvent::Other("other_puts")) };

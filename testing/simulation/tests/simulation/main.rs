@@ -8,6 +8,7 @@ mod clocks;
 mod dormancy;
 mod failovers;
 mod known_bugs;
+mod manifest_rollbacks;
 #[cfg(feature = "mutations")]
 mod mutations;
 mod overload;

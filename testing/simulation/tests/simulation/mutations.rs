@@ -5,6 +5,7 @@ use pindb_simulation::{run_bucket_seed, run_deletion_seed, run_dormancy_seed, ru
 
 use crate::failovers::*;
 use crate::known_bugs::*;
+use crate::manifest_rollbacks::*;
 use crate::relay_faults::*;
 use crate::runtime::*;
 use crate::standbys::*;
@@ -15,6 +16,7 @@ const CASES: &[(Mutation, fn(), &str)] = &[
     (Mutation::R1ConfirmBeforeQuorum, whole_cluster_loses_power, "P1"),
     (Mutation::R2AcknowledgeBeforeSync, bug_02_duplicate_arrives_before_the_first_copy_is_synced, "R2"),
     (Mutation::R2SkipMirror, last_frame_is_damaged_on_every_relay_that_acknowledged_it, "P1"),
+    (Mutation::R2SkipAcknowledgedEnd, data_file_is_replaced_on_every_relay_that_acknowledged_a_write, "P1"),
     (Mutation::R3ReuseBatchIndexes, three_relays_are_unreachable, "R3"),
     (Mutation::R4IgnoreBootIds, relays_forget_the_seal_in_a_restart_before_the_old_owner_wakes, "P1 P2"),
     (Mutation::R5RecordBeforeCatchUp, owner_dies_while_new_members_lack_the_tail, "P1"),
@@ -32,6 +34,7 @@ const CASES: &[(Mutation, fn(), &str)] = &[
     (Mutation::R8CloseAnyEnsemble, recovery_of_a_replaced_ensemble_resumes_after_later_writes, "P1"),
     (Mutation::R9SkipLeaseWait, log_is_sealed_while_its_owner_holds_a_fresh_lease, "R9"),
     (Mutation::R9ExceedAnnouncedLease, firewall_closes_the_port_of_an_owner_that_holds_a_lease, "R9"),
+    (Mutation::R9SkipReservation, claim_is_rolled_back_after_its_owner_has_acknowledged_a_write, "P1"),
     (Mutation::R10TrimBeforeRecording, owner_and_two_most_advanced_relays_are_destroyed, "R10"),
     (
         Mutation::R11AssumeFailedPutApplied,

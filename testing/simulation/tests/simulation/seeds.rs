@@ -43,12 +43,14 @@ fn check_random_faults(is_upgrading: bool) {
 
 #[test]
 fn a_damaged_manifest_loses_no_write_once_it_is_put_back() {
-    let mut repair_count = 0;
+    let (mut repair_count, mut rollback_count) = (0, 0);
     for seed in 0..30 {
         let report = run_manifest_damage_seed(seed);
         assert_eq!(report.violation, None, "replay with `pindb-simulation --manifest-damage --seed {seed}`");
         repair_count += report.counters.get("manifests_put_back").unwrap_or(&0);
+        rollback_count += report.counters.get("rolled_back_claims").unwrap_or(&0);
     }
+    assert!(rollback_count > 20, "rollback_count is {rollback_count}");
     assert!(repair_count > 100, "repair_count is {repair_count}");
 }
 
