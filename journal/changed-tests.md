@@ -353,3 +353,8 @@ header is a valid entry. It passes 300,000 cases. Few random lengths end at an e
 ## The event before a log's closure
 
 Three tests in crates/replication/tests/replication/failover.rs list a relay's events exactly. Each now also expects `LogClosing` before `LogClosed`. Nothing else in them changed.
+
+## A move while epoch records cannot be stored
+
+`a_moved_partition_is_served_at_once_and_its_epoch_record_is_raised_when_puts_succeed` required a new owner to serve although no put of its record succeeds. That is the window which
+[reservations](claim-reservations.md) close, so it failed. 0.4.0's test of the opposite is back with an unchanged body, as `a_moved_partition_is_not_served_until_its_epoch_record_names_the_claim`.

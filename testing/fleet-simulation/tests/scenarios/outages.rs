@@ -47,31 +47,16 @@ fn a_partition_is_split_only_once_puts_succeed() {
 }
 
 #[test]
-fn a_moved_partition_is_served_at_once_and_its_epoch_record_is_raised_when_puts_succeed() {
+fn a_moved_partition_is_not_served_until_its_epoch_record_names_the_claim() {
     run_scenario(6, 6, async |fleet| {
         fleet.crash_node(5);
         assert_within(fleet, 5, "the failover", is_converged).await;
         fleet.set_epoch_puts_failing(true);
         fleet.start_node(5).await;
-        assert_within(fleet, 40, "the return", is_every_entity_at_home).await;
         sleep(Duration::from_secs(40)).await;
-        assert!(count_outdated_epoch_records(fleet).await > 0);
+        assert_eq!(list_owned_keys(fleet, 5), []);
+        assert!(fleet.list_entities().iter().any(|(_, owner)| owner.is_none()), "no move has begun");
         fleet.set_epoch_puts_failing(false);
-        sleep(Duration::from_secs(5)).await;
-        assert_eq!(count_outdated_epoch_records(fleet).await, 0);
+        assert_within(fleet, 40, "the return", is_every_entity_at_home).await;
     });
-}
-
-async fn count_outdated_epoch_records(fleet: &Fleet) -> usize {
-    #[derive(serde::Deserialize)]
-    struct EpochRecord {
-        epoch: pindb_protocol::Epoch,
-    }
-    let (archive, mut outdated_count) = (fleet.open_archive(), 0);
-    for manifest in archive.list_partition_manifests().await.unwrap() {
-        let record: Option<EpochRecord> =
-            archive.read_manifest(&format!("epochs/{}", manifest.partition)).await.unwrap();
-        outdated_count += usize::from(record.unwrap().epoch < manifest.epoch);
-    }
-    outdated_count
 }
