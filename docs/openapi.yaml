@@ -195,6 +195,7 @@ paths:
                     required: [deleted]
                     properties:
                       deleted: { type: boolean }
+                      discarded_message_count: { type: integer, description: Present if the entity had undelivered messages }
                   sequence: { type: integer }
         default: { $ref: "#/components/responses/Error" }
 
@@ -1346,6 +1347,8 @@ components:
         has_instance: { type: boolean }
         unanswered_call_count: { type: integer }
         web_socket_count: { type: integer }
+        durable_calls: { $ref: "#/components/schemas/DurableCalls" }
+        messages: { $ref: "#/components/schemas/Outbox" }
         schema:
           type: array
           items:
@@ -1355,6 +1358,35 @@ components:
               kind: { type: string, enum: [table, index, view, trigger] }
               name: { type: string }
               sql: { type: string }
+    DurableCalls:
+      type: array
+      items:
+        type: object
+        properties:
+          id: { type: string }
+          method: { type: string }
+          resume_time_ms: { type: [integer, "null"], description: Null while the call runs }
+          resume_count: { type: integer, description: The resumptions since the call last stored a step }
+          finished_step_count: { type: integer }
+          pending_steps:
+            type: array
+            items:
+              type: object
+              properties:
+                name: { type: string }
+                start_time_ms: { type: integer }
+                failed_attempt_count: { type: integer }
+                last_error: { type: [string, "null"] }
+          last_error: { type: [string, "null"] }
+    Outbox:
+      type: object
+      properties:
+        backlog_count: { type: integer, description: The messages that are due or have failed }
+        backlog_bytes: { type: integer }
+        failed_count: { type: integer }
+        timer_count: { type: integer }
+        next_timer_ms: { type: [integer, "null"] }
+        last_error: { type: [string, "null"] }
     PinTarget:
       type: object
       properties:
