@@ -7,14 +7,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, Either};
 use pindb_cluster::{Cluster, Route, run_ordered_call};
 use pindb_flow_control::MemoryBudget;
 use pindb_javascript::ISOLATE_LOST_MESSAGE;
-use pindb_protocol::{DecodeError, EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
+use pindb_protocol::{
+    DecodeError, EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned,
+};
 use pindb_runtime::{
-    CallError, ErrorCode, Operation, Outcome, ROLLBACK_RESET_MESSAGE, Request, Response, Router, Runtime,
-    TimingReport,
+    CallError, ErrorCode, Operation, Outcome, PageSet, ROLLBACK_RESET_MESSAGE, Request, Response, Router,
+    Runtime, TimingReport,
 };
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
@@ -33,6 +35,7 @@ mod owner_change;
 mod path_monitor;
 mod path_probes;
 mod reply_window;
+mod stale_reads;
 
 const MESSAGE_VERSION: u8 = 1;
 /// The version of a reply that is a refusal followed by a number. Only nodes of protocol 3 send it.
@@ -41,6 +44,10 @@ const GRANT_VERSION: u8 = 2;
 const TIMED_RESULT_VERSION: u8 = 3;
 /// The version of a request that is followed by a list of its callers. Only nodes of protocol 3 send it.
 const CALLERS_VERSION: u8 = 5;
+/// The version of a request that is followed by its `StaleRead`. It needs protocol version 4.
+const STALE_READ_VERSION: u8 = 6;
+/// The version of a reply that is a result, its timings, and the pages that the request has read.
+const READ_PAGES_VERSION: u8 = 7;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
 pub(crate) const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
@@ -59,11 +66,22 @@ struct ForwardedRequest<R> {
     request: R,
 }
 
-fn encode_request(owner: &NodeId, request: &Request) -> Bytes {
-    encode_versioned(MESSAGE_VERSION, &ForwardedRequest { owner: owner.clone(), request })
+/// An owner of protocol version 3 gets a stale read as a linearizable one.
+fn encode_request(owner: &NodeId, request: &Request, cluster_version: ProtocolVersion) -> Bytes {
+    let forwarded = ForwardedRequest { owner: owner.clone(), request };
+    match request.stale_read.filter(|_| cluster_version >= ProtocolVersion::V4) {
+        Some(read) => encode_versioned(STALE_READ_VERSION, &(forwarded, read)),
+        None => encode_versioned(MESSAGE_VERSION, &forwarded),
+    }
 }
 
 fn decode_request(payload: &[u8]) -> Result<ForwardedRequest<Request>, DecodeError> {
+    if payload.first() == Some(&STALE_READ_VERSION) {
+        let (mut forwarded, read): (ForwardedRequest<Request>, _) =
+            decode_versioned(STALE_READ_VERSION, payload)?;
+        forwarded.request.stale_read = Some(read);
+        return Ok(forwarded);
+    }
     if payload.first() != Some(&CALLERS_VERSION) {
         return decode_versioned(MESSAGE_VERSION, payload);
     }
@@ -135,6 +153,7 @@ impl CallRouter {
         router.context.network.register_handler(Service::Forwarding, Arc::new(handler));
         if let Some(runtime) = &router.runtime {
             runtime.set_router(Arc::new(EntityCallRouter(router.clone())));
+            stale_reads::start_replicas(&router.context, router.cluster.clone(), runtime);
         }
         router
     }
@@ -143,8 +162,19 @@ impl CallRouter {
         Instant::now() + Duration::from_millis(timeout_ms.unwrap_or(self.default_timeout_ms))
     }
 
+    pub fn route_request(
+        self: &Arc<Self>,
+        request: Request,
+        forwarding: Forwarding,
+    ) -> impl Future<Output = CallResult> {
+        match request.stale_read {
+            Some(read) => Either::Left(Box::pin(self.route_stale_read(request, read, forwarding))),
+            None => Either::Right(self.route_to_owner(request, forwarding)),
+        }
+    }
+
     /// Most requests end with one attempt on this node, which needs none of the allocations of an ordered call.
-    pub async fn route_request(self: &Arc<Self>, mut request: Request, forwarding: Forwarding) -> CallResult {
+    async fn route_to_owner(self: &Arc<Self>, mut request: Request, forwarding: Forwarding) -> CallResult {
         let (arrival_time, route) = (Instant::now(), self.cluster.get_route(&request.key));
         request.timeout_ms.get_or_insert(self.default_timeout_ms);
         let mut first_error = None;
@@ -279,6 +309,13 @@ impl CallRouter {
     }
 
     async fn execute_locally(&self, request: &Request) -> CallResult {
+        match request.stale_read {
+            Some(_) => Box::pin(async { self.read_on_owner(request, &mut PageSet::default()).await }).await,
+            None => self.execute_on_entity(request).await,
+        }
+    }
+
+    async fn execute_on_entity(&self, request: &Request) -> CallResult {
         let Some(runtime) = &self.runtime else {
             return Err(create_not_owner_error(&request.key));
         };
@@ -308,7 +345,8 @@ impl CallRouter {
         let _credit = self.credits.acquire_credit(owner, request)?;
         request.sender_time_ms =
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
-        let payload = encode_request(owner, request);
+        let payload =
+            encode_request(owner, request, self.context.network.accepted_peers().get_cluster_version());
         if payload.len() + cancellation::HEADER_BYTES > MAX_MESSAGE_BYTES {
             let message = format!(
                 "the request has {} bytes, and at most {MAX_MESSAGE_BYTES} can be forwarded to another host",
@@ -359,6 +397,13 @@ impl CallRouter {
         }
         if reply.len() > MemoryBudget::REQUEST_OVERHEAD_BYTES && !self.memory.has_space(reply.len(), 0) {
             return Err(CallError::unknown(ErrorCode::Unavailable, CallError::out_of_memory().message));
+        }
+        if reply.first() == Some(&READ_PAGES_VERSION)
+            && let Ok((result, timings, pages)) = decode_versioned(READ_PAGES_VERSION, &reply)
+        {
+            self.runtime.iter().for_each(|runtime| runtime.request_replica_pages(&request.key, &pages));
+            TimingReport::Forwarded(timings).publish();
+            return result;
         }
         if let Ok((result, timings)) = decode_versioned(TIMED_RESULT_VERSION, &reply) {
             TimingReport::Forwarded(timings).publish();
@@ -416,7 +461,7 @@ impl CallRouter {
 
     /// Sets `deadline` to that of the request in `payload`.
     async fn create_reply(&self, sender: NodeInstance, payload: Bytes, deadline: &mut Instant) -> Bytes {
-        let mut report = None;
+        let (mut report, mut read_pages) = (None, PageSet::default());
         let decoded = decode_request(&payload);
         *deadline =
             self.compute_deadline(decoded.as_ref().ok().and_then(|forwarded| forwarded.request.timeout_ms));
@@ -427,8 +472,12 @@ impl CallRouter {
             )),
             Ok(ForwardedRequest { owner, mut request }) if owner == self.context.instance.node_id => {
                 request.client_id = sender.boot_id.0;
+                let execution = match request.stale_read {
+                    Some(_) => Either::Left(Box::pin(self.read_on_owner(&request, &mut read_pages))),
+                    None => Either::Right(self.execute_on_entity(&request)),
+                };
                 let result;
-                (result, report) = TimingReport::collect_from(pin!(self.execute_locally(&request))).await;
+                (result, report) = TimingReport::collect_from(pin!(execution)).await;
                 result
             }
             Ok(ForwardedRequest { owner, request }) => {
@@ -438,10 +487,11 @@ impl CallRouter {
                 }
             }
         };
-        let reply = match report {
-            Some(report) => {
-                encode_versioned(TIMED_RESULT_VERSION, &(result, report.compute_timings(Instant::now())))
+        let reply = match report.map(|report| report.compute_timings(Instant::now())) {
+            Some(timings) if read_pages.is_empty() => {
+                encode_versioned(TIMED_RESULT_VERSION, &(result, timings))
             }
+            Some(timings) => encode_versioned(READ_PAGES_VERSION, &(result, timings, read_pages)),
             None => encode_versioned(MESSAGE_VERSION, &result),
         };
         if reply.len() <= MAX_MESSAGE_BYTES {

@@ -113,10 +113,16 @@ define_catalog! {
     Counter pindb_host_quorum_reads_total: "Reads that were confirmed by the relays instead of the lease.";
     Counter pindb_host_refused_requests_total: "Requests that were refused because a queue was full or too slow.";
     Counter pindb_host_replayed_requests_total: "Retries that were answered from their idempotency key.";
+    Gauge pindb_host_replica_bytes: "Memory of this host's replicas.";
+    Counter pindb_host_replica_misses_total{reason}: "Reads with bounded staleness that a replica left to the owner: no_replica, too_old, min_sequence, or incomplete for a missing page or migration.";
+    Counter pindb_host_replica_pull_bytes_total: "Bytes of this host's pulls and of their replies.";
+    Counter pindb_host_replica_pulls_total: "Requests with which this host updated its replicas.";
+    Gauge pindb_host_replicas: "Replicas that this host keeps of other hosts' entities.";
     Counter pindb_host_restore_failures_total: "Failed attempts to load an entity from the archive.";
     Counter pindb_host_restores_total: "Entities that this host loaded from the archive.";
     Counter pindb_host_resumed_durable_calls_total: "Runs of durable methods that follow an interrupted one.";
     Counter pindb_host_sent_messages_total: "Messages that this host's entities have committed, replaced ones included.";
+    Counter pindb_host_stale_reads_total{source}: "Reads with bounded staleness that ran on this host: on a replica, on a snapshot of the owner, or on the writer for lack of one.";
     Gauge pindb_host_web_sockets: "Open WebSockets of this host's entities.";
 
     Counter pindb_forwarded_requests_total: "Requests that this node forwarded to an owner.";

@@ -24,6 +24,8 @@ pub(crate) struct LoggedError(pub CallError);
 #[derive(Clone, Copy)]
 pub(crate) struct RequestTimings {
     pub total_duration: Duration,
+    /// Whether the operation ran on this node.
+    pub is_local: bool,
     /// Those of the last attempt that an owner has answered.
     pub owner_timings: Option<CallTimings>,
 }

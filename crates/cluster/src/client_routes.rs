@@ -6,7 +6,7 @@ use pindb_protocol::{EntityKey, NodeId, PartitionId, PlacementGroup};
 
 use crate::Cluster;
 use crate::directory::Directory;
-use crate::node_record::NodeRecord;
+use crate::node_record::{NodeRecord, NodeState};
 use crate::routing_table::RouteEntry;
 
 /// The route of a hash range that ends where the next one starts.
@@ -33,6 +33,19 @@ impl Cluster {
                 standby_url: find_standby(&directory, &entry).map(|standby| standby.url.clone()),
             })
             .collect()
+    }
+
+    /// The URLs of the active hosts in this node's site, in the order of their ids.
+    pub fn list_site_host_urls(&self) -> Vec<Arc<str>> {
+        let directory = self.membership.read_directory();
+        let active_nodes = directory.iter_nodes().filter(|entry| entry.get_state() == NodeState::Active);
+        let mut hosts = Vec::from_iter(
+            active_nodes
+                .map(|entry| &entry.record)
+                .filter(|record| record.is_host && record.site == self.membership.context.site),
+        );
+        hosts.sort_by_key(|record| record.node_id());
+        hosts.into_iter().map(|record| record.url.clone()).collect()
     }
 
     /// The standby of a partition that this host owns.

@@ -325,6 +325,7 @@ impl EntityState {
                 copy.database.clone(),
             ));
         }
+        slot.commit_feed.lock().set_database(&copy.database, copy.metadata);
         self.stored = Some(StoredEntity::new(copy.database, copy.metadata));
         self.end_restore();
         slot.is_restore_queued.store(false, Ordering::Relaxed);

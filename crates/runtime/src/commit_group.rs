@@ -80,6 +80,11 @@ impl CommitGroup {
         let metadata =
             EntityMetadata { merged_count: commit_count - 1, checksum: commit.checksum, ..metadata };
         slot.get_host().metrics.commit_bytes.increment(commit.deltas.len() as u64);
+        // The group's outputs are in the gate already, so they can leave as soon as the record is appended.
+        let mut feed = slot.commit_feed.lock();
+        let deltas = feed.retain_deltas(&commit.deltas);
+        feed.add_record(&database, metadata, deltas);
+        drop(feed);
         let record = slot.create_record(&slot.key, metadata, commit.deltas);
         let on_confirmed = slot.create_confirm_callback(metadata, token, OutputGate::confirm_commit);
         match slot.partition.owned.log.append_reserved(

@@ -33,6 +33,11 @@ pub struct HostConfig {
     /// Confirms every read with the relays, so that it depends on no clock. `false` uses the lease instead, which saves
     /// a round trip, but allows a stale read after a pause that stops the machine's clocks, as a hypervisor's can.
     pub quorum_reads: bool,
+    /// The share of `cache_mib` that replicas of other hosts' entities may take. With 0, reads with bounded staleness go
+    /// to the owner.
+    pub replica_cache_percent: u64,
+    /// How long a replica outlives its last read. It is an eighth of this while replicas fill their share.
+    pub replica_idle_seconds: u64,
     /// The timeout of a request that names none.
     pub default_timeout_ms: u64,
     /// The longest timeout that a request may name.
@@ -113,6 +118,8 @@ impl Default for HostConfig {
             max_threads: 512,
             max_cached_instances: 128,
             quorum_reads: true,
+            replica_cache_percent: 33,
+            replica_idle_seconds: 60,
             default_timeout_ms: 30_000,
             max_timeout_ms: 3_600_000,
             max_turn_cpu_ms: 10_000,

@@ -141,7 +141,7 @@ impl Slot {
         }
         let proof = if precedes_append {
             OwnershipProof::Commit
-        } else if has_lease || Mutation::R6AnswerWithoutLease.is_active() {
+        } else if has_lease || self.partition.is_snapshot || Mutation::R6AnswerWithoutLease.is_active() {
             OwnershipProof::Lease
         } else {
             gate.requested_round += 1;

@@ -221,6 +221,7 @@ impl EntityState {
         let Some(stored) = self.stored.as_ref().filter(|_| self.can_drop_database(slot)) else {
             return false;
         };
+        slot.commit_feed.lock().clear_database();
         stored.database.fail_snapshots();
         slot.get_host().storage.record_dropped_database(&stored.database);
         slot.get_host().metrics.dropped_databases.increment(u64::from(stored.exists()));

@@ -217,6 +217,12 @@ fn commit_pending_migrations(
     }
     commit_format_upgrade(&mut store)?;
     store.begin()?;
+    if slot.partition.is_snapshot
+        && read_applied_hashes(&store.session).map_err(|error| store.abort(error))?.len()
+            < class.definition.migrations.len()
+    {
+        return Err(store.abort(crate::stale_reads::create_migration_error()));
+    }
     if let Err(error) = slot.check_quarantine(QuarantineLevel::ApplicationCode)
         && read_applied_hashes(&store.session)?.len() < class.definition.migrations.len()
     {

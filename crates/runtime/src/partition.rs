@@ -42,6 +42,8 @@ impl EntityTable {
 pub(crate) struct Partition {
     pub host: Arc<Host>,
     pub owned: OwnedPartition,
+    /// Whether the slots are readers of a snapshot. Their outputs need no proof of ownership, and they never commit.
+    pub is_snapshot: bool,
     pub table: Mutex<EntityTable>,
     pub alarms: AlarmQueue,
     pub messages: PartitionMessages,
@@ -75,6 +77,7 @@ impl Partition {
             key_store_base_sequence: AtomicU64::new(compute_key_store_base_sequence(owned.epoch).0),
             host,
             owned,
+            is_snapshot: false,
             table: Mutex::new(EntityTable { slots, called_slots: Vec::new(), new_slots: Vec::new() }),
             alarms: AlarmQueue::default(),
             messages: PartitionMessages::default(),

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::handlers::compute_handler_id;
 use crate::submission::LatePolicy;
-use crate::{CallOrder, Delivery, MessageRequest, SqlStreamRequest};
+use crate::{CallOrder, Delivery, MessageRequest, SqlStreamRequest, StaleRead};
 
 /// Nodes exchange an operation by its index, so new operations go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -102,6 +102,9 @@ pub struct Request {
     /// Identifies the connection or the node that the request came from. Clients take turns at a busy host.
     #[serde(skip)]
     pub client_id: u64,
+    /// Only a read-only operation obeys it. Protocol version 3 has no such field, so nodes send it beside the request.
+    #[serde(skip)]
+    pub stale_read: Option<StaleRead>,
 }
 
 impl Request {
@@ -115,6 +118,7 @@ impl Request {
             sender_time_ms: None,
             call_depth: 0,
             client_id: 0,
+            stale_read: None,
         }
     }
 

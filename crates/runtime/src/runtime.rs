@@ -29,6 +29,7 @@ use crate::interrupt::PageFaultObserver;
 use crate::job::{Job, RequestJob};
 use crate::partition::Partition;
 use crate::slot::Slot;
+use crate::stale_reads::{StaleReads, release_unused_snapshots};
 use crate::submission::{LatePolicy, Submission};
 use crate::{
     Application, CallError, HostConfig, Operation, Request, Response, Router, WebSocketInput,
@@ -38,6 +39,7 @@ use crate::{
 /// Runs the entities of the partitions that a node owns.
 pub struct Runtime {
     pub(crate) host: Arc<Host>,
+    pub(crate) stale_reads: StaleReads,
     /// No two of them overlap.
     partitions: RwLock<BTreeMap<PartitionId, Arc<Partition>>>,
 }
@@ -105,9 +107,11 @@ impl Runtime {
             metrics: HostMetrics::register(),
             last_id: Default::default(),
         });
-        let runtime = Arc::new(Self { host, partitions: RwLock::default() });
+        let runtime =
+            Arc::new(Self { stale_reads: StaleReads::new(&host), host, partitions: RwLock::default() });
         runtime.host.tasks.spawn(maintenance::run_maintenance(Arc::downgrade(&runtime)));
         runtime.host.tasks.spawn(idle_entities::drop_idle_entities(Arc::downgrade(&runtime)));
+        runtime.host.tasks.spawn(release_unused_snapshots(Arc::downgrade(&runtime)));
         // Only a simulated scheduler has no worker, and a simulation must not depend on the machine's load.
         if runtime.host.scheduler.get_worker_count() > 0 {
             runtime.host.tasks.spawn(maintenance::measure_cpu_usage(Arc::downgrade(&runtime)));
@@ -168,6 +172,7 @@ impl Runtime {
             sender_time_ms,
             call_depth,
             client_id,
+            stale_read: _,
         } = request;
         let submission = Submission {
             handler_id,

@@ -24,6 +24,7 @@ use crate::interrupt::{Interruption, take_blocked_duration};
 use crate::job::Job;
 use crate::partition::Partition;
 use crate::running_job::RunningJob;
+use crate::stale_reads::CommitFeed;
 use crate::state::EntityState;
 
 /// After this many short slices in a row, an entity's requests do not wait for the long turns of other entities.
@@ -83,6 +84,7 @@ pub(crate) struct Slot {
     pub state: Mutex<EntityState>,
     pub gate: Mutex<OutputGate>,
     pub keys: Mutex<IdempotencyKeys>,
+    pub commit_feed: Mutex<CommitFeed>,
     /// The requests that wait behind others of this entity. Most entities never have any.
     pub backlog: OnceLock<Arc<Backlog>>,
     /// The memory of the entity's unanswered requests.
@@ -110,6 +112,7 @@ impl Slot {
             state: Mutex::default(),
             gate: Mutex::default(),
             keys: Mutex::default(),
+            commit_feed: Mutex::default(),
             backlog: OnceLock::new(),
             request_bytes: AtomicUsize::new(0),
             transfer_bytes: AtomicUsize::new(0),

@@ -9,6 +9,7 @@ use pindb_client::{
 use pindb_history_checker::{
     Call, Event, LedgerState, Operation, Outcome, Owner, Snapshot, read_ledger_database,
 };
+use reqwest::header::HeaderMap;
 use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
@@ -47,6 +48,8 @@ pub(crate) struct Attempt {
     pub is_direct: bool,
     pub is_quorum_read: bool,
     pub short_timeout: Option<Duration>,
+    /// `Pindb-Max-Staleness-Ms` and `Pindb-Min-Sequence`.
+    pub staleness: Option<(u64, u64)>,
 }
 
 pub(crate) struct LedgerClient {
@@ -120,7 +123,7 @@ impl<'a> Request<'a> {
         Ok(Outcome::Success { state, sequence: Some(sequence) })
     }
 
-    async fn send_to_host(&self, host: &Client, attempt: Attempt) -> Result<Outcome, Error> {
+    pub async fn send_to_host(&self, host: &Client, attempt: Attempt) -> Result<(Outcome, HeaderMap), Error> {
         let (path, body) = self.build_path_and_body()?;
         let timeout_ms = attempt.short_timeout.unwrap_or(CALL_TIMEOUT).as_millis();
         let mut builder =
@@ -135,8 +138,23 @@ impl<'a> Request<'a> {
                 builder = builder.header(name, value);
             }
         }
-        self.parse_response(&host.send_request(builder).await?.bytes().await?)
-            .map_err(Error::invalid_response)
+        if let Some((max_staleness_ms, min_sequence)) = attempt.staleness {
+            builder = builder
+                .header("pindb-max-staleness-ms", max_staleness_ms.to_string())
+                .header("pindb-min-sequence", min_sequence.to_string());
+        }
+        let response = host.send_request(builder).await?;
+        let headers = response.headers().clone();
+        Ok((self.parse_response(&response.bytes().await?).map_err(Error::invalid_response)?, headers))
+    }
+
+    pub fn convert_to_outcome(&self, result: Result<(Outcome, HeaderMap), Error>) -> Outcome {
+        result.map(|(outcome, _)| outcome).unwrap_or_else(|error| Outcome::Failure {
+            is_expected: self.is_expected_error(&error),
+            may_be_applied: error.outcome != pindb_client::Outcome::NotApplied,
+            code: error.code,
+            message: error.message,
+        })
     }
 }
 
@@ -184,12 +202,7 @@ impl LedgerClient {
             route: format!("{} {:?}{options}", host.get_config().urls[0], request.endpoint),
             has_short_deadline: attempt.short_timeout.is_some(),
             owner,
-            outcome: result.unwrap_or_else(|error| Outcome::Failure {
-                is_expected: request.is_expected_error(&error),
-                may_be_applied: error.outcome != pindb_client::Outcome::NotApplied,
-                code: error.code,
-                message: error.message,
-            }),
+            outcome: request.convert_to_outcome(result),
         }));
         is_success
     }

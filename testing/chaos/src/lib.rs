@@ -5,6 +5,7 @@
 
 mod application;
 mod bookings;
+mod bounded_reads;
 mod faults;
 mod health;
 mod injector;

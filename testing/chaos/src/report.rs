@@ -15,6 +15,9 @@ pub struct Report {
     call_count: u64,
     acknowledged_write_count: u64,
     successful_read_count: u64,
+    /// The successful reads with bounded staleness, and those of them that a replica answered.
+    stale_read_count: u64,
+    replica_read_count: u64,
     not_applied_count: u64,
     unknown_count: u64,
     failures_by_code: BTreeMap<String, u64>,
@@ -32,6 +35,10 @@ impl Report {
         for event in histories.iter().flat_map(|history| &history.events) {
             match event {
                 Event::Call(call) => report.count_call(call.operation, &call.outcome),
+                Event::StaleRead(read) => {
+                    report.stale_read_count += u64::from(read.call.get_result().is_some());
+                    report.replica_read_count += u64::from(read.is_served_by_replica);
+                }
                 Event::Snapshot(snapshot) => drop(exported_ledgers.insert(&snapshot.entity)),
                 Event::Fault { description, .. } => report.faults.push(description.clone()),
                 _ => {}
@@ -64,6 +71,11 @@ impl fmt::Display for Report {
             self.successful_read_count,
             self.not_applied_count,
             self.unknown_count
+        )?;
+        writeln!(
+            formatter,
+            "{} reads with bounded staleness, {} of them from replicas",
+            self.stale_read_count, self.replica_read_count
         )?;
         let (fault_count, violation_count) = (self.faults.len(), self.violations.len());
         writeln!(

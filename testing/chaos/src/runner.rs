@@ -131,8 +131,7 @@ async fn run_workload(
 ) -> anyhow::Result<()> {
     let stop = CancellationToken::new();
     let load = AbortOnDropHandle::new(tokio::spawn(workload.clone().generate_load(seed, stop.clone())));
-    activity.await;
-    stop.cancel();
+    tokio::join!(activity.inspect(|()| stop.cancel()), workload.generate_bounded_reads(seed, &stop));
     load.await??;
     tracing::info!("writing to every ledger and exporting it");
     workload.record_final_state().await;

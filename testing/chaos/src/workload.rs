@@ -1,6 +1,6 @@
 //! The open-loop, skewed mix of appends, reads and retries.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -47,7 +47,8 @@ pub(crate) struct Workload {
     pub client: LedgerClient,
     /// In descending order of load.
     pub ledger_names: Vec<String>,
-    config: WorkloadConfig,
+    pub config: WorkloadConfig,
+    pub urls_by_node_id: BTreeMap<String, String>,
     next_entry_id: AtomicU64,
 }
 
@@ -64,6 +65,9 @@ impl Workload {
         );
         let response: Value = client.request_json(Method::GET, "/v1/nodes", None).await?;
         let nodes = response["nodes"].as_array().into_iter().flatten();
+        let urls = nodes
+            .clone()
+            .filter_map(|node| Some((node["id"].as_str()?.into(), node["url"].as_str()?.into())));
         let hosts =
             nodes.filter(|node| node["roles"].as_array().is_some_and(|roles| roles.contains(&"host".into())));
         let sites = Vec::from_iter(hosts.filter_map(|node| node["site"].as_str()).collect::<BTreeSet<_>>());
@@ -78,6 +82,7 @@ impl Workload {
             next_entry_id: AtomicU64::new((u64::from(recorder.header.recorder_index) << 36) + 1),
             client: LedgerClient::new(client.get_config(), recorder)?,
             config,
+            urls_by_node_id: urls.collect(),
         };
         for _ in 0..config.preload_mb {
             workload.append_to_ledgers(PRELOADED_LEDGER_COUNT, BLOCKS_PER_MB).await?;
@@ -105,10 +110,14 @@ impl Workload {
         Ok(())
     }
 
-    fn generate_request(&self, random: &mut StdRng) -> Request<'_> {
+    pub fn select_ledger_index(&self, random: &mut StdRng) -> usize {
         let distribution =
             Zipf::new(self.config.ledger_count.into(), ZIPF_EXPONENT).expect("ledger_count is positive");
-        let ledger_index = random.sample::<f64, _>(distribution) as usize - 1;
+        random.sample::<f64, _>(distribution) as usize - 1
+    }
+
+    fn generate_request(&self, random: &mut StdRng) -> Request<'_> {
+        let ledger_index = self.select_ledger_index(random);
         let operation = match random.random_range(0..100) {
             0..55 => Operation::Append(self.allocate_entry_id()),
             55..58 => Operation::AbortedAppend(self.allocate_entry_id()),
@@ -140,6 +149,7 @@ impl Workload {
         Attempt {
             host_index: random.random_range(0..self.client.hosts.len()),
             is_direct: random.random_bool(0.2),
+            staleness: None,
             is_quorum_read: random.random_bool(0.2),
             short_timeout: random
                 .random_bool(0.1)

@@ -2,7 +2,9 @@
 
 use std::collections::HashSet;
 
-use crate::{Call, Condition, Event, History, Interval, Operation, Outcome, Violation, ViolationKind};
+use crate::{
+    Call, Condition, Event, History, Interval, Operation, Outcome, StaleRead, Violation, ViolationKind,
+};
 
 /// The client addressed a former owner with `Pindb-Forward: false`, or a node that had stopped.
 const ROUTING_ERROR_CODES: [&str; 2] = ["not_owner", "connection_failed"];
@@ -10,7 +12,9 @@ const ROUTING_ERROR_CODES: [&str; 2] = ["not_owner", "connection_failed"];
 pub(crate) fn check_conditions(history: &History, violations: &mut Vec<Violation>) {
     for event in &history.events {
         let (kind, call, message) = match event {
-            Event::Call(call @ Call { outcome: Outcome::Failure { is_expected: false, .. }, .. }) => {
+            Event::Call(call) | Event::StaleRead(StaleRead { call, .. })
+                if matches!(call.outcome, Outcome::Failure { is_expected: false, .. }) =>
+            {
                 (ViolationKind::UnexpectedError, Some(call), format!("{call:?}"))
             }
             Event::Condition { condition, interval } => {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Call, Event, History, Interval, Operation, Outcome, Snapshot};
+use crate::{Call, Event, History, Interval, Operation, Outcome, Snapshot, StaleRead};
 
 /// A call or a snapshot, with the recorder whose clock timed it.
 pub(crate) struct Recorded<'a, T> {
@@ -13,10 +13,11 @@ pub(crate) struct Recorded<'a, T> {
 #[derive(Default)]
 pub(crate) struct EntityHistory<'a> {
     pub calls: Vec<Recorded<'a, Call>>,
+    pub stale_reads: Vec<Recorded<'a, StaleRead>>,
     pub snapshots: Vec<Recorded<'a, Snapshot>>,
     /// All attempts to append each entry id.
     pub attempts: BTreeMap<u64, Vec<Recorded<'a, Call>>>,
-    clock_error_us: u64,
+    pub clock_error_us: u64,
 }
 
 pub(crate) fn group_by_entity(
@@ -36,6 +37,10 @@ pub(crate) fn group_by_entity(
                     {
                         entity.attempts.entry(entry_id).or_default().push(Recorded { recorder_index, value });
                     }
+                }
+                Event::StaleRead(value) => {
+                    let entity = entities.entry(value.call.entity.as_str()).or_insert_with(create_entity);
+                    entity.stale_reads.push(Recorded { recorder_index, value });
                 }
                 Event::Snapshot(value) => {
                     let entity = entities.entry(value.entity.as_str()).or_insert_with(create_entity);

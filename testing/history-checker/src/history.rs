@@ -86,6 +86,15 @@ impl Call {
     }
 }
 
+/// A read with `Pindb-Max-Staleness-Ms`. It need not be linearizable.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StaleRead {
+    pub call: Call,
+    pub max_staleness_ms: u64,
+    pub min_sequence: u64,
+    pub is_served_by_replica: bool,
+}
+
 /// An entity's exported database, taken after the recorder's last call to it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -109,6 +118,7 @@ pub enum Condition {
 #[serde(rename_all = "snake_case")]
 pub enum Event {
     Call(Call),
+    StaleRead(StaleRead),
     Snapshot(Snapshot),
     Fault {
         description: String,

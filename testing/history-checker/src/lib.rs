@@ -11,10 +11,12 @@ mod ledger;
 mod linearizability;
 mod ownership;
 mod sequences;
+mod staleness;
 mod violation;
 
 pub use history::{
     Call, Condition, Event, Header, History, HistoryError, Interval, Operation, Outcome, Owner, Snapshot,
+    StaleRead,
 };
 pub use ledger::{LEDGER_SCHEMA, LedgerState, read_ledger_database};
 pub use violation::{Violation, ViolationKind};
@@ -34,6 +36,7 @@ pub fn check_histories(histories: &[History], clock_error_us: u64) -> Result<Vec
         if let Some(entry_ids) = durability::select_final_entries(&entity, list) {
             durability::check_durability(&entity, entry_ids, list);
             linearizability::check_linearizability(&entity, entry_ids, list);
+            staleness::check_stale_reads(&entity, entry_ids, list);
         }
         sequences::check_sequences(&entity, migration_count, list);
         ownership::check_ownership(&entity, list);

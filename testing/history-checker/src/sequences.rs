@@ -6,7 +6,9 @@ use crate::violation::{ViolationKind, ViolationList};
 /// Each entry is one commit, and the only other commits are migrations. So a sequence exceeds the ledger's length
 /// by a count that never falls and is at most `migration_count`.
 pub(crate) fn check_sequences(entity: &EntityHistory, migration_count: u64, list: &mut ViolationList) {
-    let results = entity.calls.iter().filter_map(|call| call.value.get_result());
+    let results = (entity.calls.iter().map(|call| call.value))
+        .chain(entity.stale_reads.iter().map(|read| &read.value.call))
+        .filter_map(|call| call.get_result());
     let exports = entity.snapshots.iter().filter_map(|snapshot| {
         Some((snapshot.value.sequence, snapshot.value.entry_ids.as_ref().ok()?.len() as u64))
     });

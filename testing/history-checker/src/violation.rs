@@ -18,6 +18,8 @@ pub enum ViolationKind {
     /// Two attempts with one idempotency key returned different results.
     RetryMismatch,
     NotLinearizable,
+    /// A read with bounded staleness breaks L1, L2 or L3.
+    InvalidStaleRead,
     /// Sequences do not count the commits.
     SequenceGap,
     TwoOwners,

@@ -24,7 +24,7 @@ use pindb_runtime::{ErrorCode, Operation};
 use tokio::task::unconstrained;
 
 use self::parser::{BatchCall, parse_calls};
-use super::entities::{create_call_operation, execute_operation, is_logged};
+use super::entities::{create_call_operation, execute_operation, is_logged, set_serving_node};
 use super::error::{ApiError, ApiResult};
 use super::extractors::{Caller, ClientId, EntityTarget, limit_timeout_ms};
 use super::request_body::RequestBody;
@@ -94,6 +94,7 @@ pub(crate) fn call_batch(
         }
         template.client_id = client_id;
         let body = RequestBody::read(body, node).await?.bytes;
+        let is_stale_read = template.max_staleness_ms.is_some();
         let batch = Batch { node: node.clone(), template, identity, startup_delay };
         // The set first polls its futures in this order, and a call's first poll queues it at its entity.
         let calls: FuturesUnordered<_> = (parse_calls(&body)?.into_iter().enumerate())
@@ -115,6 +116,9 @@ pub(crate) fn call_batch(
             response
         };
         response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/x-ndjson"));
+        if is_stale_read {
+            set_serving_node(&mut response, &node.context.instance.node_id);
+        }
         Ok(response)
     }
 }
@@ -137,7 +141,9 @@ impl Batch {
             .map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
         let mut target = self.template.select_entity(key)?;
         target.idempotency_key = call.idempotency_key;
-        target.is_read_only |= call.read_only.unwrap_or(false);
+        target.max_staleness_ms = call.max_staleness_ms.or(target.max_staleness_ms);
+        target.min_sequence = call.min_sequence.or(target.min_sequence);
+        target.is_read_only |= call.read_only.unwrap_or(false) || call.max_staleness_ms.is_some();
         target.is_quorum_read |= call.quorum_read.unwrap_or(false);
         // The header's timeout has been shortened already.
         if let Some(timeout_ms) = call.timeout_ms {
@@ -154,7 +160,9 @@ impl Batch {
 
     fn write_line(&self, frame: &mut Vec<u8>, answer: &Answer) -> std::io::Result<()> {
         write!(frame, "{{\"index\":{}", answer.index)?;
-        if let Some(Execution { key, .. }) = &answer.execution
+        // A call that has run on this node's replica needs no other route.
+        if let Some(Execution { key, timings }) = &answer.execution
+            && !(timings.is_local && answer.result.is_ok())
             && let Route::Remote { url, .. } = self.node.cluster.get_route(key)
         {
             frame.extend_from_slice(b",\"owner_url\":");

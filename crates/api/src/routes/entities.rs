@@ -15,7 +15,7 @@ use axum::{Json, RequestExt, Router};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use pindb_cluster::Route;
-use pindb_protocol::{EntityKey, ProtocolVersion};
+use pindb_protocol::{EntityKey, NodeId, ProtocolVersion};
 use pindb_runtime::{CallError, ErrorCode, Operation, TimingReport};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -212,8 +212,9 @@ pub(super) async fn execute_operation(
     let routing = pin!(node.router.route_request(target.create_request(operation), target.forwarding));
     let (result, report) = TimingReport::collect_from(routing).await;
     let end_time = Instant::now();
+    let is_local = matches!(report, Some(TimingReport::Local { .. }));
     let owner_timings = report.map(|report| report.compute_timings(end_time));
-    let timings = RequestTimings { total_duration: end_time - start_time, owner_timings };
+    let timings = RequestTimings { total_duration: end_time - start_time, owner_timings, is_local };
     REQUEST_DURATION.record(timings.total_duration);
     (
         result.map_err(|error| add_error_details(node, &target.key, target.include_earlier_requests(error))),
@@ -257,12 +258,28 @@ async fn respond_with_operation(
     if is_logged(node, response.status(), &timings) {
         response.extensions_mut().insert(timings);
     }
-    if let Route::Remote { url, .. } = node.cluster.get_route(&target.key)
-        && let Ok(url) = HeaderValue::from_str(&url)
+    let route = node.cluster.get_route(&target.key);
+    if let Route::Remote { url, .. } = &route
+        && let Ok(url) = HeaderValue::from_str(url)
     {
         response.headers_mut().insert("pindb-owner-url", url);
     }
+    if target.max_staleness_ms.is_some()
+        && timings.owner_timings.is_some()
+        && !response.status().is_server_error()
+    {
+        match &route {
+            Route::Remote { node_id, .. } if !timings.is_local => set_serving_node(&mut response, node_id),
+            _ => set_serving_node(&mut response, &node.context.instance.node_id),
+        }
+    }
     Ok(response)
+}
+
+pub(super) fn set_serving_node(response: &mut Response, node_id: &NodeId) {
+    if let Ok(node_id) = HeaderValue::try_from(node_id.to_string()) {
+        response.headers_mut().insert("pindb-served-by", node_id);
+    }
 }
 
 /// Returns `{"<field>": <the response's JSON body>, "sequence": …}`.

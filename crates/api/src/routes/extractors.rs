@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pindb_protocol::EntityKey;
-use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request};
+use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request, StaleRead};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -119,6 +119,9 @@ pub(crate) struct EntityTarget<Key = EntityKey> {
     is_outcome_per_key: bool,
     pub is_quorum_read: bool,
     sender_time_ms: Option<u64>,
+    /// With it, the request is read-only.
+    pub max_staleness_ms: Option<u64>,
+    pub min_sequence: Option<u64>,
 }
 
 /// After `<class>~base64url`, the name is encoded. That form survives the libSQL clients, which decode `%2F` in a URL.
@@ -135,18 +138,23 @@ fn parse_entity_key(class: &str, name: &str) -> Result<EntityKey, String> {
 impl EntityTarget<()> {
     pub fn from_headers(Caller(permissions): Caller, headers: &HeaderMap) -> ApiResult<Self> {
         let forwarding_choices = [("true", Forwarding::Enabled), ("false", Forwarding::Disabled)];
+        let max_staleness_ms =
+            parse_header(headers, "pindb-max-staleness-ms", "an integer that is not negative")?;
         Ok(Self {
             key: (),
             permissions,
             forwarding: parse_choice(headers, "pindb-forward", forwarding_choices)?,
             timeout_ms: parse_timeout_ms(headers)?,
             idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
-            is_read_only: parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?,
+            is_read_only: parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?
+                || max_staleness_ms.is_some(),
             client_id: ClientId::default(),
             is_timing_requested: parse_choice(headers, "pindb-timing", [("false", false), ("true", true)])?,
             is_outcome_per_key: parse_choice(headers, "pindb-outcome", [("key", true), ("request", false)])?,
             is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
             sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
+            max_staleness_ms,
+            min_sequence: parse_header(headers, "pindb-min-sequence", "an integer that is not negative")?,
         })
     }
 
@@ -165,6 +173,8 @@ impl EntityTarget<()> {
             is_outcome_per_key: self.is_outcome_per_key,
             is_quorum_read: self.is_quorum_read,
             sender_time_ms: self.sender_time_ms,
+            max_staleness_ms: self.max_staleness_ms,
+            min_sequence: self.min_sequence,
         })
     }
 }
@@ -199,6 +209,9 @@ impl EntityTarget {
         request.is_quorum_read = self.is_quorum_read;
         request.sender_time_ms = self.sender_time_ms;
         request.client_id = self.client_id.0;
+        request.stale_read = (self.max_staleness_ms)
+            .filter(|_| !self.is_quorum_read && request.operation.is_read_only())
+            .and_then(|max_staleness_ms| StaleRead::new(max_staleness_ms, self.min_sequence.unwrap_or(0)));
         request
     }
 }
@@ -219,7 +232,7 @@ impl FromRequestParts<Arc<Node>> for EntityTarget {
         target.client_id = parts.extensions.get().copied().unwrap_or_default();
         if target.is_read_only && !can_be_read_only(parts) {
             let message = format!(
-                "{} {} can write, but the header pindb-read-only is true",
+                "{} {} can write, but the header pindb-read-only is true or pindb-max-staleness-ms is present",
                 parts.method,
                 parts.uri.path()
             );

@@ -31,6 +31,8 @@ struct RoutesResponse<'a> {
     urls: Vec<&'a str>,
     /// The first hash, and the indexes in `urls` of the owner and the standby.
     partitions: Vec<(String, Option<usize>, Option<usize>)>,
+    /// The indexes in `urls` of the active hosts in this node's site, which answer reads with bounded staleness.
+    site_hosts: Vec<usize>,
 }
 
 /// The encoded table of each existing group, with its expiry time.
@@ -59,7 +61,7 @@ impl TableCache {
         let cluster = node.cluster.clone();
         let encode_group = move || {
             let routes = cluster.list_client_routes(group);
-            (encode_table(&routes), routes.len() as u32)
+            (encode_table(&routes, &cluster.list_site_host_urls()), routes.len() as u32)
         };
         let (table, partition_count) = node.context.tasks.run_blocking(encode_group).await;
         if partition_count > 0 {
@@ -70,7 +72,7 @@ impl TableCache {
     }
 }
 
-fn encode_table<'a>(routes: &'a [ClientRoute]) -> Bytes {
+fn encode_table<'a>(routes: &'a [ClientRoute], site_host_urls: &'a [Arc<str>]) -> Bytes {
     let (mut response, mut url_indexes) = (RoutesResponse::default(), HashMap::new());
     let mut get_url_index = |url: &'a str| {
         *url_indexes.entry(url).or_insert_with(|| {
@@ -83,5 +85,6 @@ fn encode_table<'a>(routes: &'a [ClientRoute]) -> Bytes {
             [&route.owner_url, &route.standby_url].map(|url| url.as_deref().map(&mut get_url_index));
         response.partitions.push((format!("{:016x}", route.first_hash), owner, standby));
     }
+    response.site_hosts = site_host_urls.iter().map(|url| get_url_index(url)).collect();
     serde_json::to_vec(&response).expect("strings and numbers can be encoded").into()
 }

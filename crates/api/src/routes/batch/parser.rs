@@ -30,9 +30,8 @@ pub(super) struct BatchCall<'a> {
     pub timeout_ms: Option<NonZeroU64>,
     pub read_only: Option<bool>,
     pub quorum_read: Option<bool>,
-    /// Every call is linearizable, so it reflects each sequence that its sender can have seen.
-    #[serde(rename = "min_sequence")]
-    _min_sequence: Option<u64>,
+    pub max_staleness_ms: Option<u64>,
+    pub min_sequence: Option<u64>,
 }
 
 #[derive(Deserialize)]
