@@ -100,6 +100,21 @@ Only separate machines can answer these questions:
 4. What does a restore cost after an hour, when a flight is in more layers?
 5. A site's loss adds a fifth or more to each host. Do calls then fail?
 
+## Eight hosts at 8,400 holds/s
+
+The smallest cluster with eight sites has eight hosts, and each is then a relay of five others, as in a fleet of any size. They had 4 cores and 600,000 flights each, beside three store machines and four generators.
+The build was 1fcb5c29. The run took 420 s, and one host was cut off from 340 to 370 s. All 28.9 million holds were verified, and no call failed.
+
+| Question | Answer |
+|---|---|
+| 1. The p99 | No: 180 ms before the fault, against 16.8 ms when idle. Without a checkpoint or steal time, a second's p99 was 21 to 28 ms, and with checkpoints 30 to 60. |
+| 2. Four cores | The median machine had 2.6 busy cores, 1.8 of them in the node. One machine lost up to half of its time to the hypervisor, and its calls then took up to 7.7 s, since no other host had room for its partitions. |
+| 3. Syncs | Not separated. The relay took 7% of the node's CPU time, checkpoints and segments 20%. |
+| 5. A site's loss | No call failed at 65% of busy CPU time before it and 80% during it. The p99 of that minute was 967 ms. |
+
+Every host also had a second with a p99 of 90 to 180 ms once a minute, at the same time since its start. All of its partitions then swept their distant alarms together, each on a thread of its own, and
+nearly every flight has such an alarm. A short run or one with few flights does not show that. An alarm now leaves the queue when its entity's slot does, and the sweep is gone.
+
 ## Left open
 
 - A fast machine accepts partitions until it is as busy as the others, and then has no margin. One had 8,400 commits/s on 2.7 cores. Within 10 s the same load took

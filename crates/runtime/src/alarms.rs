@@ -25,7 +25,6 @@ const MAX_BACKOFF_EXPONENT: u32 = 8;
 const MAX_SLEEP_MS: u64 = 5_000;
 /// The horizon is advanced to this far ahead when half of it is left, which also covers an outage of the object store.
 const HORIZON_MS: u64 = 3_600_000;
-const SWEEP_INTERVAL_MS: u64 = 60_000;
 const LOAD_RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// One of the times at which an entity is opened without a request.
@@ -86,6 +85,8 @@ impl Alarm {
 struct AlarmIndex {
     by_key: HashMap<EntityKey, Alarm>,
     by_time: BTreeSet<(u64, EntityKey)>,
+    /// No load of archived alarms has reached this time yet.
+    horizon_ms: Option<u64>,
 }
 
 impl AlarmIndex {
@@ -219,34 +220,24 @@ async fn load_archived_alarms(partition: &Arc<Partition>, times_ms: Range<u64>) 
     result
 }
 
-/// Removes the alarms from `horizon_ms` on that `load_archived_alarms` will find again.
-fn forget_distant_alarms(partition: &Partition, kind: &AlarmKind, horizon_ms: u64) {
-    let queue = (kind.get_queue)(partition);
-    let by_time = queue
-        .index
-        .lock()
-        .by_time
-        .iter()
-        .rev()
-        .take_while(|entry| entry.0 >= horizon_ms)
-        .cloned()
-        .collect::<Vec<_>>();
-    for entry in by_time {
-        // Without a slot, the archive has the entity's latest commit.
-        let (table, index) = (partition.table.lock(), &mut *queue.index.lock());
-        let is_first_dispatch = |alarm: &Alarm| alarm.dispatch_count == 0 && alarm.attempts.is_none();
-        let archived = partition.owned.source.get_metadata(&entry.1);
-        if !table.slots.contains_key(&entry.1)
-            && !partition.is_closed()
-            && archived.is_none_or(|metadata| (kind.get_time_ms)(&metadata) == Some(entry.0))
-            && index.by_key.get(&entry.1).is_some_and(is_first_dispatch)
-            && index.by_time.remove(&entry)
+/// Removes the entity's alarms beyond the horizon, which `load_archived_alarms` will find again. The caller has removed
+/// its slot, so the archive has its latest commit, and holds the lock of the slot table.
+pub(crate) fn forget_distant_alarms(partition: &Partition, key: &EntityKey) {
+    for kind in &ALARM_KINDS {
+        let index = &mut *(kind.get_queue)(partition).index.lock();
+        let Some(alarm) = index.by_key.get(key) else { continue };
+        let time_ms = alarm.due_time_ms;
+        if index.horizon_ms.is_some_and(|horizon_ms| time_ms >= horizon_ms)
+            && alarm.dispatch_count == 0
+            && alarm.attempts.is_none()
+            && (partition.owned.source.get_metadata(key))
+                .is_none_or(|metadata| (kind.get_time_ms)(&metadata) == Some(time_ms))
         {
-            index.by_key.remove(&entry.1);
+            index.by_key.remove(key);
+            index.by_time.remove(&(time_ms, key.clone()));
+            index.by_key.shrink_to(4 * index.by_key.len());
         }
     }
-    let by_key = &mut queue.index.lock().by_key;
-    by_key.shrink_to(2 * by_key.len());
 }
 
 /// Tells a test clock that an alarm may be due although the queue does not show it.
@@ -255,13 +246,18 @@ fn register_test_work(partition: &Partition) -> Option<DueWork> {
 }
 
 async fn advance_horizon(partition: Arc<Partition>, mut first_load: Option<DueWork>) {
-    let (mut horizon_ms, mut sweep_time_ms) = (0, 0);
+    let mut horizon_ms = 0;
     // A test clock can advance past any horizon at once.
     let distance_ms = if first_load.is_some() { u64::MAX / 4 } else { HORIZON_MS };
     loop {
         let (now_ms, mut delay) =
             (partition.host.environment.get_application_time_ms(), Duration::from_millis(MAX_SLEEP_MS));
         if horizon_ms < now_ms + HORIZON_MS / 2 {
+            // This precedes the load, which misses a commit that is archived meanwhile.
+            for kind in &ALARM_KINDS {
+                let mut index = (kind.get_queue)(&partition).index.lock();
+                index.horizon_ms = index.horizon_ms.max(Some(now_ms + distance_ms));
+            }
             match load_archived_alarms(&partition, horizon_ms..now_ms + distance_ms).await {
                 Ok(()) => {
                     horizon_ms = now_ms + distance_ms;
@@ -272,18 +268,6 @@ async fn advance_horizon(partition: Arc<Partition>, mut first_load: Option<DueWo
                     delay = LOAD_RETRY_DELAY;
                 }
             }
-        }
-        if horizon_ms > 0 && now_ms.abs_diff(sweep_time_ms) >= SWEEP_INTERVAL_MS {
-            let swept_partition = partition.clone();
-            partition
-                .tasks
-                .run_blocking(move || {
-                    ALARM_KINDS
-                        .iter()
-                        .for_each(|kind| forget_distant_alarms(&swept_partition, kind, horizon_ms))
-                })
-                .await;
-            sweep_time_ms = now_ms;
         }
         tokio::time::sleep(delay).await;
     }

@@ -11,6 +11,7 @@ use pindb_protocol::PAGE_BYTES;
 
 use crate::Runtime;
 use crate::administration::spawn_page_cleanup;
+use crate::alarms::forget_distant_alarms;
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::StoredEntity;
@@ -146,6 +147,7 @@ fn visit_slot(slot: &Arc<Slot>, reason: VisitReason) -> Visit {
         let mut table = partition.table.lock();
         if Arc::strong_count(slot) == 2 {
             table.slots.remove(&slot.key);
+            forget_distant_alarms(partition, &slot.key);
             return Visit::Removed;
         }
     }
