@@ -26,6 +26,7 @@ mod partial_partition;
 mod placement;
 mod production_setup;
 mod quarantine;
+mod queries;
 mod site_loss;
 mod sql_scripts;
 mod standbys;

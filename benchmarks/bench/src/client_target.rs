@@ -5,7 +5,9 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_client::{Client, ClientConfig, Entity, Error, ErrorKind, Idempotency, SqlValue, Statement};
+use pindb_client::{
+    CallResponse, Client, ClientConfig, Entity, Error, ErrorKind, Idempotency, SqlValue, Statement,
+};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -102,6 +104,18 @@ impl ClientSession {
         let response =
             self.get_entity(entity)?.call_with_options(method, arguments, &idempotency.into()).await;
         Ok(response.map_err(|error| classify_error(entity, error))?.result)
+    }
+
+    pub async fn read_stale<T: DeserializeOwned>(
+        &self,
+        entity: &EntityAddress,
+        method: &str,
+        arguments: impl Serialize,
+        max_staleness: Duration,
+    ) -> Result<CallResponse<T>, Error> {
+        let handle = self.get_entity(entity)?.with_max_staleness(max_staleness);
+        let response = handle.call_with_options(method, arguments, &Idempotency::ReadOnly.into()).await;
+        response.map_err(|error| classify_error(entity, error))
     }
 
     /// Returns the last statement's rows.

@@ -129,6 +129,8 @@ struct Ledger {
     /// With `Flight::hold_ttl`, the send times of the last holds in `states`, which await verification.
     unverified_send_times: VecDeque<Instant>,
     last_acknowledgement: Option<Acknowledgement>,
+    /// Of the holds that outlast the run, in ascending order.
+    acknowledgement_times: Vec<Instant>,
 }
 
 pub struct Flight {
@@ -139,6 +141,8 @@ pub struct Flight {
     /// The seats from here to `last_seat` were free when the run began. The last is never held.
     first_seat: u32,
     last_seat: u32,
+    /// The seats that earlier runs had taken when this one began.
+    initial_taken_count: u32,
     /// If set, holds expire after this time, and the seats are reused in a cycle.
     hold_ttl: Option<Duration>,
     ledger: Mutex<Ledger>,
@@ -158,6 +162,7 @@ impl Flight {
         let initial_count = hold_count.saturating_add(1).clamp(MIN_SEAT_COUNT, MAX_NEW_SEATS_PER_CALL);
         let Availability { mut seat_count, free_count } =
             session.add_seats(&address, initial_count).await.with_context(describe)?;
+        let initial_taken_count = seat_count - free_count;
         let first_seat = if free_count == seat_count { 1 } else { seat_count + 1 };
         let last_seat = seat_count.max(first_seat.saturating_add(hold_count));
         while seat_count < last_seat {
@@ -168,7 +173,16 @@ impl Flight {
             session.add_padding(&address, size_kb).await.with_context(describe)?;
         }
         let seed = xxh3_128([&run_id, address.name.as_str()].concat().as_bytes());
-        Ok(Self { address, size_kb, seed, first_seat, last_seat, hold_ttl, ledger: Mutex::default() })
+        Ok(Self {
+            address,
+            size_kb,
+            seed,
+            first_seat,
+            last_seat,
+            initial_taken_count,
+            hold_ttl,
+            ledger: Mutex::default(),
+        })
     }
 
     /// A hold's id rises with its index, as a ULID would. Its idempotency key is as random as a UUIDv4.
@@ -230,6 +244,7 @@ impl Flight {
             Some(Acknowledgement { hold_index: index, sent_at, received_at: Instant::now() });
         if ttl_ms.is_none() {
             ledger.states[index] = HoldState::Acknowledged;
+            ledger.acknowledgement_times.extend(self.hold_ttl.is_none().then(Instant::now));
         }
         Ok(request.hold.seat)
     }
@@ -254,6 +269,13 @@ impl Flight {
             || actual.is_none() && last.is_some_and(|last| self.may_have_expired(last.sent_at));
         let expected = hold.filter(|_| !has_expired).map(|hold| hold.hold_id);
         check_answer("a read of a seat", &self.address, actual, expected)
+    }
+
+    /// The fewest and the most seats that are taken in any state since `time`.
+    pub(crate) fn bound_taken_count(&self, time: Option<Instant>) -> (u32, u32) {
+        let ledger = self.ledger.lock();
+        let acknowledged_count = ledger.acknowledgement_times.partition_point(|other| Some(*other) < time);
+        (acknowledged_count as u32, self.initial_taken_count + ledger.states.len() as u32)
     }
 
     pub fn has_holds(&self) -> bool {
@@ -368,6 +390,7 @@ mod tests {
             seed: 1,
             first_seat: 10,
             last_seat: 20,
+            initial_taken_count: 0,
             hold_ttl: None,
             ledger: Mutex::default(),
         };

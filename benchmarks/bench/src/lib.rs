@@ -23,6 +23,7 @@ pub mod report;
 mod report_text;
 mod runner;
 mod scenario;
+mod search;
 pub mod statistics;
 mod timer;
 mod usage;

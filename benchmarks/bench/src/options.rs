@@ -30,10 +30,10 @@ pub struct Options {
     /// The time under load before the measurement starts
     #[arg(long, value_name = "SECONDS", default_value_t = 5)]
     pub warmup: u64,
-    /// Holds per second over the hot flights [default: 3000; 30000 for overloads; 0 for archive]
+    /// Holds per second over the hot flights [default: 3000; 30000 for overloads; 300 for search; 0 for archive]
     #[arg(long, value_name = "RATE")]
     pub hot_rate: Option<u32>,
-    /// Holds per second over the cold flights [default: 300; 208 for archive]
+    /// Holds per second over the cold flights [default: 300; 30 for search; 208 for archive]
     #[arg(long, value_name = "RATE")]
     pub cold_rate: Option<u32>,
     /// Reads per second over the hot flights [default: 300; 0 with --holds-only]
@@ -42,6 +42,12 @@ pub struct Options {
     /// Reads per second over the cold flights [default: 300; 0 with --holds-only]
     #[arg(long, value_name = "RATE")]
     pub cold_read_rate: Option<u32>,
+    /// In search, the reads with bounded staleness for each hold, which the sites share equally
+    #[arg(long, value_name = "COUNT", default_value_t = 200)]
+    pub searches_per_hold: u32,
+    /// The staleness bound of those reads
+    #[arg(long, value_name = "MS", default_value = "1000")]
+    pub max_staleness_ms: NonZeroU64,
     /// The number of cold flights
     #[arg(long, value_name = "COUNT", default_value = "30000")]
     pub entities: NonZeroUsize,

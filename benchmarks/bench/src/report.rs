@@ -7,6 +7,7 @@ use pindb_client::{Error, ErrorKind, Outcome};
 use pindb_object_store::Counters;
 use serde::{Deserialize, Serialize};
 
+use crate::search::SearchTotals;
 use crate::statistics::{Latencies, StreamReport};
 
 pub const FORMAT_VERSION: u32 = 1;
@@ -116,6 +117,7 @@ pub struct Report {
     pub writes_per_second: f64,
     pub server_cpu_us_per_write: Option<f64>,
     pub object_store_puts_per_1000_writes: Option<f64>,
+    pub searches: Option<SearchTotals>,
     pub usage: Option<ServerUsage>,
     /// With `--floor-rate 0`, the floor's p99 before the load.
     pub idle_floor_ms: Option<f64>,
@@ -147,6 +149,7 @@ impl Report {
         self.object_store_puts_per_1000_writes = usage
             .and_then(|usage| usage.object_store)
             .map(|counters| counters.put_count as f64 * 1000.0 / write_count);
+        self.searches = SearchTotals::compute(self);
     }
 
     /// Returns the hot holds per second that were scheduled before the overload's end, and have succeeded.

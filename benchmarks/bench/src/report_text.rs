@@ -210,6 +210,16 @@ impl Display for Report {
         if self.writes_per_second > 0.0 {
             self.write_usage(output)?;
         }
+        if let Some(searches) = &self.searches {
+            let (rate, hot_rate) = (searches.searches_per_second, searches.hot_searches_per_second);
+            write!(output, "Searches: {rate:.0}/s, {hot_rate:.0}/s on each hot flight")?;
+            let core_rate = searches.searches_per_core_second;
+            writeln!(
+                output,
+                "{}",
+                core_rate.map_or_else(String::new, |rate| format!(", {rate:.0}/s per server core"))
+            )?;
+        }
         self.write_fault(output)?;
         let verification = &self.verification;
         writeln!(

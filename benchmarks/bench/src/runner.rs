@@ -21,6 +21,7 @@ use crate::options::ForwardedFlights;
 use crate::placement::Placement;
 use crate::plain_client::PlainClientConfig;
 use crate::report::{FORMAT_VERSION, Failover, Report};
+use crate::search::build_search_streams;
 use crate::usage::{UsageMonitor, connect_to_node};
 use crate::workload::{FlightGroup, Workload};
 use crate::{Options, Scenario};
@@ -150,6 +151,9 @@ impl Runner<'_> {
 
         let mut streams = workload.build_streams();
         streams.extend(build_neighbor_stream(options, placement, target.clone()).await?);
+        if options.scenario == Scenario::Search {
+            streams.extend(build_search_streams(options, placement, target, &workload).await?);
+        }
         if options.has_floor_probe() && options.floor_rate > 0 {
             streams.push(build_floor_stream(options, target.clone(), owner_url));
         } else if options.has_floor_probe() {

@@ -18,6 +18,8 @@ const OVERLOAD_TIMEOUT: Duration = Duration::from_secs(1);
 pub enum Scenario {
     /// One hot flight and many cold ones, with reads, declined holds, retries, expiry and new flights
     Peak,
+    /// A tenth of peak's holds, each with 200 reads of bounded staleness from all sites
+    Search,
     /// Closed-loop holds on the hot flight: its throughput, and CPU per write
     Saturation,
     /// Closed-loop holds over the cold flights
@@ -118,6 +120,7 @@ impl Options {
         let (hot_pace, cold_pace) = match self.scenario {
             Saturation => (closed, open(self.cold_rate, 0)),
             ColdSaturation => (open(self.hot_rate, 0), closed),
+            Search => (open(self.hot_rate, 300), open(self.cold_rate, 30)),
             Archive => (open(self.hot_rate, 0), open(self.cold_rate, 208)),
             Overload | OverloadEnd | RetryStorm => (open(self.hot_rate, 30_000), open(self.cold_rate, 300)),
             _ => (open(self.hot_rate, 3_000), open(self.cold_rate, 300)),

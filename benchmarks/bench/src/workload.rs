@@ -84,7 +84,7 @@ pub fn generate_run_id() -> Arc<str> {
 impl WorkloadConfig {
     /// Returns a count of calls that a run practically never exceeds, for a flight that gets `share` of a stream.
     /// With `hold_ttl`, it covers only the time until a seat is free again.
-    fn estimate_max_calls(&self, pace: Pace, share: f64) -> u32 {
+    pub(crate) fn estimate_max_calls(&self, pace: Pace, share: f64) -> u32 {
         let rate = match pace {
             Pace::Open { rate_per_second } => rate_per_second,
             Pace::Closed { .. } => self.max_closed_loop_rate,
@@ -297,7 +297,7 @@ impl Workload {
         choose_flight(&self.hot_flights).hold_next_seat(&*session, None).await.map(|_| Sample::Elapsed)
     }
 
-    fn choose_cold_index(&self) -> usize {
+    pub(crate) fn choose_cold_index(&self) -> usize {
         let ranks = Zipf::new(self.cold_flights.len() as f64, self.config.cold_skew);
         let rank =
             ranks.expect("there are cold flights, and cold_skew is not negative").sample(&mut rand::rng());

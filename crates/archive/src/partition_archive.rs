@@ -13,7 +13,7 @@ use pindb_executor::TaskScope;
 use pindb_protocol::partition_manifest::{LayerKind, Ownership, PartitionManifest};
 use pindb_protocol::{
     EntityBatches, EntityFilter, EntityKey, EntityMetadata, EntityPin, LogManifest, PartitionId,
-    PartitionSource, RestoreError, RestoredEntity, Sequence,
+    PartitionSource, RestoreError, RestoredEntities, RestoredEntity, Sequence,
 };
 
 use crate::dormant::pins::PinTable;
@@ -286,6 +286,15 @@ impl PartitionSource for PartitionArchive {
             Some(prepared_restore) => prepared_restore.now_or_never()?.map(Ok),
             None => Some(self.reader.restore_cached_entity(key)?.map_err(Into::into)),
         }
+    }
+
+    fn restore_in_background(
+        &self,
+        keys: Vec<EntityKey>,
+    ) -> BoxFuture<'static, Result<RestoredEntities, RestoreError>> {
+        let archive = self.reader.archive.to_background();
+        let restore = archive.limit_restore_time(self.reader.clone().restore_in_background(keys));
+        Box::pin(archive.spawn_operation(restore).err_into())
     }
 
     fn get_retention(&self) -> Duration {

@@ -1,4 +1,4 @@
-"""Queries across the entities of a class. They use httpx, whose streams pass backpressure on to the server."""
+"""Queries across the entities of a class. They use httpx, whose streams pass on backpressure."""
 
 import asyncio
 import math

@@ -1,5 +1,6 @@
 //! Reading entities back: from manifests to runs, from runs to pieces, and from pieces to pages.
 
+mod background;
 mod commit_pages;
 mod dormant_scan;
 pub mod entities;

@@ -22,6 +22,7 @@ mod output_gate;
 mod overload;
 mod partial_deployments;
 mod purges;
+mod queries;
 mod random_faults;
 mod sql_batches;
 mod sql_differential;
