@@ -62,6 +62,53 @@ for (const fault of Object.keys(FAULTS)) {
   );
 }
 
+test(
+  "each client lists, queries, and reads its own writes from any site",
+  { timeout: TEST_TIMEOUT_MS },
+  async (context) => {
+    const cluster = await Cluster.startProgram(BINARY_PATH, ["--nodes=5", "--sites=5", "--port=0"]);
+    context.after(() => cluster.stop());
+    const runs = LANGUAGES.map(async (language, index) => {
+      const driver = new Driver(context, language, {
+        urls: [cluster.listLiveNodes()[index].url],
+        token: cluster.getToken(),
+      });
+      // The prefix needs escapes in a URL.
+      const prefix = `${language} +&/ü`;
+      const names = repeatItem(8, (number) => `${prefix}${number}`);
+      for (let seatCount = 1; seatCount <= 3; seatCount++) {
+        await driver.runOperations(
+          names.map((name) => ({ name, method: "addSeats", arguments: [seatCount] })),
+        );
+        const staleRead = { read_only: true, max_staleness_ms: 3_600_000 };
+        const results = await driver.runOperations([
+          ...names.map((name) => ({ ...staleRead, name, method: "getSeatMap" })),
+          { ...staleRead, name: names[0], sql: "SELECT seat_count FROM flight" },
+        ]);
+        assert.deepEqual(results, [...names.map(() => repeatItem(seatCount, () => "free")), [[seatCount]]]);
+      }
+      assert.deepEqual(
+        await driver.runOperation({ list_prefix: prefix }),
+        names.map((name) => [name, 3]),
+      );
+      const query = { sql: "SELECT max(seat) AS seat FROM seats", prefix };
+      const { rows, ...totals } = (await driver.runOperation({ query })) as { rows: unknown[] };
+      assert.deepEqual(
+        [rows.sort(), totals],
+        [names.map((name) => [name, 3]), { columns: ["entity_name", "seat"], entity_count: 8 }],
+      );
+      assert.deepEqual(
+        await driver.runOperation({ query: { ...query, reduce: "SELECT sum(seat) AS total FROM results" } }),
+        { columns: ["total"], rows: [[24]], entity_count: 8 },
+      );
+      await assert.rejects(driver.runOperation({ query: { ...query, sql: "SELECT price" } }), {
+        code: "sql_error",
+      });
+    });
+    await Promise.all(runs);
+  },
+);
+
 const previousBinary = process.env.PINDB_PREVIOUS_BINARY ?? "";
 test(
   "the same holds for nodes of the previous release",

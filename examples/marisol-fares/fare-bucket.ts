@@ -1,6 +1,7 @@
 import { Entity } from "pindb:runtime";
 
-import { checkInteger, checkText } from "./validation.ts";
+import type { Env } from "./index.ts";
+import { checkInteger, checkText, MAX_ENTITY_NAME_LENGTH } from "./validation.ts";
 
 export interface Fare {
   priceCents: number;
@@ -12,7 +13,7 @@ export function formatFareBucketName(flight: string, fareClass: string): string 
 }
 
 /** The tickets that one flight sells at one price. Its name is `<flight>:<fare class>`. */
-export class FareBucket extends Entity {
+export class FareBucket extends Entity<Env> {
   static instancePerCall = true;
 
   static migrations = [
@@ -21,6 +22,7 @@ export class FareBucket extends Entity {
      INSERT INTO fare VALUES (0, 0, 0);
      -- A row without a price is a released reservation.
      CREATE TABLE reservations (reservation_id TEXT PRIMARY KEY, price_cents INTEGER) WITHOUT ROWID;`,
+    "CREATE TABLE routes (route TEXT PRIMARY KEY) WITHOUT ROWID",
   ];
 
   readonly #sql = this.ctx.storage.sql;
@@ -33,6 +35,15 @@ export class FareBucket extends Entity {
     checkInteger("priceCents", priceCents, 0, 100_000_000);
     checkInteger("capacity", capacity, reservedCount, 100_000_000);
     this.#sql.exec("UPDATE fare SET price_cents = ?, capacity = ?", priceCents, capacity);
+    this.#updateRoutes();
+    return this.getFare();
+  }
+
+  /** From now on, keeps the search of `route` current. */
+  addRoute(route: string): Fare {
+    checkText("route", route, MAX_ENTITY_NAME_LENGTH);
+    this.#sql.exec("INSERT OR IGNORE INTO routes VALUES (?)", route);
+    this.#updateRoutes();
     return this.getFare();
   }
 
@@ -56,6 +67,7 @@ export class FareBucket extends Entity {
     if (remainingCount === 0) return { reserved: false };
     this.#sql.exec("INSERT INTO reservations VALUES (?, ?)", reservationId, priceCents);
     this.#sql.exec("UPDATE fare SET reserved_count = reserved_count + 1");
+    this.#updateRoutes();
     this.ctx.emit?.({ revenueCents: priceCents });
     return { reserved: true, priceCents };
   }
@@ -67,8 +79,17 @@ export class FareBucket extends Entity {
                       RETURNING price_cents AS priceCents`;
     for (const { priceCents } of this.#sql.exec<{ priceCents: number }>(deletion, reservationId).toArray()) {
       this.#sql.exec("UPDATE fare SET reserved_count = reserved_count - 1");
+      this.#updateRoutes();
       this.ctx.emit?.({ revenueCents: -priceCents });
     }
     this.#sql.exec("INSERT OR IGNORE INTO reservations VALUES (?, NULL)", reservationId);
+  }
+
+  #updateRoutes(): void {
+    for (const { route } of this.#sql.exec<{ route: string }>("SELECT route FROM routes").toArray()) {
+      this.ctx.send(this.env.Route.getByName(route), "updateFare", [this.ctx.id.name, this.getFare()], {
+        replacementKey: "fare",
+      });
+    }
   }
 }

@@ -1,6 +1,8 @@
 import { Entity } from "pindb:runtime";
 
-import { checkInteger, checkText } from "./validation.ts";
+import type { Env } from "./index.ts";
+import { formatPassengerName } from "./passenger.ts";
+import { checkInteger, checkText, MAX_ENTITY_NAME_LENGTH } from "./validation.ts";
 
 const DEFAULT_HOLD_TTL_MS = 15 * 60_000;
 const MAX_HOLD_TTL_MS = 24 * 3_600_000;
@@ -34,10 +36,11 @@ export type HoldResult =
 export type FlightEvent =
   [type: "held", holdId: string, seat: number, passenger: string] | [type: "sold" | "freed", holdId: string];
 
+const SELECT_HOLDS = "SELECT hold_id AS holdId, seat, passenger, expires_at AS expiresAt FROM holds";
 const SEAT_STATUS = "CASE WHEN hold_id IS NULL THEN 'free' WHEN is_sold THEN 'sold' ELSE 'held' END";
 
 /** One departure's seats. A seat is free, held until a hold expires, or sold. */
-export class Flight extends Entity {
+export class Flight extends Entity<Env> {
   static instancePerCall = true;
 
   static migrations = [
@@ -57,6 +60,9 @@ export class Flight extends Entity {
      );
      CREATE INDEX holds_by_expiry ON holds (expires_at);
      CREATE TABLE waitlist (position INTEGER PRIMARY KEY, hold_id TEXT NOT NULL, passenger TEXT NOT NULL);`,
+    `CREATE TABLE routes (route TEXT PRIMARY KEY) WITHOUT ROWID;
+     -- Whether there is a route, so that a hold learns without another statement whether it has views to update.
+     ALTER TABLE flight ADD COLUMN has_views INTEGER NOT NULL DEFAULT 0;`,
   ];
 
   readonly #sql = this.ctx.storage.sql;
@@ -76,7 +82,20 @@ export class Flight extends Entity {
       let seat = previousCount + 1;
       while (seat <= seatCount && this.#offerSeatToWaitlist(seat)) seat++;
       for (const socket of this.ctx.getWebSockets()) this.#sendSeatMap(socket);
+      this.#updateRoutes();
     }
+    return this.getAvailability();
+  }
+
+  /** From now on, keeps the search of `route` and the passengers' lists of seats current. */
+  addRoute(route: string): Availability {
+    checkText("route", route, MAX_ENTITY_NAME_LENGTH);
+    this.#sql.exec("INSERT OR IGNORE INTO routes VALUES (?)", route);
+    if (this.#sql.exec("UPDATE flight SET has_views = 1 WHERE NOT has_views").rowsWritten > 0) {
+      for (const hold of this.#sql.exec<Hold>(SELECT_HOLDS).toArray())
+        this.#updatePassenger(hold, hold.expiresAt === null ? "sold" : "held");
+    }
+    this.#updateRoutes();
     return this.getAvailability();
   }
 
@@ -105,9 +124,7 @@ export class Flight extends Entity {
   }
 
   getHold(holdId: string): Hold | null {
-    const query =
-      "SELECT hold_id AS holdId, seat, passenger, expires_at AS expiresAt FROM holds WHERE hold_id = ?";
-    return this.#sql.exec<Hold>(query, holdId).next().value ?? null;
+    return this.#sql.exec<Hold>(`${SELECT_HOLDS} WHERE hold_id = ?`, holdId).next().value ?? null;
   }
 
   /** Holds `seat` for `ttlMs`. A declined hold writes nothing. */
@@ -135,7 +152,13 @@ export class Flight extends Entity {
     );
     if (insertion.rowsWritten === 0) return { held: false, reason: "duplicate_hold_id" };
     sql.exec("UPDATE seats SET hold_id = ? WHERE seat = ?", holdId, seat);
-    sql.exec("UPDATE flight SET held_count = held_count + 1 WHERE id = 1");
+    if (
+      sql.exec("UPDATE flight SET held_count = held_count + 1 WHERE id = 1 AND NOT has_views").rowsWritten ===
+      0
+    ) {
+      sql.exec("UPDATE flight SET held_count = held_count + 1 WHERE id = 1");
+      this.#updateViews({ holdId, seat, passenger, expiresAt }, "held");
+    }
 
     if (expiresAt < (this.ctx.storage.getAlarmSync() ?? Infinity)) void this.ctx.storage.setAlarm(expiresAt);
     this.#emitEvent(["held", holdId, seat, passenger]);
@@ -163,6 +186,7 @@ export class Flight extends Entity {
       this.#sql.exec(
         "UPDATE flight SET held_count = held_count - 1, sold_count = sold_count + 1 WHERE id = 1",
       );
+      this.#updateViews(hold, "sold");
       this.#emitEvent(["sold", holdId]);
       this.#broadcastSeat(hold.seat, "sold");
     }
@@ -186,9 +210,8 @@ export class Flight extends Entity {
 
   /** Releases up to 1,000 expired holds. */
   expireHolds(): { expiredCount: number } {
-    const query =
-      "SELECT hold_id AS holdId, seat, expires_at AS expiresAt FROM holds WHERE expires_at <= ? LIMIT ?";
-    const holds = this.#sql.exec<Omit<Hold, "passenger">>(query, Date.now(), MAX_EXPIRIES_PER_CALL).toArray();
+    const query = `${SELECT_HOLDS} WHERE expires_at <= ? LIMIT ?`;
+    const holds = this.#sql.exec<Hold>(query, Date.now(), MAX_EXPIRIES_PER_CALL).toArray();
     for (const hold of holds) this.#freeSeat(hold);
     return { expiredCount: holds.length };
   }
@@ -215,6 +238,7 @@ export class Flight extends Entity {
     return { held: false, reason: "waiting", position: waitingIds.indexOf(holdId) + 1 };
   }
 
+  /** It is due when the next hold expires, so a flight without holds never wakes. */
   alarm(): void {
     this.expireHolds();
     const { time } = this.#sql
@@ -231,11 +255,13 @@ export class Flight extends Entity {
     return new Response(null, { status: 101, webSocket: client });
   }
 
-  #freeSeat({ holdId, seat, expiresAt }: Omit<Hold, "passenger">): void {
+  #freeSeat(hold: Hold): void {
+    const { holdId, seat, expiresAt } = hold;
     const counter = expiresAt === null ? "sold_count" : "held_count";
     this.#sql.exec("DELETE FROM holds WHERE hold_id = ?", holdId);
     this.#sql.exec("UPDATE seats SET hold_id = NULL, is_sold = 0 WHERE seat = ?", seat);
     this.#sql.exec(`UPDATE flight SET ${counter} = ${counter} - 1 WHERE id = 1`);
+    this.#updateViews(hold, "free");
     this.#emitEvent(["freed", holdId]);
     if (!this.#offerSeatToWaitlist(seat)) this.#broadcastSeat(seat, "free");
   }
@@ -251,6 +277,27 @@ export class Flight extends Entity {
       this.#sql.exec("DELETE FROM waitlist WHERE position = ?", entry.position);
       if (this.holdSeat(seat, entry.holdId, entry.passenger).held) return true;
     }
+  }
+
+  #updateViews(hold: Hold, status: SeatStatus): void {
+    if (this.#updateRoutes()) this.#updatePassenger(hold, status);
+  }
+
+  /** Returns whether the flight has a route. Only the latest count matters, so it replaces one that has not left. */
+  #updateRoutes(): boolean {
+    const routes = this.#sql.exec<{ route: string }>("SELECT route FROM routes").toArray();
+    for (const { route } of routes) {
+      const { freeCount } = this.getAvailability();
+      this.ctx.send(this.env.Route.getByName(route), "updateSeats", [this.ctx.id.name, freeCount], {
+        replacementKey: "seats",
+      });
+    }
+    return routes.length > 0;
+  }
+
+  #updatePassenger({ holdId, seat, passenger }: Hold, status: SeatStatus): void {
+    const view = this.env.Passenger.getByName(formatPassengerName(passenger));
+    this.ctx.send(view, "updateSeat", [this.ctx.id.name, holdId, seat, status]);
   }
 
   #emitEvent(event: FlightEvent): void {

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Keeps a passenger index and the daily revenue of all flights in a SQLite file, from the change feed.
+"""Keeps a copy of all holds, and the daily revenue, in a SQLite file, from the change feed.
 
 Events do not describe a restore, an import, SQL from a client or anything before the retention window. In those cases
 the program loads the entity's current rows, and notes their sequence.
@@ -8,15 +8,8 @@ the program loads the entity's current rows, and notes their sequence.
 import argparse
 import json
 import sqlite3
-import time
-import urllib.request
-from collections import deque
-from collections.abc import Iterator
 from contextlib import closing
-from http.client import HTTPException
 from pathlib import Path
-from urllib.error import HTTPError
-from urllib.parse import urlencode
 
 from pindb import Change, ChangeQuery, Client, RequestOptions
 
@@ -52,37 +45,6 @@ STATE_QUERIES = {
     "Flight": "SELECT hold_id, seat, passenger, iif(expires_at IS NULL, 'sold', 'held') FROM holds",
     "FareBucket": "SELECT ifnull(sum(price_cents), 0) FROM reservations",
 }
-PAGE_TIMEOUT_SECONDS = 120
-ATTEMPT_TIMEOUT_SECONDS = 20
-RETRY_DELAY_SECONDS = 0.2
-
-
-def fetch_entity_page(urls: deque[str], token: str, parameters: dict[str, str]) -> bytes:
-    """Try the nodes in turn until one returns the page. That node is left first in `urls`."""
-    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    opener.addheaders = [("Authorization", f"Bearer {token}")]
-    deadline = time.monotonic() + PAGE_TIMEOUT_SECONDS
-    while True:
-        try:
-            url = f"{urls[0]}/v1/entities?{urlencode(parameters)}"
-            with opener.open(url, timeout=ATTEMPT_TIMEOUT_SECONDS) as response:
-                return bytes(response.read())
-        except (OSError, HTTPException) as error:
-            is_permanent = isinstance(error, HTTPError) and error.code < 500 and error.code != 429
-            if is_permanent or time.monotonic() >= deadline:
-                raise
-        urls.rotate(-1)
-        time.sleep(RETRY_DELAY_SECONDS)
-
-
-def list_entity_names(urls: deque[str], token: str, class_name: str) -> Iterator[str]:
-    parameters = {"class": class_name}
-    while True:
-        page = json.loads(fetch_entity_page(urls, token, parameters))
-        yield from (entity["name"] for entity in page["entities"])
-        if page.get("next_cursor") is None:
-            return
-        parameters["cursor"] = page["next_cursor"]
 
 
 def add_revenue(database: sqlite3.Connection, bucket: str, time_ms: int | None, revenue_cents: int) -> None:
@@ -148,10 +110,10 @@ def apply_change(client: Client, database: sqlite3.Connection, change: Change) -
                 database.execute("DELETE FROM holds WHERE flight = ? AND hold_id = ?", (change.name, hold_id))
 
 
-def load_all_entities(client: Client, database: sqlite3.Connection, urls: deque[str], token: str) -> None:
+def load_all_entities(client: Client, database: sqlite3.Connection) -> None:
     for class_name in STATE_QUERIES:
         known_rows = database.execute("SELECT name FROM sequences WHERE class = ?", (class_name,)).fetchall()
-        names = {*list_entity_names(urls, token, class_name), *(name for [name] in known_rows)}
+        names = {entity.name for entity in client.list_entities(class_name)} | {name for [name] in known_rows}
         for name in names:
             load_entity(client, database, class_name, name)
 
@@ -172,7 +134,7 @@ def update_reports(urls: list[str], token: str, database: sqlite3.Connection, is
             with database:
                 # The first page has fixed the start of the feed, so no change falls before it unread.
                 if cursor is None:
-                    load_all_entities(client, database, deque(urls), token)
+                    load_all_entities(client, database)
                 for change in page.changes:
                     apply_change(client, database, change)
                 cursor = page.cursor

@@ -1,6 +1,7 @@
 // Arguments arrive as JSON, so their declared types are not enforced.
 
 const MAX_TEXT_LENGTH = 128;
+export const MAX_ENTITY_NAME_LENGTH = 512;
 
 export function checkInteger(name: string, value: number, minimum: number, maximum: number): void {
   if (!Number.isInteger(value) || value < minimum || value > maximum) {

@@ -185,5 +185,14 @@ test("no seat or ticket is sold twice or leaks", async (context) => {
       priceCents: 100,
       remainingCount: TICKET_COUNT - legs.length,
     });
+    const remainingCount = Math.min(SEAT_COUNT, TICKET_COUNT) - legs.length;
+    await waitUntil(`the search shows ${remainingCount} tickets of ${flight}`, async () => {
+      const offers = await cluster.callMethod<{ flight: string; remainingCount: number }[]>(
+        "Route/LIS-MAD",
+        "searchFlights",
+        "2030-05-17",
+      );
+      return (offers.find((offer) => offer.flight === flight)?.remainingCount ?? 0) === remainingCount;
+    });
   }
 });

@@ -6,6 +6,7 @@ import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
+import { isDeepStrictEqual } from "node:util";
 
 import { BINARY_PATH, Cluster, waitUntil } from "./cluster.ts";
 import { startHttpServer } from "./http-server.ts";
@@ -18,6 +19,12 @@ type Result = Record<string, unknown>;
 
 function bindEntity(entity: string): <T = Result>(method: string, ...parameters: unknown[]) => Promise<T> {
   return (method, ...parameters) => cluster.callMethod(entity, method, ...parameters);
+}
+
+function waitForView(readView: () => Promise<unknown>, expected: unknown): Promise<unknown> {
+  return waitUntil(`the view is ${JSON.stringify(expected)}`, async () =>
+    isDeepStrictEqual(await readView(), expected),
+  );
 }
 
 test("a seat is held once, and can be sold and released", async () => {
@@ -112,10 +119,43 @@ test("a search lists what a booking then takes, and a failed leg gives everythin
     legs[1],
   ]);
   assert.deepEqual([refusal.status, refusal.reason], ["cancelled", "MF2: fare_unavailable"]);
-  assert.deepEqual(await searchFlights(), ["MF1 2"]);
+  await waitForView(searchFlights, ["MF1 2"]);
 
   await cluster.callMethod("Itinerary/first", "cancel");
-  assert.deepEqual(await searchFlights(), ["MF2 1", "MF1 3"]);
+  await waitForView(searchFlights, ["MF2 1", "MF1 3"]);
+});
+
+test("the views follow holds, sales, expiry, the waitlist and prices through a failover", async () => {
+  const [callFlight, callRoute] = [bindEntity("Flight/viewed"), bindEntity("Route/LIS-GRU")];
+  // This name must not select a home site.
+  const passenger = "site:nowhere:Ada";
+  const readViews = async (): Promise<unknown> => [
+    (await callRoute<Result[]>("searchFlights", "2030-05-17")).map((offer) => [
+      offer.priceCents,
+      offer.remainingCount,
+    ]),
+    (await cluster.callMethod<Result[]>(`Passenger/name:${passenger}`, "listSeats")).map(
+      ({ flight, holdId, seat, status }) => [flight, holdId, seat, status].join(" "),
+    ),
+  ];
+  await callFlight("addSeats", 2);
+  await callFlight("holdSeat", 1, "early", passenger);
+  const fares = [{ fareClass: "Y", priceCents: 500, capacity: 9 }];
+  await callRoute("scheduleFlight", { flight: "viewed", departure: "2030-05-17T08:30", seatCount: 2, fares });
+  await waitForView(readViews, [[[500, 1]], ["viewed early 1 held"]]);
+
+  await callFlight("confirmHold", "early");
+  await callFlight("holdSeat", 2, "long", passenger);
+  await callFlight("joinWaitlist", "waiting", passenger);
+  await cluster.failOver("Flight/viewed");
+  await waitForView(readViews, [[], ["viewed early 1 sold", "viewed long 2 held"]]);
+
+  await callFlight("releaseHold", "long");
+  await callFlight("addSeats", 4);
+  await callFlight("holdSeat", 4, "short", passenger, 1);
+  await cluster.callMethod("FareBucket/viewed:Y", "setFare", 700, 9);
+  await waitUntil("the hold expires", async () => (await callFlight("getHold", "short")) === null);
+  await waitForView(readViews, [[[700, 2]], ["viewed early 1 sold", "viewed waiting 2 held"]]);
 });
 
 test("the live seat map follows changes, and a client can reconnect after a failover", async () => {

@@ -13,7 +13,7 @@ macro_rules! include_files {
 
 const EXAMPLE_FILES: &[(&str, &str)] = include_files!(
     "../../../examples/marisol-fares/": "pindb.toml" "index.ts" "fare-bucket.ts" "flight.ts" "itinerary.ts"
-    "route.ts" "validation.ts"
+    "passenger.ts" "route.ts" "validation.ts"
 );
 
 const STARTER_FILES: &[(&str, &str)] = &[
