@@ -596,6 +596,44 @@ paths:
                   next_cursor: { type: [string, "null"] }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/query:
+    post:
+      operationId: queryEntities
+      summary: Run a read-only statement on every entity of a class. The timeout applies to each entity
+      security: [{ token: [sql-read] }]
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [class, sql]
+              properties:
+                class: { type: string }
+                sql: { type: string }
+                params: { description: "An array of positional parameters, or an object of named ones." }
+                prefix: { type: string, description: "Only names with this prefix." }
+                reduce: { type: string, description: "A statement on the table results, whose rows replace those of sql." }
+                cursor: { type: string, description: "The cursor of the last line of an interrupted response." }
+      responses:
+        "200":
+          description: One line for each page of rows. The response is complete only if its last line has done.
+          content:
+            application/x-ndjson:
+              schema:
+                type: object
+                properties:
+                  columns: { type: array, items: { type: string }, description: "Only in one line, which no rows precede." }
+                  rows: { type: array, items: { type: array, items: {} } }
+                  entity_count: { type: integer, description: "The entities that were read so far." }
+                  progress: { type: number, minimum: 0, maximum: 1 }
+                  cursor: { type: string }
+                  done: { type: boolean }
+                  error: { $ref: "#/components/schemas/Error" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/changes:
     get:
       operationId: readChanges

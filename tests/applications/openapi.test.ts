@@ -86,7 +86,7 @@ async function sendOperation(
   const { content = {} } = operation.responses[response.status] ?? operation.responses.default;
   const mediaType = response.headers.get("content-type")?.split(";")[0];
   assert.equal(mediaType, Object.keys(content).at(0), operationId);
-  if (operationId === "callBatch" && response.ok) {
+  if (["callBatch", "queryEntities"].includes(operationId) && response.ok) {
     const lines = (await response.text()).trimEnd().split("\n");
     for (const line of lines) assertMatchesSchema(content[mediaType ?? ""].schema, JSON.parse(line), operationId);
     return [response.status, lines];
@@ -198,6 +198,7 @@ test("entity operations match the description", async () => {
   await checkOperation("restoreDatabase", { body: { sequence: 1 } });
   await checkOperation("forkDatabase", { path: { name: "copy" }, body: { from: "MF1" } });
   await checkOperation("listEntities", { query: { class: "Flight", limit: "2" } });
+  await checkOperation("queryEntities", { body: { class: "Flight", sql: "SELECT ?", params: [1] } });
   await checkOperation("eraseResults", { path: { name: "copy" } });
   await checkOperation("deleteEntity", { path: { name: "copy" } });
   await checkOperation("readChanges", { query: { class: "Flight", limit: "2" } });
