@@ -13,6 +13,10 @@ declare module "./host.ts" {
 const MAX_RANDOM_BYTES = 65_536;
 
 export class Crypto {
+  constructor() {
+    throw new TypeError("Illegal constructor");
+  }
+
   get subtle(): object {
     return loadModule("crypto/subtle").subtle;
   }
@@ -39,4 +43,4 @@ export class Crypto {
 
 defineTag(Crypto);
 
-export const crypto = new Crypto();
+export const crypto = Object.create(Crypto.prototype) as Crypto;

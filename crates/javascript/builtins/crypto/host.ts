@@ -22,6 +22,16 @@ export interface SignatureOptions {
   isDer: boolean;
 }
 
+/** A ciphertext ends with a tag of `tagLength` bytes. */
+type MessageTransform = (
+  cipher: string,
+  key: Input,
+  iv: Input,
+  data: Input,
+  tagLength: number,
+  associatedData: Input | undefined,
+) => ArrayBuffer;
+
 /** Hashes and ciphers have the names of OpenSSL, in lower case. */
 export const native = host.loadExtension("crypto") as {
   fillRandom(bytes: Uint8Array): void;
@@ -48,6 +58,8 @@ export const native = host.loadExtension("crypto") as {
     length: number,
   ): ArrayBuffer;
 
+  encryptMessage: MessageTransform;
+  decryptMessage: MessageTransform;
   createCipher(name: string, key: Input, iv: Input, isEncrypting: boolean): object;
   updateCipher(cipher: object, data: Input, isLast: boolean): ArrayBuffer;
   addAssociatedData(cipher: object, data: Input): void;

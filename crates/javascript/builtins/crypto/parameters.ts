@@ -34,6 +34,11 @@ const HASHES = new Map<string, [nativeName: string, blockBits: number]>([
   ["MD5", ["md5", 512]],
 ]);
 
+/** Like `viewBytes`, without a new view of a `Uint8Array`. */
+export function getInputBytes(source: unknown): Uint8Array {
+  return source instanceof Uint8Array ? source : viewBytes(source);
+}
+
 export function throwException(name: string, message: string): never {
   throw new DOMException(message, name);
 }
@@ -86,7 +91,7 @@ export function readHash(parameters: Parameters): string {
 export function readBytes(parameters: Parameters, name: string, isOptional = false): Uint8Array {
   return isOptional && parameters[name] === undefined
     ? new Uint8Array()
-    : viewBytes(readMember(parameters, name));
+    : getInputBytes(readMember(parameters, name));
 }
 
 export function convertToCount(name: string, value: unknown): number {

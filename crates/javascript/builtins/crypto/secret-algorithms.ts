@@ -25,14 +25,17 @@ function getBytes(key: KeyState): Uint8Array {
   return (key.material as Secret).bytes;
 }
 
-function concatenate(first: ArrayBuffer, second: ArrayBuffer, secondLength = second.byteLength): ArrayBuffer {
-  const result = first.transferToFixedLength(first.byteLength + secondLength);
-  new Uint8Array(result).set(new Uint8Array(second, 0, secondLength), result.byteLength - secondLength);
-  return result;
-}
-
-function createCipher(mode: string, key: KeyState, iv: Uint8Array, isEncrypting: boolean): object {
-  return native.createCipher(`aes-${key.algorithm.length}-${mode}`, getBytes(key), iv, isEncrypting);
+function transformMessage(
+  mode: string,
+  key: KeyState,
+  iv: Uint8Array,
+  data: Uint8Array,
+  isEncrypting: boolean,
+  tagLength = 0,
+  associatedData?: Uint8Array,
+): ArrayBuffer {
+  const transform = isEncrypting ? native.encryptMessage : native.decryptMessage;
+  return transform(`aes-${key.algorithm.length}-${mode}`, getBytes(key), iv, data, tagLength, associatedData);
 }
 
 function transformGcm(
@@ -43,14 +46,17 @@ function transformGcm(
 ): ArrayBuffer {
   const tagBits = readCount(parameters, "tagLength", 128);
   if (!TAG_LENGTHS.includes(tagBits)) throw new Error(`tagLength must be one of ${TAG_LENGTHS.join(", ")}`);
-  const cipher = createCipher("gcm", key, readBytes(parameters, "iv"), isEncrypting);
-  if (parameters.additionalData !== undefined)
-    native.addAssociatedData(cipher, readBytes(parameters, "additionalData"));
-  if (isEncrypting)
-    return concatenate(native.updateCipher(cipher, data, true), native.getTag(cipher), tagBits / 8);
-  if (data.length < tagBits / 8) throw new Error("the data is shorter than its tag");
-  native.setTag(cipher, data.subarray(-tagBits / 8));
-  return native.updateCipher(cipher, data.subarray(0, -tagBits / 8), true);
+  const associatedData =
+    parameters.additionalData === undefined ? undefined : readBytes(parameters, "additionalData");
+  return transformMessage(
+    "gcm",
+    key,
+    readBytes(parameters, "iv"),
+    data,
+    isEncrypting,
+    tagBits / 8,
+    associatedData,
+  );
 }
 
 /** The native cipher counts with all 128 bits. Here only the last `length` bits count, and they wrap around. */
@@ -60,15 +66,16 @@ function transformCtr(parameters: Parameters, key: KeyState, data: Uint8Array): 
   if (bitCount < 1 || bitCount > 128) throw new Error(`length must be from 1 to 128, but it is ${bitCount}`);
   if (data.length > 2 ** bitCount * AES_BLOCK_BYTES) throw new Error("the counter would repeat");
   const transform = (start: Uint8Array, part: Uint8Array): ArrayBuffer =>
-    native.updateCipher(createCipher("ctr", key, start, true), part, true);
+    transformMessage("ctr", key, start, part, true);
   const [value, period] = [BigInt(`0x${counter.toHex()}`), 1n << BigInt(bitCount)];
   const wrapOffset = Number(period - (value % period)) * AES_BLOCK_BYTES;
   if (data.length <= wrapOffset) return transform(counter, data);
   const wrappedCounter = Uint8Array.fromHex((value - (value % period)).toString(16).padStart(32, "0"));
-  return concatenate(
-    transform(counter, data.subarray(0, wrapOffset)),
-    transform(wrappedCounter, data.subarray(wrapOffset)),
+  const output = new Uint8Array(
+    transform(counter, data.subarray(0, wrapOffset)).transferToFixedLength(data.length),
   );
+  output.set(new Uint8Array(transform(wrappedCounter, data.subarray(wrapOffset))), wrapOffset);
+  return output.buffer;
 }
 
 function checkAesLength(errorName: string, length: number): number {
@@ -132,7 +139,7 @@ function defineDerivation(
 
 export const SECRET_ALGORITHMS: Algorithm[] = [
   defineAes("CBC", (parameters, key, data, isEncrypting) =>
-    native.updateCipher(createCipher("cbc", key, readBytes(parameters, "iv"), isEncrypting), data, true),
+    transformMessage("cbc", key, readBytes(parameters, "iv"), data, isEncrypting),
   ),
   defineAes("CTR", transformCtr),
   defineAes("GCM", transformGcm),

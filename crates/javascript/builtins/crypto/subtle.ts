@@ -1,7 +1,7 @@
 // `crypto.subtle`. Each operation runs at once, in the caller's turn, so awaiting one commits nothing.
 
 import { currentSession } from "../context.ts";
-import { loadModule, viewBytes } from "../host.ts";
+import { loadModule } from "../host.ts";
 import { defineTag } from "../web-idl.ts";
 import { type CryptoKey, getKeyState, type KeyState } from "./crypto-key.ts";
 import { native } from "./host.ts";
@@ -11,6 +11,7 @@ import {
   convertErrors,
   convertToCount,
   convertToParameters,
+  getInputBytes,
   getNativeHash,
   type Parameters,
   selectHash,
@@ -42,8 +43,12 @@ function runOperation<T>(
 }
 
 export class SubtleCrypto {
+  constructor() {
+    throw new TypeError("Illegal constructor");
+  }
+
   async digest(algorithm: unknown, data: unknown): Promise<ArrayBuffer> {
-    const bytes = viewBytes(data);
+    const bytes = getInputBytes(data);
     return native.computeHash(getNativeHash(selectHash(algorithm)), undefined, bytes);
   }
 
@@ -66,19 +71,19 @@ export class SubtleCrypto {
   }
 
   async sign(algorithm: unknown, key: CryptoKey, data: unknown): Promise<ArrayBuffer> {
-    return runOperation("sign", "sign", algorithm, key, viewBytes(data));
+    return runOperation("sign", "sign", algorithm, key, getInputBytes(data));
   }
 
   async verify(algorithm: unknown, key: CryptoKey, signature: unknown, data: unknown): Promise<boolean> {
-    return runOperation("verify", "verify", algorithm, key, viewBytes(data), viewBytes(signature));
+    return runOperation("verify", "verify", algorithm, key, getInputBytes(data), getInputBytes(signature));
   }
 
   async encrypt(algorithm: unknown, key: CryptoKey, data: unknown): Promise<ArrayBuffer> {
-    return runOperation("transform", "encrypt", algorithm, key, viewBytes(data), true);
+    return runOperation("transform", "encrypt", algorithm, key, getInputBytes(data), true);
   }
 
   async decrypt(algorithm: unknown, key: CryptoKey, data: unknown): Promise<ArrayBuffer> {
-    return runOperation("transform", "decrypt", algorithm, key, viewBytes(data), false);
+    return runOperation("transform", "decrypt", algorithm, key, getInputBytes(data), false);
   }
 
   async deriveBits(algorithm: unknown, key: CryptoKey, length?: number | null): Promise<ArrayBuffer> {
@@ -113,7 +118,7 @@ export class SubtleCrypto {
         getKeyState(wrappingKey).algorithm.name === "AES-KW" ? " ".repeat(-json.length & 7) : "";
       data = new (loadModule("encoding").TextEncoder)().encode(json + padding);
     }
-    return runOperation("transform", "wrapKey", algorithm, wrappingKey, viewBytes(data), true);
+    return runOperation("transform", "wrapKey", algorithm, wrappingKey, getInputBytes(data), true);
   }
 
   async unwrapKey(
@@ -131,7 +136,7 @@ export class SubtleCrypto {
       "unwrapKey",
       algorithm,
       unwrappingKey,
-      viewBytes(wrappedKey),
+      getInputBytes(wrappedKey),
       false,
     );
     const parseJson = (): unknown => JSON.parse(new (loadModule("encoding").TextDecoder)().decode(bytes));
@@ -139,12 +144,15 @@ export class SubtleCrypto {
   }
 
   timingSafeEqual(left: unknown, right: unknown): boolean {
-    if (viewBytes(left).length !== viewBytes(right).length && currentSession?.entityClass.isDurableObject)
+    if (
+      getInputBytes(left).length !== getInputBytes(right).length &&
+      currentSession?.entityClass.isDurableObject
+    )
       throw new TypeError("timingSafeEqual() takes buffers of equal length");
-    return native.compareInConstantTime(viewBytes(left), viewBytes(right));
+    return native.compareInConstantTime(getInputBytes(left), getInputBytes(right));
   }
 }
 
 defineTag(SubtleCrypto);
 
-export const subtle = new SubtleCrypto();
+export const subtle = Object.create(SubtleCrypto.prototype) as SubtleCrypto;

@@ -58,6 +58,8 @@ function captureStores(): Runner {
 export class AsyncLocalStorage {
   readonly name: string;
   readonly #defaultValue: unknown;
+  /** The key of the stores. `disable` replaces it. */
+  #key = {};
 
   constructor(options?: { name?: string; defaultValue?: unknown }) {
     this.name = String(options?.name ?? "");
@@ -75,11 +77,11 @@ export class AsyncLocalStorage {
 
   getStore(): unknown {
     const stores = getStores();
-    return stores?.has(this) ? stores.get(this) : this.#defaultValue;
+    return stores?.has(this.#key) ? stores.get(this.#key) : this.#defaultValue;
   }
 
   run(store: unknown, callback: Callback, ...parameters: unknown[]): unknown {
-    return runWithStores(new Map(getStores()).set(this, store), callback, undefined, parameters);
+    return runWithStores(new Map(getStores()).set(this.#key, store), callback, undefined, parameters);
   }
 
   exit(callback: Callback, ...parameters: unknown[]): unknown {
@@ -87,7 +89,11 @@ export class AsyncLocalStorage {
   }
 
   enterWith(store: unknown): void {
-    setContext({ ...getContext(), stores: new Map(getStores()).set(this, store) });
+    setContext({ ...getContext(), stores: new Map(getStores()).set(this.#key, store) });
+  }
+
+  disable(): void {
+    this.#key = {};
   }
 }
 

@@ -17,6 +17,16 @@ export const title = "pindb";
 export const version = "v22.0.0";
 export const versions = {};
 
+export const [stdout, stderr] = (["log", "error"] as const).map((method) => ({
+  isTTY: false,
+  /** Each write is one entry of the log. */
+  write(chunk: string | Uint8Array, ...rest: unknown[]): boolean {
+    console[method]((typeof chunk === "string" ? chunk : new TextDecoder().decode(chunk)).replace(/\n$/, ""));
+    if (typeof rest.at(-1) === "function") queueMicrotask(rest.at(-1) as () => void);
+    return true;
+  },
+}));
+
 export function cwd(): string {
   return "/";
 }

@@ -13,6 +13,9 @@ export function setImmediate(
   return setTimeout(callback, 0, ...parameters);
 }
 
-export const clearImmediate = clearTimeout;
+export function clearImmediate(...timerIds: [number?]): void {
+  if (timerIds.length === 0) throw new TypeError("clearImmediate() requires an argument");
+  clearTimeout(timerIds[0] as number);
+}
 
 export default collectExports(namespace);

@@ -6,7 +6,7 @@ use std::ptr::{null, null_mut};
 use aws_lc_sys as sys;
 
 use super::ffi::{Owned, check_status, collect_output, require};
-use super::{CryptoResult, SLICE_BYTES, visit_slices};
+use super::{CryptoError, CryptoResult, SLICE_BYTES, visit_slices};
 
 /// The largest block and the largest tag.
 const BLOCK_BYTES: usize = 16;
@@ -105,6 +105,24 @@ impl Cipher {
         unsafe { self.control(sys::EVP_CTRL_AEAD_GET_TAG, tag.len(), tag.as_mut_ptr()) }.map(|()| tag)
     }
 
+    /// Returns the ciphertext of a whole message, followed by a tag of `tag_length` bytes.
+    pub fn encrypt_message(mut self, message: &[u8], tag_length: usize) -> CryptoResult<Vec<u8>> {
+        let mut output = self.update(message, true)?;
+        if tag_length > 0 {
+            output.extend(self.get_tag()?.into_iter().take(tag_length));
+        }
+        Ok(output)
+    }
+
+    pub fn decrypt_message(mut self, input: &[u8], tag_length: usize) -> CryptoResult<Vec<u8>> {
+        require(input.len() >= tag_length, || "the data is shorter than its tag".into())?;
+        let (ciphertext, tag) = input.split_at(input.len() - tag_length);
+        if tag_length > 0 {
+            self.set_tag(tag)?;
+        }
+        self.update(ciphertext, true)
+    }
+
     /// With `is_last`, it also applies or removes the padding, and computes or verifies the tag.
     pub fn update(&mut self, input: &[u8], is_last: bool) -> CryptoResult<Vec<u8>> {
         // The context holds back less than two blocks, and the padding adds one.
@@ -125,7 +143,12 @@ impl Cipher {
         })?;
         if is_last {
             // SAFETY: see `append`.
-            append(&|end, length| unsafe { sys::EVP_CipherFinal_ex(context, end, length) })?;
+            append(&|end, length| unsafe { sys::EVP_CipherFinal_ex(context, end, length) }).map_err(
+                |error| match self.require_authentication() {
+                    Ok(()) => CryptoError("unable to authenticate data: the tag does not match".into()),
+                    Err(_) => error,
+                },
+            )?;
         }
         Ok(output)
     }

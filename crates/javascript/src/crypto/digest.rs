@@ -4,7 +4,7 @@ use std::ptr::{null, null_mut};
 
 use aws_lc_sys as sys;
 
-use super::ffi::{Owned, check_status};
+use super::ffi::{Owned, check_status, require};
 use super::{CryptoError, CryptoResult, visit_slices};
 
 /// It points to a static description.
@@ -55,6 +55,7 @@ impl Hasher {
         // SAFETY: the contexts are new, and the key is not kept.
         let state = unsafe {
             if let Some(key) = hmac_key {
+                require(hash.0 != sys::EVP_ripemd160(), || "HMAC with ripemd160 is not supported".into())?;
                 let context = Owned::new(sys::HMAC_CTX_new())?;
                 check_status(sys::HMAC_Init_ex(
                     context.as_ptr(),

@@ -1,15 +1,12 @@
 //! The codecs and searches of `Buffer`. `builtins/node/internal/codecs.ts` declares their types.
 
-use std::borrow::Cow;
-
 use base64::Engine;
-use base64::engine::general_purpose::{STANDARD, URL_SAFE_NO_PAD};
-use base64::engine::{GeneralPurpose, GeneralPurposeConfig};
+use base64::engine::general_purpose::{NO_PAD, PAD};
+use base64::engine::{DecodePaddingMode, GeneralPurposeConfig, Simd};
 use rquickjs::{Exception, Result};
 
 use super::HostObject;
-use super::scope::check_native_size;
-use crate::raw::{Call, Kind, OwnedValue, RawContext, RawResult, RawValue, Thrown};
+use crate::raw::{Call, Kind, OwnedValue, RawContext, RawResult, Thrown};
 
 pub(super) fn install_functions(host: &HostObject<'_>) -> Result<()> {
     host.define_native(c"encodeString", encode_string)?;
@@ -33,15 +30,11 @@ fn encode_string<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
             let units = string.to_utf16()?;
             context.create_array_buffer(&units.into_iter().flat_map(u16::to_le_bytes).collect::<Vec<_>>())
         }
-        b"latin1" | b"ascii" => context.create_array_buffer(&read_low_bytes(string)?),
-        b"hex" => context.create_array_buffer(&decode_hex(&string.to_text()?)),
-        b"base64" | b"base64url" => context.create_array_buffer(&decode_base64(&string.to_text()?)),
+        b"latin1" | b"ascii" => context.create_array_buffer(&string.to_latin1()?),
+        b"hex" => context.create_array_buffer(&decode_hex(&string.to_latin1()?)),
+        b"base64" | b"base64url" => context.create_array_buffer(&decode_base64(&string.to_latin1()?)),
         _ => Err(throw_unknown_encoding(context)),
     }
-}
-
-fn read_low_bytes(string: RawValue<'_>) -> RawResult<Vec<u8>> {
-    Ok(string.to_utf16()?.into_iter().map(|unit| unit as u8).collect())
 }
 
 /// Stops at the first pair that is not hexadecimal, as Node.js does.
@@ -54,13 +47,10 @@ fn decode_hex(text: &[u8]) -> Vec<u8> {
 
 /// Accepts both alphabets, skips other characters, and stops at the padding, as Node.js does.
 fn decode_base64(text: &[u8]) -> Vec<u8> {
-    const LENIENT: GeneralPurpose = GeneralPurpose::new(
-        &base64::alphabet::STANDARD,
-        GeneralPurposeConfig::new()
-            .with_decode_allow_trailing_bits(true)
-            .with_decode_padding_mode(base64::engine::DecodePaddingMode::Indifferent),
-    );
-    LENIENT.decode(text).or_else(|_| URL_SAFE_NO_PAD.decode(text)).unwrap_or_else(|_| {
+    const LENIENT: GeneralPurposeConfig =
+        PAD.with_decode_allow_trailing_bits(true).with_decode_padding_mode(DecodePaddingMode::Indifferent);
+    let standard = Simd::standard(LENIENT);
+    standard.decode(text).or_else(|_| Simd::url_safe(LENIENT).decode(text)).unwrap_or_else(|_| {
         let convert_digit = |&byte: &u8| match byte {
             b'-' | b'+' => Some(b'+'),
             b'_' | b'/' => Some(b'/'),
@@ -70,7 +60,7 @@ fn decode_base64(text: &[u8]) -> Vec<u8> {
             text.iter().take_while(|&&byte| byte != b'=').filter_map(convert_digit).collect();
         // A single digit holds no whole byte.
         digits.truncate(digits.len() - usize::from(digits.len() % 4 == 1));
-        LENIENT.decode(digits).unwrap_or_default()
+        standard.decode(digits).unwrap_or_default()
     })
 }
 
@@ -78,24 +68,22 @@ fn decode_bytes<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
     let (encoding, context) = (call.get_argument(1).to_text()?, call.context);
     // SAFETY: no JavaScript runs before the last use of the bytes.
     let bytes = unsafe { call.get_argument(0).get_array_bytes() }?;
-    let text: Cow<'_, str> = match &*encoding {
-        b"utf8" => {
-            let text = encoding_rs::UTF_8.decode_without_bom_handling(bytes).0;
-            check_native_size(&context.to_ctx(), text.len() / 2).map_err(|_| Thrown)?;
-            text
-        }
+    match &*encoding {
+        b"latin1" => context.create_latin1_string(bytes),
+        b"utf8" | b"ascii" if encoding_rs::mem::is_ascii(bytes) => context.create_latin1_string(bytes),
+        b"utf8" => context.create_string(&encoding_rs::UTF_8.decode_without_bom_handling(bytes).0),
+        b"ascii" => context.create_latin1_string(&bytes.iter().map(|byte| byte & 0x7f).collect::<Vec<_>>()),
         b"utf16le" => {
             let units: Vec<_> = bytes.as_chunks().0.iter().copied().map(u16::from_le_bytes).collect();
-            return context.create_utf16_string(&units);
+            context.create_utf16_string(&units)
         }
-        b"latin1" => encoding_rs::mem::decode_latin1(bytes),
-        b"ascii" => bytes.iter().map(|byte| char::from(byte & 0x7f)).collect(),
-        b"hex" => hex_simd::encode_to_string(bytes, hex_simd::AsciiCase::Lower).into(),
-        b"base64" => STANDARD.encode(bytes).into(),
-        b"base64url" => URL_SAFE_NO_PAD.encode(bytes).into(),
-        _ => return Err(throw_unknown_encoding(context)),
-    };
-    context.create_string(&text)
+        b"hex" => {
+            context.create_latin1_string(&hex_simd::encode_type::<Vec<u8>>(bytes, hex_simd::AsciiCase::Lower))
+        }
+        b"base64" => context.create_latin1_string(Simd::standard(PAD).encode(bytes).as_bytes()),
+        b"base64url" => context.create_latin1_string(Simd::url_safe(NO_PAD).encode(bytes).as_bytes()),
+        _ => Err(throw_unknown_encoding(context)),
+    }
 }
 
 fn get_utf8_length<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {

@@ -88,6 +88,25 @@ fn install_hash_functions<'js>(host: &HostObject<'js>) -> Result<()> {
 }
 
 fn install_cipher_functions<'js>(host: &HostObject<'js>) -> Result<()> {
+    for (function_name, is_encrypting) in [("encryptMessage", true), ("decryptMessage", false)] {
+        let transform = if is_encrypting { Cipher::encrypt_message } else { Cipher::decrypt_message };
+        host.define(
+            function_name,
+            move |ctx: Ctx<'js>,
+                  name: String,
+                  key: Input<'js>,
+                  iv: Input<'js>,
+                  data: Input<'js>,
+                  tag_length: usize,
+                  associated_data: Option<Input<'js>>| {
+                run(&ctx, || {
+                    let mut cipher = Cipher::new(&name, &key, &iv, is_encrypting)?;
+                    associated_data.map_or(Ok(()), |bytes| cipher.add_associated_data(&bytes))?;
+                    transform(cipher, &data, tag_length).map(Output)
+                })
+            },
+        )?;
+    }
     host.define(
         "createCipher",
         |ctx: Ctx<'js>, name: String, key: Input<'js>, iv: Input<'js>, is_encrypting: bool| {

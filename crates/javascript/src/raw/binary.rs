@@ -24,6 +24,19 @@ impl<'a> RawValue<'a> {
         Ok(unsafe { self.get_array_pointer()?.as_ref() })
     }
 
+    /// Converts the value to a string, and returns the low byte of each code unit.
+    pub fn to_latin1(self) -> RawResult<Cow<'a, [u8]>> {
+        let mut length = 0;
+        // SAFETY: the value is alive for `'a`, and a pointer that is not null refers to `length` bytes of it.
+        unsafe {
+            let start = pindb_quickjs::JS_GetLatin1Bytes(self.as_raw(), &mut length);
+            if !start.is_null() {
+                return Ok(std::slice::from_raw_parts(start, length).into());
+            }
+        }
+        Ok(self.to_utf16()?.into_iter().map(|unit| unit as u8).collect())
+    }
+
     /// Converts the value to a string, and copies its code units.
     pub fn to_utf16(self) -> RawResult<Vec<u16>> {
         let (context, mut length) = (self.context.as_ptr(), 0);
@@ -41,6 +54,14 @@ impl<'a> RawValue<'a> {
 }
 
 impl<'js> RawContext<'js> {
+    /// Unlike `create_string`, it does not scan its input.
+    pub fn create_latin1_string(self, bytes: &[u8]) -> RawResult<OwnedValue<'js>> {
+        // SAFETY: the function copies `bytes`, and returns an owned reference.
+        unsafe {
+            self.take_result(pindb_quickjs::JS_NewLatin1String(self.as_ptr(), bytes.as_ptr(), bytes.len()))
+        }
+    }
+
     pub fn create_utf16_string(self, units: &[u16]) -> RawResult<OwnedValue<'js>> {
         // SAFETY: the function copies `units`, and returns an owned reference.
         unsafe { self.take_result(qjs::JS_NewStringUTF16(self.as_ptr(), units.as_ptr(), units.len() as _)) }

@@ -4,6 +4,9 @@ import { checkInteger, createError, rejectRange, rejectType } from "./errors.ts"
 
 type Method = (this: Uint8Array, ...parameters: never[]) => unknown;
 
+/** The number of values of an integer, by its size in bytes. */
+const RANGES = Array.from({ length: 7 }, (_, size) => 256 ** size);
+
 const scratchView = new DataView(new ArrayBuffer(8));
 const scratchBytes = new Uint8Array(scratchView.buffer);
 
@@ -21,12 +24,12 @@ function createIntegerMethods(isSigned: boolean, isLittleEndian: boolean, fixedS
     let value = 0;
     for (let index = 0; index < size; index++)
       value = value * 256 + this[offset + (isLittleEndian ? size - 1 - index : index)];
-    return isSigned && value >= 256 ** size / 2 ? value - 256 ** size : value;
+    return isSigned && value >= RANGES[size] / 2 ? value - RANGES[size] : value;
   }
   function write(this: Uint8Array, input: number, offset = 0, byteLength?: number): number {
     const size = fixedSize ?? checkInteger("byteLength", byteLength, 1, 6);
-    const minimum = isSigned ? -(256 ** size) / 2 : 0;
-    const maximum = minimum + 256 ** size - 1;
+    const minimum = isSigned ? -RANGES[size] / 2 : 0;
+    const maximum = minimum + RANGES[size] - 1;
     if (input < minimum || input > maximum) rejectRange("value", `from ${minimum} to ${maximum}`, input);
     checkOffset(this, offset, size);
     for (let index = 0, value = Math.trunc(input); index < size; index++, value = Math.floor(value / 256))
@@ -45,11 +48,11 @@ function createViewMethods(type: string, size: number, isLittleEndian: boolean):
     return Reflect.apply(get, scratchView, [0, isLittleEndian]);
   }
   function write(this: Uint8Array, value: unknown, offset = 0): number {
+    checkOffset(this, offset, size);
     if (wrap !== undefined) {
       if (typeof value !== "bigint") rejectType("value", "a bigint", value);
       if (wrap(64, value) !== value) rejectRange("value", `in the range of a ${type}`, value);
     }
-    checkOffset(this, offset, size);
     Reflect.apply(set, scratchView, [0, value, isLittleEndian]);
     for (let index = 0; index < size; index++) this[offset + index] = scratchBytes[index];
     return offset + size;

@@ -97,7 +97,7 @@ export class Bytes extends Uint8Array {
     const start = checkInteger("offset", offset ?? 0);
     const stop = checkInteger("end", end ?? this.length, 0, this.length);
     if (value === "" || (typeof value !== "string" && !ArrayBuffer.isView(value)))
-      return super.fill(Number(value), start, stop);
+      return super.fill(+value, start, stop);
     const pattern = typeof value === "string" ? encodeString(value, encoding) : value;
     if (start >= stop) return this;
     if (pattern.length === 0) rejectValue("value", "at least one byte long", value);
@@ -202,7 +202,7 @@ function from(value: unknown, encodingOrOffset?: unknown, length?: unknown): Byt
     return encodeString(value, typeof encodingOrOffset === "string" ? encodingOrOffset : undefined);
   if (value instanceof Uint8Array) return new Bytes(value);
   if (isAnyArrayBuffer(value)) return viewArrayBuffer(value, encodingOrOffset, length);
-  if (typeof value === "object" && value !== null) {
+  if (typeof value === "object" && value !== null && !(value instanceof Date)) {
     const primitive: unknown = value.valueOf?.();
     if (primitive !== value && (typeof primitive === "string" || Object(primitive) === primitive))
       return from(primitive, encodingOrOffset, length);
@@ -217,10 +217,11 @@ function from(value: unknown, encodingOrOffset?: unknown, length?: unknown): Byt
 }
 
 export function Buffer(value: unknown, encodingOrOffset?: unknown, length?: unknown): Bytes {
-  return typeof value === "number" ? allocate(value) : from(value, encodingOrOffset, length);
+  if (typeof value !== "number") return from(value, encodingOrOffset, length);
+  return typeof encodingOrOffset === "string" ? rejectType("string", "a string", value) : allocate(value);
 }
 
-Buffer.poolSize = 8192;
+Buffer.poolSize = 0;
 Buffer.from = from;
 Buffer.allocUnsafe = Buffer.allocUnsafeSlow = allocate;
 Buffer.of = (...items: number[]): Bytes => new Bytes(items);

@@ -27,7 +27,7 @@ const ENCODINGS = new Map<unknown, Encoding>([
 ]);
 
 export function findEncoding(name: unknown): Encoding | undefined {
-  return ENCODINGS.get(name) ?? ENCODINGS.get(String(name).toLowerCase());
+  return ENCODINGS.get(name) ?? ENCODINGS.get(`${name}`.toLowerCase());
 }
 
 export function getEncoding(name: unknown = "utf8"): Encoding {
