@@ -1,144 +1,117 @@
-// The body of a `Request` or `Response`. It is buffered, and its stream has one chunk.
+// What `Request` and `Response` share: the headers and the body.
 
-import { TextDecoder, TextEncoder } from "./encoding.ts";
+import { Content } from "./body-content.ts";
+import { bodyHost, encodeText } from "./body-host.ts";
 import { Headers } from "./headers.ts";
-import { viewBytes } from "./host.ts";
+import { loadModule, viewBytes } from "./host.ts";
 import { type PairsSource, URLSearchParams } from "./url.ts";
-import { convertToOptions, convertToText, defineTag, rejectFeature } from "./web-idl.ts";
+import { convertToText } from "./web-idl.ts";
+import type { Blob } from "./web/blob.ts";
+import type { FormData } from "./web/form-data.ts";
+import type { ReadableStream } from "./web/streams.ts";
 
-interface Content {
-  bytes: Uint8Array;
-  isUsed?: boolean;
-  isLocked?: boolean;
-}
-
-const contents = new WeakMap<BodyStream, Content>();
-
-function getUnusedContent(stream: BodyStream): Content {
-  const content = contents.get(stream) as Content;
-  if (content.isUsed || content.isLocked)
-    throw new TypeError("the body has already been read; call clone() to read it twice");
-  return content;
-}
-
-export function peekBytes(stream: BodyStream | null): Uint8Array | undefined {
-  return stream ? getUnusedContent(stream).bytes : undefined;
-}
-
-export function takeBytes(stream: BodyStream | null): Uint8Array | undefined {
-  return stream ? Object.assign(getUnusedContent(stream), { isUsed: true, isLocked: true }).bytes : undefined;
-}
-
-/** The part of `ReadableStream` that reads. */
-class BodyStream {
-  readonly #content: Content;
-
-  constructor(bytes: Uint8Array) {
-    this.#content = { bytes };
-    contents.set(this, this.#content);
-  }
-
-  get locked(): boolean {
-    return this.#content.isLocked ?? false;
-  }
-
-  async cancel(): Promise<void> {
-    const reader = this.getReader();
-    void reader.cancel();
-    reader.releaseLock();
-  }
-
-  getReader(options?: {
-    mode?: string;
-  }): ReadableStreamDefaultReader<Uint8Array> & { [Symbol.toStringTag]: string } {
-    if (convertToOptions(options).mode !== undefined) rejectFeature("the option mode");
-    if (this.locked) throw new TypeError("the stream is locked to a reader");
-    const content = Object.assign(this.#content, { isLocked: true }) as Content;
-    const closure = Promise.withResolvers<undefined>();
-    return {
-      [Symbol.toStringTag]: "ReadableStreamDefaultReader",
-      closed: closure.promise,
-      async read() {
-        const hasChunk = !content.isUsed && content.bytes.length > 0;
-        content.isUsed = true;
-        if (hasChunk) return { value: content.bytes, done: false };
-        closure.resolve(undefined);
-        return { value: undefined, done: true };
-      },
-      async cancel() {
-        content.isUsed = true;
-        closure.resolve(undefined);
-      },
-      releaseLock: () => void (content.isLocked = false),
-    };
-  }
-
-  values(options?: object): AsyncGenerator<Uint8Array> {
-    const reader = this.getReader(options);
-    return (async function* readChunks() {
-      const { done, value } = await reader.read();
-      reader.releaseLock();
-      if (!done) yield value;
-    })();
-  }
-
-  [Symbol.asyncIterator](): AsyncGenerator<Uint8Array> {
-    return this.values();
+declare module "./host.ts" {
+  interface LazyModules {
+    "web/blob": typeof import("./web/blob.ts");
+    "web/body-pump": typeof import("./web/body-pump.ts");
+    "web/body-streams": typeof import("./web/body-streams.ts");
+    "web/form-data": typeof import("./web/form-data.ts");
+    "web/multipart": typeof import("./web/multipart.ts");
+    "web/streams": typeof import("./web/streams.ts");
   }
 }
 
-defineTag(BodyStream, "ReadableStream");
+/** Returns the content of a constructor's argument `body`, and its default `Content-Type`. */
+export function extractContent(body: unknown): [content?: Content, mediaType?: string] {
+  if (body === undefined || body === null) return [];
+  if (typeof body === "object") {
+    if (body instanceof Content) return [body];
+    if (body instanceof ArrayBuffer || ArrayBuffer.isView(body))
+      return [new Content(viewBytes(body).slice())];
+    if (body instanceof URLSearchParams)
+      return [new Content(encodeText(`${body}`)), "application/x-www-form-urlencoded;charset=UTF-8"];
+    // The tag keeps other values from loading these modules.
+    const tag: unknown = Reflect.get(body, Symbol.toStringTag);
+    if ((tag === "Blob" || tag === "File") && body instanceof loadModule("web/blob").Blob)
+      return [new Content(loadModule("web/blob").getBlobBytes(body).slice()), body.type];
+    if (tag === "FormData" && body instanceof loadModule("web/form-data").FormData) {
+      const [bytes, mediaType] = loadModule("web/multipart").formatMultipart(body);
+      return [new Content(bytes), mediaType];
+    }
+    if (Symbol.asyncIterator in body || Symbol.iterator in body)
+      return [loadModule("web/body-streams").extractStreamContent(body)];
+  }
+  return [new Content(encodeText(convertToText(body))), "text/plain;charset=UTF-8"];
+}
+
+export let getContent: (body: Body) => Content | undefined;
+
+/** Returns a copy of the content, which `body` keeps. */
+export let copyContent: (body: Body) => Content | undefined;
 
 export class Body {
   readonly #headers: Headers;
-  readonly #stream: BodyStream | null = null;
+  #content: Content | undefined;
 
-  constructor(body: unknown, headers: PairsSource | undefined) {
-    this.#headers = new Headers(headers);
-    if (body instanceof BodyStream) {
-      getUnusedContent(body);
-      this.#stream = body;
-    } else if (body instanceof ArrayBuffer || ArrayBuffer.isView(body)) {
-      this.#stream = new BodyStream(viewBytes(body).slice());
-    } else if (body !== undefined && body !== null) {
-      // workerd streams these, so their string form would be a wrong body.
-      if (
-        typeof body === "object" &&
-        (Symbol.asyncIterator in body || Symbol.iterator in body) &&
-        !(body instanceof URLSearchParams)
-      )
-        rejectFeature("an iterable as a body");
-      this.#stream = new BodyStream(new TextEncoder().encode(convertToText(body)));
-      const mediaType = body instanceof URLSearchParams ? "application/x-www-form-urlencoded" : "text/plain";
-      if (!this.#headers.has("content-type")) this.#headers.set("content-type", `${mediaType};charset=UTF-8`);
-    }
+  static {
+    getContent = (body) => body.#content;
+    copyContent = (body) => {
+      const [content, copy] = body.#content?.tee() ?? [];
+      body.#content = content;
+      return copy;
+    };
+  }
+
+  /** With `ownsHeaders`, `headers` is a `Headers` that nothing else uses. */
+  constructor(body: unknown, headers: PairsSource | undefined, ownsHeaders = false) {
+    this.#headers = ownsHeaders ? (headers as Headers) : new Headers(headers);
+    const extracted = extractContent(body);
+    this.#content = extracted[0];
+    if (extracted[1] && (headers === undefined || !this.#headers.has("content-type")))
+      this.#headers.set("content-type", extracted[1]);
   }
 
   get headers(): Headers {
     return this.#headers;
   }
 
-  get body(): BodyStream | null {
-    return this.#stream;
+  get body(): ReadableStream | null {
+    return this.#content?.stream ?? null;
   }
 
   get bodyUsed(): boolean {
-    return this.#stream !== null && contents.get(this.#stream)?.isUsed === true;
+    return this.#content?.isUsed ?? false;
+  }
+
+  /** A buffered body is converted at once. */
+  #read<T>(convert: (bytes: Uint8Array<ArrayBuffer>) => T): T | Promise<T> {
+    const bytes = this.#content?.readAll() ?? new Uint8Array();
+    return bytes instanceof Promise ? bytes.then(convert) : convert(bytes);
   }
 
   async bytes(): Promise<Uint8Array> {
-    return takeBytes(this.#stream) ?? new Uint8Array();
+    return this.#read((bytes) => bytes);
   }
 
-  async arrayBuffer(): Promise<ArrayBufferLike> {
-    return (await this.bytes()).buffer;
+  async arrayBuffer(): Promise<ArrayBuffer> {
+    return this.#read((bytes) => bytes.buffer);
   }
 
   async text(): Promise<string> {
-    return new TextDecoder().decode(takeBytes(this.#stream));
+    return this.#read(bodyHost.decodeText);
   }
 
   async json(): Promise<unknown> {
-    return JSON.parse(await this.text());
+    return this.#read((bytes) => JSON.parse(bodyHost.decodeText(bytes)) as unknown);
+  }
+
+  async blob(): Promise<Blob> {
+    const type = this.#headers.get("content-type") ?? "";
+    return this.#read((bytes) => loadModule("web/blob").createBlob(bytes, type));
+  }
+
+  async formData(): Promise<FormData> {
+    const type = this.#headers.get("content-type") ?? "";
+    return this.#read((bytes) => loadModule("web/multipart").parseFormData(bytes, type));
   }
 }

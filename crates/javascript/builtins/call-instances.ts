@@ -43,6 +43,7 @@ export function takeSpareInstance(session: Session, owner: Handler | undefined):
 export function endCallInstances(session: Session, handlers: Iterable<Handler>): boolean {
   for (const handler of handlers) {
     handler.isCancelled = true;
+    if (handler.cancellationCallbacks) for (const callback of handler.cancellationCallbacks) callback();
     if (handler.state !== undefined) revokeState(handler.state);
   }
   return removeSections(session);

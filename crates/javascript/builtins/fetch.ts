@@ -14,12 +14,17 @@ import { enterTransaction } from "./transaction.ts";
 
 export async function fetch(input: Request | string, options?: RequestOptions): Promise<Response> {
   const request = new Request(input, options);
-  const { redirect, signal } = request;
-  const { method, url, headers, body } = packRequest(request);
   enterTransaction(getSession());
-  const operationId = host.startFetch(method, url, headers, body, redirect === "follow");
-  const reply = await raceWithSignal(waitForOperation(operationId), signal, () =>
-    cancelOperation(operationId),
-  );
+  const bodyErrors: unknown[] = [];
+  const packed = packRequest(request, (error) => bodyErrors.push(error));
+  const operationId = host.startFetch(packed, request.redirect === "follow");
+  let reply;
+  try {
+    reply = await raceWithSignal(waitForOperation(operationId), request.signal, () =>
+      cancelOperation(operationId),
+    );
+  } catch (error) {
+    throw bodyErrors.length > 0 ? bodyErrors[0] : error;
+  }
   return unpackResponse(reply, request);
 }

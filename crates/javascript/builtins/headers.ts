@@ -3,12 +3,11 @@
 import { PairCollection, type PairsSource } from "./url.ts";
 import { convertToText, defineTag, requireArguments } from "./web-idl.ts";
 
-const immutableHeaders = new WeakSet<Headers>();
+/** Returns headers with a received message's `pairs`, whose names are in lower case. Nothing is validated. */
+export let createReceivedHeaders: (pairs: string[][], isImmutable: boolean) => Headers;
 
-/** The headers of a received message cannot be changed. */
-export function makeImmutable(headers: Headers): void {
-  immutableHeaders.add(headers);
-}
+/** Like `entries`, without the order. */
+export let listHeaderPairs: (headers: Headers) => string[][];
 
 function normalizeName(value: unknown): string {
   const name = `${value}`;
@@ -18,6 +17,7 @@ function normalizeName(value: unknown): string {
 
 function normalizeValue(name: string, value: unknown): string {
   const text = convertToText(value);
+  if (!/[\0\r\n]|^[\t ]|[\t ]$/.test(text)) return text;
   // `trim` would also remove Unicode spaces.
   let [start, end] = [0, text.length];
   while (start < end && "\t\n\r ".includes(text[start])) start++;
@@ -30,20 +30,43 @@ function normalizeValue(name: string, value: unknown): string {
 
 export class Headers extends PairCollection {
   readonly #values = new Map<string, string[]>();
+  #isImmutable = false;
 
   static {
+    createReceivedHeaders = (pairs, isImmutable) => {
+      const headers = new Headers();
+      const values = headers.#values;
+      for (let index = 0; index < pairs.length; index++) {
+        const pair = pairs[index];
+        const list = values.get(pair[0]);
+        if (list === undefined) values.set(pair[0], [pair[1]]);
+        else list.push(pair[1]);
+      }
+      headers.#isImmutable = isImmutable;
+      return headers;
+    };
+    listHeaderPairs = (headers) => {
+      const pairs: string[][] = [];
+      headers.#values.forEach((values, name) => {
+        if (name === "set-cookie") for (const value of values) pairs.push([name, value]);
+        else pairs.push([name, values.join(", ")]);
+      });
+      return pairs;
+    };
     defineTag(this);
     requireArguments(this, { append: 2, set: 2, delete: 1, get: 1, has: 1 });
   }
 
-  constructor(source: PairsSource = []) {
+  constructor(source?: PairsSource) {
     super();
-    this.appendAll(source);
+    if (source === undefined) return;
+    // No list of values is changed in place, so a copy can share them.
+    if (#values in source) source.#values.forEach((values, name) => this.#values.set(name, values));
+    else this.appendAll(source);
   }
 
   get #mutableValues(): Map<string, string[]> {
-    if (immutableHeaders.has(this))
-      throw new TypeError("the headers are immutable; copy them with new Headers()");
+    if (this.#isImmutable) throw new TypeError("the headers are immutable; copy them with new Headers()");
     return this.#values;
   }
 

@@ -1,10 +1,11 @@
 // `Request` and `Response`.
 
-import { Body, peekBytes, takeBytes } from "./body.ts";
-import { TextEncoder } from "./encoding.ts";
-import { AbortController, AbortSignal } from "./events.ts";
-import { makeImmutable } from "./headers.ts";
-import { host } from "./host.ts";
+import { Content } from "./body-content.ts";
+import { encodeText, type HostBody } from "./body-host.ts";
+import { Body, copyContent, extractContent, getContent } from "./body.ts";
+import type { AbortSignal } from "./events.ts";
+import { createReceivedHeaders, listHeaderPairs } from "./headers.ts";
+import { host, loadModule } from "./host.ts";
 import { getSession, rejectOnAbort } from "./session.ts";
 import { type PairsSource, URL } from "./url.ts";
 import { convertToOptions, convertToText, defineTag, rejectFeature } from "./web-idl.ts";
@@ -36,12 +37,24 @@ interface ResponseOptions {
   cf?: object;
 }
 
-/** A message as plain data, for a structured clone or the host. */
-interface PackedMessage {
+/** A message for the host. Unless its body is streamed, it can also be cloned. Header names are in lower case. */
+export interface PackedMessage {
   url: string;
   headers: string[][];
-  body: Uint8Array | undefined;
+  body: HostBody;
+  /** The length of a streamed body, if it is known. */
+  length?: number;
 }
+
+export type PackedRequest = PackedMessage & { method: string; cf?: object };
+
+export type PackedResponse = PackedMessage & { status: number; statusText: string };
+
+/** Marks the options that the host has provided. They are not validated, and their `headers` is not copied. */
+const RECEIVED = Symbol("received");
+
+/** Returns the request's signal without creating one. */
+let peekSignal: (request: Request) => AbortSignal | null | undefined;
 
 function requireOneOf(name: string, value: string, allowedValues: string[]): string {
   if (!allowedValues.includes(value))
@@ -57,30 +70,35 @@ export class Request extends Body {
   readonly #cf: object | undefined;
   #signal: AbortSignal | null | undefined;
 
+  static {
+    peekSignal = (request) => request.#signal;
+  }
+
   constructor(input: Request | URL | string, options?: RequestOptions) {
     const original = input instanceof Request ? input : undefined;
+    const isReceived = typeof options === "object" && options !== null && RECEIVED in options;
     const {
-      body = takeBytes(original?.body ?? null),
+      body = original && getContent(original)?.transfer(),
       headers = original?.headers,
       method = original?.method ?? "GET",
       redirect = original?.redirect ?? "follow",
-      signal = original?.signal,
+      signal = original && original.#signal,
       cache = original?.cache,
       cf = original?.cf,
       integrity,
     } = convertToOptions(options);
-    super(body, headers);
+    super(body, headers, isReceived);
     if (integrity) rejectFeature("the option integrity");
-    if (signal !== undefined && signal !== null && !(signal instanceof AbortSignal))
+    if (signal !== undefined && signal !== null && !(signal instanceof loadModule("events").AbortSignal))
       throw new TypeError("signal must be an AbortSignal");
-    this.#url = original?.url ?? new URL(input).href;
+    this.#url = isReceived ? (input as string) : (original?.url ?? new URL(input).href);
     this.#method = requireOneOf("method", `${method}`.toUpperCase(), METHODS);
     this.#redirect = requireOneOf("redirect", `${redirect}`.toLowerCase(), ["follow", "manual", "error"]);
     this.#cache =
       cache === undefined ? undefined : requireOneOf("cache", `${cache}`, ["no-store", "no-cache"]);
     this.#cf = cf;
     this.#signal = signal;
-    if (this.body && ["GET", "HEAD"].includes(this.#method))
+    if (getContent(this) && ["GET", "HEAD"].includes(this.#method))
       throw new TypeError(`a ${this.#method} request cannot have a body`);
   }
 
@@ -105,11 +123,11 @@ export class Request extends Body {
   }
 
   get signal(): AbortSignal {
-    return (this.#signal ??= new AbortController().signal);
+    return (this.#signal ??= new (loadModule("events").AbortController)().signal);
   }
 
   clone(): Request {
-    return new Request(this, { body: peekBytes(this.body) });
+    return new Request(this, { body: copyContent(this) });
   }
 }
 
@@ -126,7 +144,7 @@ export class Response extends Body {
   readonly #cf: object | undefined;
 
   static json(value: unknown, options?: ResponseOptions): Response {
-    const response = new Response(new TextEncoder().encode(`${JSON.stringify(value)}`), options);
+    const response = new Response(new Content(encodeText(`${JSON.stringify(value)}`)), options);
     if (!response.headers.has("content-type")) response.headers.set("content-type", "application/json");
     return response;
   }
@@ -155,12 +173,19 @@ export class Response extends Body {
       throw new RangeError(`the status must be 200 to 599, or 101 with a webSocket, not ${status}`);
     }
     const forbidsBody = NULL_BODY_STATUSES.includes(status);
-    if (forbidsBody && peekBytes(new Body(body, undefined).body)?.length)
-      throw new TypeError(`a response with the status ${status} cannot have a body`);
-    super(forbidsBody ? null : body, headers);
+    if (forbidsBody) {
+      const [content] = extractContent(body);
+      if (content && content.bytes?.length !== 0)
+        throw new TypeError(`a response with the status ${status} cannot have a body`);
+    }
+    super(
+      forbidsBody ? null : body,
+      headers,
+      typeof options === "object" && options !== null && RECEIVED in options,
+    );
     this.#status = status;
     this.#statusText = convertToText(statusText);
-    if (/[^\t -~\x80-\uffff]/.test(this.#statusText))
+    if (this.#statusText && /[^\t -~\x80-\uffff]/.test(this.#statusText))
       throw new TypeError("statusText contains a control character");
     this.#webSocket = webSocket;
     this.#cf = cf;
@@ -200,7 +225,7 @@ export class Response extends Body {
 
   clone(): Response {
     if (this.#webSocket) throw new TypeError("a response with a webSocket cannot be cloned");
-    const response = new Response(peekBytes(this.body), this);
+    const response = new Response(copyContent(this), this);
     origins.set(response, origins.get(this));
     return response;
   }
@@ -209,27 +234,56 @@ export class Response extends Body {
 defineTag(Request);
 defineTag(Response);
 
-function packMessage(message: Request | Response): PackedMessage {
-  const headers = [...message.headers];
+/** Nothing can catch the failure of a response's stream. */
+function reportUncaughtError(error: unknown): void {
+  void Promise.reject(error);
+}
+
+function packMessage(message: Request | Response, onError: (error: unknown) => void): PackedMessage {
+  const headers = listHeaderPairs(message.headers);
   // The host copies the headers outside the isolate's heap.
-  if (headers.reduce((length, [name, value]) => length + name.length + value.length, 0) > MAX_HEADERS_LENGTH)
+  if (headers.reduce((length, pair) => length + pair[0].length + pair[1].length, 0) > MAX_HEADERS_LENGTH)
     throw new TypeError(`the headers of a message have at most ${MAX_HEADERS_LENGTH} characters`);
-  return { url: message.url, headers, body: takeBytes(message.body) };
+  const content = getContent(message);
+  const packed: PackedMessage = { url: message.url, headers, body: content?.send(onError) };
+  if (content?.length !== undefined) packed.length = content.length;
+  return packed;
 }
 
-function markReceived<T extends Body>(message: T): T {
-  if (getSession().entityClass.isDurableObject) makeImmutable(message.headers);
-  return message;
+/** Returns the options with which a constructor takes over the headers and the body of `message`. */
+function createReceivedOptions({
+  headers,
+  body,
+  length,
+}: PackedMessage): RequestOptions & { body?: Content } {
+  return {
+    [RECEIVED]: true,
+    // As on workerd, the headers of a received message are immutable.
+    headers: createReceivedHeaders(headers, getSession().entityClass.isDurableObject),
+    body: body
+      ? new Content(body, undefined, body instanceof Uint8Array ? undefined : (length ?? undefined))
+      : undefined,
+  } as RequestOptions & { body?: Content };
 }
 
-export function packRequest(request: Request): PackedMessage & { method: string; cf?: object } {
-  request.signal.throwIfAborted();
-  return { ...packMessage(request), method: request.method, cf: request.cf };
+/** `onError` receives a failure of the body's stream. */
+export function packRequest(
+  request: Request,
+  onError: (error: unknown) => void = () => undefined,
+): PackedRequest {
+  peekSignal(request)?.throwIfAborted();
+  return Object.assign(packMessage(request, onError), { method: request.method, cf: request.cf });
 }
 
-export function unpackRequest(packed: unknown): Request {
-  const message = packed as PackedMessage;
-  return markReceived(new Request(message.url.split("#")[0], { ...message, redirect: "manual" }));
+export function unpackRequest(packed: unknown, signal?: AbortSignal): Request {
+  const message = packed as PackedRequest;
+  const { method, cf } = message;
+  const options = Object.assign(createReceivedOptions(message), { method, cf, signal, redirect: "manual" });
+  return new Request(removeFragment(message.url), options);
+}
+
+function removeFragment(url: string): string {
+  return url.split("#", 1)[0];
 }
 
 export function requireResponse(value: unknown): Response {
@@ -237,26 +291,38 @@ export function requireResponse(value: unknown): Response {
   return value;
 }
 
-export function packResponse(value: unknown): PackedMessage & ResponseOptions {
+export function packResponse(value: unknown): PackedResponse {
   const response = requireResponse(value);
   if (response.webSocket) throw new TypeError("a WebSocket cannot be returned to another entity");
-  return {
-    ...packMessage(response),
-    status: response.status,
-    statusText: response.statusText || host.getStatusText(response.status),
-  };
+  const { status, statusText } = response;
+  const message = packMessage(response, reportUncaughtError);
+  return Object.assign(message, { status, statusText: statusText || host.getStatusText(status) });
 }
 
 export function unpackResponse(packed: unknown, request: Request): Response {
-  const message = packed as PackedMessage;
-  const response = new Response(request.method === "HEAD" ? null : message.body, message);
-  if (request.redirect === "error" && REDIRECT_STATUSES.includes(response.status))
+  const message = packed as PackedResponse;
+  const { status, statusText } = message;
+  const options = Object.assign(createReceivedOptions(message), { status, statusText });
+  const hasBody = request.method !== "HEAD" && !NULL_BODY_STATUSES.includes(status);
+  const response = new Response(hasBody ? options.body : null, options);
+  if (request.redirect === "error" && REDIRECT_STATUSES.includes(status))
     throw new TypeError("fetch failed: the response is a redirect");
-  origins.set(response, {
-    url: message.url.split("#")[0],
-    isRedirected: message.url.split("#")[0] !== request.url.split("#")[0],
-  });
-  return markReceived(response);
+  const [signal, url] = [peekSignal(request), removeFragment(message.url)];
+  if (signal && hasBody && !options.body?.bytes) options.body?.setAbortSignal(signal);
+  origins.set(response, { url, isRedirected: url !== removeFragment(request.url) });
+  return response;
+}
+
+/** Returns a handler's `result` with a body that is not streamed, and at once if that needs no wait. */
+export function bufferResponse(result: unknown): unknown {
+  if (result instanceof Promise) return result.then(bufferResponse);
+  if (!(result instanceof Response) || !isStreamed(result)) return result;
+  return result.bytes().then((bytes) => new Response(bytes, result));
+}
+
+export function isStreamed(message: Body): boolean {
+  const content = getContent(message);
+  return content !== undefined && content.bytes === undefined;
 }
 
 /** Implements `stub.fetch`. `send` delivers a packed request to the entity, and returns its packed response. */
@@ -264,6 +330,7 @@ export async function fetchFromEntity(
   request: Request,
   send: (packed: unknown) => Promise<unknown>,
 ): Promise<Response> {
+  if (isStreamed(request)) request = new Request(request, { body: await request.bytes() });
   const reply = await raceWithSignal(send(packRequest(request)), request.signal);
   const response = unpackResponse({ ...(reply as object), url: request.url }, request);
   if (

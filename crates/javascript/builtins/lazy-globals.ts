@@ -19,6 +19,17 @@ export function listLazyGlobals(): [moduleName: string, names: string[]][] {
     ["node/timers", ["clearImmediate", "setImmediate"]],
     ["timers", ["clearInterval", "clearTimeout", "scheduler", "setInterval", "setTimeout"]],
     ["url", ["URL", "URLSearchParams"]],
+    ["web/blob", ["Blob", "File"]],
+    ["web/byte-transforms", ["FixedLengthStream", "IdentityTransformStream"]],
+    ["web/compression", ["CompressionStream", "DecompressionStream"]],
+    ["web/form-data", ["FormData"]],
+    ["web/streams", ["ByteLengthQueuingStrategy", "CountQueuingStrategy", "ReadableByteStreamController"]],
+    ["web/streams", ["ReadableStream", "ReadableStreamBYOBReader", "ReadableStreamBYOBRequest"]],
+    ["web/streams", ["ReadableStreamDefaultController", "ReadableStreamDefaultReader"]],
+    ["web/streams", ["TransformStream", "TransformStreamDefaultController", "WritableStream"]],
+    ["web/streams", ["WritableStreamDefaultController", "WritableStreamDefaultWriter"]],
+    ["web/text-streams", ["TextDecoderStream", "TextEncoderStream"]],
+    ["web/url-pattern", ["URLPattern"]],
     ["web-socket", ["WebSocket", "WebSocketPair", "WebSocketRequestResponsePair"]],
   ];
 }

@@ -4,55 +4,49 @@ use std::error::Error;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::{Stream, StreamExt};
 use pindb_executor::APPLICATION_RESOLVER;
-use pindb_runtime::{CallError, TaskOutput, TransferMemory};
+use pindb_runtime::{BodyError, BodySink, TransferMemory, create_body_pipe};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
 use reqwest::redirect::Policy;
-use rquickjs::{Array, Ctx, IntoJs, Object, TypedArray, Value};
+use rquickjs::{Array, Ctx, IntoJs, Object, Value};
+use tokio::time::timeout;
 
+use super::body::{BodySource, HostBody};
 use super::scope::{count_outgoing_message, with_turn};
-use super::{HostObject, copy_bytes, copy_strings};
+use super::tasks::{TaskError, TaskKind, start_task};
+use super::{HostObject, copy_strings};
 use crate::JavaScriptConfig;
 
 const MAX_REDIRECT_COUNT: usize = 20;
 /// The memory of a request in progress, beyond its URL, headers and body.
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
-
-pub(crate) type FetchOutput = Result<FetchResponse, FetchError>;
-
-pub(crate) struct FetchError {
-    pub reason: String,
-    /// Whether the node's request share had no space for the request or the response.
-    pub is_overloaded: bool,
-}
-
-impl FetchError {
-    fn from_refusal(effect: &str, refusal: &CallError) -> Self {
-        Self { reason: format!("{effect}, because {}", refusal.message), is_overloaded: true }
-    }
-}
-
-impl From<String> for FetchError {
-    fn from(reason: String) -> Self {
-        Self { reason, is_overloaded: false }
-    }
-}
+/// A response that declares at most this length arrives with its body, so that reading the body ends no turn.
+const MAX_BUFFERED_BYTES: u64 = 1 << 20;
 
 struct FetchRequest {
     method: String,
     url: String,
     /// Each item is a name and a value.
     headers: Vec<Vec<String>>,
-    body: Option<Vec<u8>>,
+    body: HostBody,
+    /// The length of a streamed `body`, if it is known.
+    length: Option<u64>,
     follows_redirects: bool,
 }
 
-pub(crate) struct FetchResponse {
-    head: reqwest::Response,
-    body: Vec<u8>,
-    /// Counts the request and `body` until the response is in the isolate's heap.
-    _memory: TransferMemory,
+struct FetchResponse {
+    url: reqwest::Url,
+    status: reqwest::StatusCode,
+    headers: reqwest::header::HeaderMap,
+    length: Option<u64>,
+    body: ResponseBody,
+}
+
+enum ResponseBody {
+    Buffered(HostBody),
+    Streamed(BodySource),
 }
 
 pub(crate) struct FetchClient {
@@ -72,38 +66,28 @@ pub(super) fn install_functions<'js>(
             .and_then(|status| status.canonical_reason())
             .unwrap_or_default()
     })?;
-    host.define(
-        "startFetch",
-        move |ctx: Ctx<'js>,
-              method: String,
-              url: String,
-              headers: Vec<Array<'js>>,
-              body: Option<TypedArray<'js, u8>>,
-              follows_redirects: bool| {
-            let mut byte_count = url.len();
-            let headers = headers.iter().map(|header| copy_strings(header, &mut byte_count));
-            let headers = headers.collect::<rquickjs::Result<_>>()?;
-            byte_count += body.as_ref().map_or(0, TypedArray::len);
-            count_outgoing_message(byte_count);
-            let is_read = matches!(method.as_str(), "GET" | "HEAD");
-            let mut memory = with_turn(&ctx, |turn| Ok(turn.create_transfer_memory()))?;
-            let request = (memory.reserve_bytes(REQUEST_OVERHEAD_BYTES + byte_count))
-                .map(|()| FetchRequest {
-                    method,
-                    url,
-                    headers,
-                    body: body.as_ref().map(copy_bytes),
-                    follows_redirects,
-                })
-                .map_err(|error| FetchError::from_refusal("the request was not sent", &error));
-            let client = client.clone();
-            let output = async move { client.send_request(request?, memory).await };
-            let task = Box::pin(async move { Box::<FetchOutput>::new(output.await) as TaskOutput });
-            with_turn(&ctx, |turn| {
-                Ok(if is_read { turn.start_read_task(task) } else { turn.start_task(task) }?.0)
-            })
-        },
-    )
+    host.define("startFetch", move |ctx: Ctx<'js>, message: Object<'js>, follows_redirects: bool| {
+        let (method, url): (String, String) = (message.get("method")?, message.get("url")?);
+        let mut byte_count = url.len();
+        let headers: Vec<Array<'js>> = message.get("headers")?;
+        let headers = headers.iter().map(|header| copy_strings(header, &mut byte_count));
+        let headers = headers.collect::<rquickjs::Result<_>>()?;
+        let (body, length) = (message.get("body")?, message.get("length")?);
+        if let HostBody::Bytes(bytes) = &body {
+            byte_count += bytes.len();
+        }
+        count_outgoing_message(byte_count);
+        let kind = if matches!(method.as_str(), "GET" | "HEAD") { TaskKind::Read } else { TaskKind::Effect };
+        let mut memory = with_turn(&ctx, |turn| Ok(turn.create_transfer_memory()))?;
+        let request = (memory.reserve_bytes(REQUEST_OVERHEAD_BYTES + byte_count))
+            .map(|()| FetchRequest { method, url, headers, body, length, follows_redirects })
+            .map_err(|error| TaskError::from_refusal("the request was not sent", &error));
+        let client = client.clone();
+        start_task(&ctx, kind, async move {
+            let result = async { client.send_request(request?, memory).await }.await;
+            result.map_err(|error| TaskError { message: format!("fetch failed: {}", error.message), ..error })
+        })
+    })
 }
 
 struct FetchResolver;
@@ -133,11 +117,15 @@ impl FetchClient {
         }
         let policy = if follows_redirects { Policy::limited(MAX_REDIRECT_COUNT) } else { Policy::none() };
         let builder = reqwest::Client::builder().redirect(policy).referer(false).dns_resolver(FetchResolver);
-        let client = builder.timeout(self.timeout).user_agent("pindb").build()?;
+        let client = builder.user_agent("pindb").build()?;
         Ok(cached_client.get_or_init(|| client))
     }
 
-    async fn send_request(&self, request: FetchRequest, mut memory: TransferMemory) -> FetchOutput {
+    async fn send_request(
+        &self,
+        request: FetchRequest,
+        memory: TransferMemory,
+    ) -> Result<FetchResponse, TaskError> {
         let client = self.get_client(request.follows_redirects).map_err(|error| describe_causes(&error))?;
         let method = request.method.parse().map_err(|error| describe_causes(&error))?;
         let mut builder = client.request(method, request.url);
@@ -151,32 +139,76 @@ impl FetchClient {
             }
         }
         let expects_body = matches!(request.method.as_str(), "POST" | "PUT" | "PATCH");
-        if request.body.as_ref().map_or(expects_body, Vec::is_empty) {
-            builder = builder.header(CONTENT_LENGTH, 0);
-        }
-        if let Some(body) = request.body {
-            builder = builder.body(body);
-        }
-
-        // A URL may hold a secret, and the message may reach a client.
-        let describe_failure = |error: reqwest::Error| describe_causes(&error.without_url());
-        let mut head = builder.send().await.map_err(describe_failure)?;
-        let mut body = Vec::new();
-        while let Some(chunk) = head.chunk().await.map_err(describe_failure)? {
-            if body.len() + chunk.len() > self.max_response_mib.saturating_mul(1 << 20) {
-                return Err(format!(
-                    "the response exceeds javascript.max_fetch_response_mib = {}",
-                    self.max_response_mib
-                )
-                .into());
+        let is_streamed = matches!(request.body, HostBody::Stream(_));
+        builder = match (request.body, request.length) {
+            (HostBody::Empty, _) if expects_body => builder.header(CONTENT_LENGTH, 0),
+            (HostBody::Empty, _) => builder,
+            (HostBody::Bytes(bytes), _) if bytes.is_empty() => builder.header(CONTENT_LENGTH, 0),
+            (HostBody::Bytes(bytes), _) => builder.body(bytes),
+            (HostBody::Stream(stream), None) => builder.body(reqwest::Body::wrap_stream(stream)),
+            (HostBody::Stream(stream), Some(length)) => {
+                builder.header(CONTENT_LENGTH, length).body(reqwest::Body::wrap_stream(stream))
             }
-            // Transfers that waited for memory with a part of their bodies could block each other.
-            (memory.reserve_bytes(chunk.len()))
-                .map_err(|error| FetchError::from_refusal("the response was dropped", &error))?;
-            body.extend_from_slice(&chunk);
-        }
-        Ok(FetchResponse { head, body, _memory: memory })
+        };
+        let receive_response = async {
+            let response = builder.send().await.map_err(describe_failure)?;
+            // reqwest returns such a redirect instead of following it.
+            if is_streamed && request.follows_redirects && matches!(response.status().as_u16(), 307 | 308) {
+                return Err("a redirect cannot repeat a streamed request body".to_owned().into());
+            }
+            self.receive_response(response, memory).await
+        };
+        timeout(self.timeout, receive_response).await.map_err(|_| create_timeout_error(self.timeout))?
     }
+
+    async fn receive_response(
+        &self,
+        mut response: reqwest::Response,
+        memory: TransferMemory,
+    ) -> Result<FetchResponse, TaskError> {
+        let (url, status, length) = (response.url().clone(), response.status(), response.content_length());
+        let headers = std::mem::take(response.headers_mut());
+        let chunks = response.bytes_stream().map(|chunk| chunk.map_err(describe_failure));
+        let limit = ("javascript.max_fetch_response_mib", self.max_response_mib);
+        let body = if length.is_some_and(|length| length <= MAX_BUFFERED_BYTES) {
+            ResponseBody::Buffered(BodySource::read_to_end(chunks.boxed(), memory, limit).await?)
+        } else {
+            let (sink, stream) = create_body_pipe();
+            tokio::spawn(forward_chunks(chunks, sink, self.timeout));
+            ResponseBody::Streamed(BodySource { stream, memory: Some(memory), limit: Some(limit) })
+        };
+        Ok(FetchResponse { url, status, headers, length, body })
+    }
+}
+
+/// The timeout also closes the connection of a response that the application holds but does not read.
+async fn forward_chunks(
+    chunks: impl Stream<Item = Result<bytes::Bytes, BodyError>>,
+    sink: BodySink,
+    chunk_timeout: Duration,
+) {
+    let mut chunks = std::pin::pin!(chunks.take_until(sink.wait_until_closed()));
+    let result = loop {
+        let forward_chunk = async {
+            let Some(chunk) = chunks.next().await else { return Ok(false) };
+            sink.write(chunk?).await.map(|()| true)
+        };
+        match timeout(chunk_timeout, forward_chunk).await {
+            Ok(Ok(true)) => {}
+            Ok(result) => break result.map(drop),
+            Err(_) => break Err(create_timeout_error(chunk_timeout)),
+        }
+    };
+    sink.end(result);
+}
+
+fn create_timeout_error(timeout: Duration) -> BodyError {
+    BodyError::new(format!("the operation timed out (javascript.fetch_timeout_ms = {})", timeout.as_millis()))
+}
+
+/// A URL may hold a secret, and the message may reach a client.
+fn describe_failure(error: reqwest::Error) -> BodyError {
+    BodyError::new(describe_causes(&error.without_url()))
 }
 
 fn describe_causes(error: &(dyn Error + 'static)) -> String {
@@ -194,14 +226,18 @@ impl<'js> IntoJs<'js> for FetchResponse {
             str::from_utf8(bytes)
                 .map_or_else(|_| encoding_rs::mem::decode_latin1(bytes).into_owned(), str::to_owned)
         };
-        let headers = (self.head.headers().iter())
-            .map(|(name, value)| vec![name.to_string(), decode_value(value.as_bytes())]);
+        let headers =
+            (self.headers.iter()).map(|(name, value)| vec![name.to_string(), decode_value(value.as_bytes())]);
         let object = Object::new(ctx.clone())?;
-        object.set("url", self.head.url().as_str())?;
-        object.set("status", self.head.status().as_u16())?;
-        object.set("statusText", self.head.status().canonical_reason())?;
+        object.set("url", self.url.as_str())?;
+        object.set("status", self.status.as_u16())?;
+        object.set("statusText", self.status.canonical_reason())?;
         object.set("headers", headers.collect::<Vec<_>>())?;
-        object.set("body", TypedArray::<u8>::new_copy(ctx.clone(), self.body)?)?;
+        object.set("length", self.length)?;
+        match self.body {
+            ResponseBody::Buffered(body) => object.set("body", body)?,
+            ResponseBody::Streamed(source) => object.set("body", source)?,
+        }
         Ok(object.into_value())
     }
 }

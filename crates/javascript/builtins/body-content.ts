@@ -1,0 +1,131 @@
+// The content of a body: bytes, a stream outside the isolate, or a `ReadableStream`. The first two become a
+// `ReadableStream` only if the application asks for one, and pass through the isolate unread if it does not read that.
+
+import { bodyHost, type BodySource, type HostBody } from "./body-host.ts";
+import type { AbortSignal } from "./events.ts";
+import { loadModule } from "./host.ts";
+import { cancelOperation, waitForOperation } from "./session.ts";
+import type { ReadableStream } from "./web/streams.ts";
+
+type Bytes = Uint8Array<ArrayBuffer>;
+
+export class Content {
+  /** What has not been read. It is `undefined` during a read, and if the application has provided `#stream`. */
+  #data: HostBody;
+  #stream: ReadableStream | undefined;
+  #isTaken = false;
+  /** Set once the signal of `setAbortSignal` has aborted. */
+  #failure: { reason: unknown } | undefined;
+  #removeAbortListener: (() => void) | undefined;
+  #pendingRead: { operationId: number; reject: (reason: unknown) => void } | undefined;
+  /** The length of a streamed body, if it is known. */
+  readonly length: number | undefined;
+
+  constructor(data: HostBody, stream?: ReadableStream, length?: number) {
+    this.#data = data;
+    this.#stream = stream;
+    this.length = length;
+  }
+
+  get isUsed(): boolean {
+    return (
+      this.#isTaken || (this.#stream !== undefined && loadModule("web/streams").isDisturbed(this.#stream))
+    );
+  }
+
+  /** The body, unless it is streamed. */
+  get bytes(): Bytes | undefined {
+    return this.#data instanceof Uint8Array ? this.#data : undefined;
+  }
+
+  get stream(): ReadableStream {
+    if (this.#stream === undefined) {
+      this.#stream = loadModule("web/body-streams").createContentStream(this);
+      if (this.#isTaken) this.#stream.getReader();
+    }
+    return this.#stream;
+  }
+
+  requireUnused(): this {
+    if (this.isUsed || this.#stream?.locked)
+      throw new TypeError("the body has already been read; call clone() to read it twice");
+    return this;
+  }
+
+  /** Makes reads fail once `signal` aborts. */
+  setAbortSignal(signal: AbortSignal): void {
+    const abort = (): void => {
+      this.#failure = { reason: signal.reason };
+      this.#pendingRead?.reject(signal.reason);
+      this.cancel();
+    };
+    signal.addEventListener("abort", abort);
+    this.#removeAbortListener = () => signal.removeEventListener("abort", abort);
+  }
+
+  /** Marks the body as used. Returns its data, or else the application's stream. */
+  #take(): HostBody {
+    this.requireUnused().#isTaken = true;
+    if (this.#failure) throw this.#failure.reason;
+    const data = this.#data;
+    this.#data = undefined;
+    if (data !== undefined) this.#stream?.getReader();
+    return data;
+  }
+
+  /** Moves the body to a new `Content`. */
+  transfer(): Content {
+    const data = this.#take();
+    this.#removeAbortListener?.();
+    if (data !== undefined) return new Content(data, undefined, this.length);
+    return new Content(undefined, loadModule("web/body-streams").proxyStream(this.stream), this.length);
+  }
+
+  /** Returns the body's replacement, and its copy. */
+  tee(): [Content, Content] {
+    const { bytes, length } = this.requireUnused();
+    if (bytes !== undefined) return [this, new Content(bytes.slice())];
+    const [first, second] = this.stream.tee();
+    return [new Content(undefined, first, length), new Content(undefined, second, length)];
+  }
+
+  /** Returns the body for the host. `onError` receives a failure of the application's stream. */
+  send(onError: (error: unknown) => void): HostBody {
+    const data = this.#take();
+    this.#removeAbortListener?.();
+    return data ?? loadModule("web/body-pump").startPump(this.stream, onError);
+  }
+
+  readAll(): Bytes | Promise<Bytes> {
+    const data = this.#take();
+    if (data === undefined) return loadModule("web/body-streams").collectBytes(this.stream);
+    if (data instanceof Uint8Array) return data;
+    return this.#waitForRead<Bytes>(bodyHost.startWholeRead(data)).finally(this.#removeAbortListener);
+  }
+
+  /** Returns the next bytes, if there are any, and whether the body has then ended. */
+  async readChunk(): Promise<[chunk: Bytes | undefined, hasEnded: boolean]> {
+    if (this.#failure) throw this.#failure.reason;
+    const data = this.#data;
+    this.#data = undefined;
+    if (data === undefined || data instanceof Uint8Array) return [data, true];
+    const [chunk, rest] = await this.#waitForRead<[Bytes?, BodySource?]>(bodyHost.startChunkRead(data));
+    this.#data = rest ?? undefined;
+    if (!rest) this.#removeAbortListener?.();
+    return [chunk, !rest];
+  }
+
+  cancel(): void {
+    if (this.#pendingRead) cancelOperation(this.#pendingRead.operationId);
+    if (this.#data && !(this.#data instanceof Uint8Array)) bodyHost.closeSource(this.#data);
+    this.#data = this.#pendingRead = undefined;
+    this.#removeAbortListener?.();
+  }
+
+  #waitForRead<T>(operationId: number): Promise<T> {
+    return new Promise<T>((resolve, reject) => {
+      this.#pendingRead = { operationId, reject };
+      waitForOperation<T>(operationId).then(resolve, reject);
+    });
+  }
+}

@@ -1,0 +1,92 @@
+// Sends the application's `ReadableStream` out of the isolate. Each write passes the output gate, as a part of the
+// transaction in which it starts. The receiver sees an end only if every write has succeeded.
+
+import { bodyHost, type BodySource, concatenateBytes } from "../body-host.ts";
+import { getContext } from "../context.ts";
+import { cancelOperation, waitForOperation } from "../session.ts";
+import { copyChunk } from "./body-streams.ts";
+import type { ReadableStream } from "./streams.ts";
+
+/** While a write is in progress, the pump reads this much ahead, and then sends it as one chunk. */
+const MAX_QUEUED_BYTES = 64 << 10;
+/** What a chunk counts toward that, beyond its bytes. It stops a stream of empty chunks too. */
+const CHUNK_OVERHEAD_BYTES = 16;
+
+/** `onError` receives the first failure of `stream` or of a write, in the turn in which it occurs. */
+export function startPump(stream: ReadableStream, onError: (error: unknown) => void): BodySource {
+  const [sink, source, pipeOperationId] = bodyHost.openPipe();
+  const reader = stream.getReader();
+  const cancellationCallbacks = (getContext().handler.cancellationCallbacks ??= new Set());
+  let queue: Uint8Array[] = [];
+  let queuedBytes = 0;
+  /** `failed` still sends the queue. */
+  let state: "reading" | "complete" | "failed" | "closed" = "reading";
+  let isWriting = false;
+  let resumeReading: (() => void) | undefined;
+
+  function closePipe(): void {
+    state = "closed";
+    cancellationCallbacks.delete(closePipe);
+    cancelOperation(pipeOperationId);
+  }
+
+  function cancelStream(reason: unknown): void {
+    reader.cancel(reason).catch(() => undefined);
+    resumeReading?.();
+  }
+
+  function failStream(error: unknown): void {
+    if (state !== "reading") return;
+    state = "failed";
+    cancelStream(error);
+    if (!isWriting) closePipe();
+    onError(error);
+  }
+
+  async function writeQueue(): Promise<void> {
+    isWriting = true;
+    try {
+      for (let isLast = false; state !== "closed" && !isLast && (queue.length > 0 || state === "complete");) {
+        const chunk = queue.length === 1 ? queue[0] : concatenateBytes(queue);
+        [queue, queuedBytes, isLast] = [[], 0, state === "complete"];
+        const write = waitForOperation(bodyHost.startWrite(sink, chunk, isLast));
+        resumeReading?.();
+        // Without a receiver, the pipe's operation completes.
+        if (!(await write)) return;
+        if (isLast) closePipe();
+      }
+      if (state === "failed") closePipe();
+      isWriting = false;
+    } catch (error) {
+      const hasFailed = state === "failed";
+      closePipe();
+      cancelStream(error);
+      if (!hasFailed) onError(error);
+    }
+  }
+
+  async function readStream(): Promise<void> {
+    while (state === "reading") {
+      const { done, value } = await reader.read();
+      if (state !== "reading") return;
+      if (done) state = "complete";
+      else {
+        const chunk = copyChunk(value);
+        queue.push(chunk);
+        queuedBytes += chunk.length + CHUNK_OVERHEAD_BYTES;
+      }
+      if (!isWriting) void writeQueue();
+      if (queuedBytes >= MAX_QUEUED_BYTES) await new Promise<void>((resolve) => (resumeReading = resolve));
+    }
+  }
+
+  cancellationCallbacks.add(closePipe);
+  void waitForOperation(pipeOperationId).then(() => {
+    closePipe();
+    cancelStream(new TypeError("the body's receiver has cancelled it"));
+  });
+  // A source can also fail while the pump does not read.
+  reader.closed.catch(failStream);
+  readStream().catch(failStream);
+  return source;
+}

@@ -1,0 +1,30 @@
+// The Streams Standard, on the package web-streams-polyfill, with workerd's `readAtLeast`.
+
+import * as streams from "../vendor/web-streams-polyfill.js";
+import { markPlatformObject } from "../web-idl.ts";
+
+export * from "../vendor/web-streams-polyfill.js";
+
+for (const { prototype } of Object.values(streams)) markPlatformObject(prototype);
+
+Object.defineProperty(streams.ReadableStreamBYOBReader.prototype, "readAtLeast", {
+  configurable: true,
+  writable: true,
+  value(this: streams.ReadableStreamBYOBReader, min: number, view: Uint8Array): Promise<unknown> {
+    return this.read(view, { min });
+  },
+});
+
+/** The lengths of the streams that have a fixed one. */
+export const streamLengths = new WeakMap<streams.ReadableStream, number>();
+
+/** Whether the stream has been read or cancelled. The package has no public accessor for this. */
+export function isDisturbed(stream: streams.ReadableStream): boolean {
+  return Reflect.get(stream, "_disturbed") as boolean;
+}
+
+/** Also answers a pending read into a reader's own buffer, which `close` leaves to the source. */
+export function closeByteStream(controller: streams.ReadableByteStreamController): void {
+  controller.close();
+  controller.byobRequest?.respond(0);
+}
