@@ -2,6 +2,7 @@
 // `ReadableStream` only if the application asks for one, and pass through the isolate unread if it does not read that.
 
 import { bodyHost, type BodySource, type HostBody } from "./body-host.ts";
+import { getContext } from "./context.ts";
 import type { AbortSignal } from "./events.ts";
 import { loadModule } from "./host.ts";
 import { cancelOperation, waitForOperation } from "./session.ts";
@@ -123,9 +124,14 @@ export class Content {
   }
 
   #waitForRead<T>(operationId: number): Promise<T> {
+    const cancellationCallbacks = (getContext().handler.cancellationCallbacks ??= new Set());
+    const cancel = (): void => cancelOperation(operationId);
     return new Promise<T>((resolve, reject) => {
       this.#pendingRead = { operationId, reject };
-      waitForOperation<T>(operationId).then(resolve, reject);
+      cancellationCallbacks.add(cancel);
+      void waitForOperation<T>(operationId)
+        .then(resolve, reject)
+        .then(() => cancellationCallbacks.delete(cancel));
     });
   }
 }

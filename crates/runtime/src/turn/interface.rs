@@ -337,6 +337,14 @@ impl Turn for ActiveTurn<'_> {
         self.start_gated_operation(OperationKind::Task, task.map(OperationOutput::Task))
     }
 
+    fn start_wait(&mut self, wait: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError> {
+        let operation_id = self.allocate_operation_id()?;
+        let task =
+            self.register_operation(operation_id, OperationKind::Timer, wait.map(OperationOutput::Task));
+        self.store.slot.partition.tasks.spawn(task);
+        Ok(operation_id)
+    }
+
     fn create_transfer_memory(&self) -> TransferMemory {
         TransferMemory::new(self.store.slot.get_host(), Arc::downgrade(self.store.slot))
     }
