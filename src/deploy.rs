@@ -1,5 +1,7 @@
 //! `pindb deploy`, `pindb deployments` and `pindb rollback`.
 
+mod dry_run;
+
 use std::fmt::Display;
 use std::path::PathBuf;
 
@@ -19,6 +21,9 @@ pub enum Command {
         /// Proceed although a class with entities is missing, or has changed or removed a deployed migration
         #[arg(long)]
         force: bool,
+        /// Deploy nothing: run the pending migrations on a copy of every entity, and name those that fail
+        #[arg(long)]
+        dry_run: bool,
         /// Give the code to this share of the entities, until `pindb deployments promote` or `abort`
         #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=100))]
         percent: Option<u8>,
@@ -69,10 +74,13 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Deployments { action: Some(PartialAction::Abort), connection } => {
             (connection, "/v1/deployments/abort".into(), None)
         }
-        Command::Deploy { directory, force, percent, connection } => {
+        Command::Deploy { directory, force, dry_run, percent, connection } => {
             let bundle = serde_json::to_value(pindb_javascript::bundle_application(&directory)?)?;
-            let path = format!("/v1/deployments?force={force}{}", format_parameter("percent", percent));
-            (connection, path, Some(bundle))
+            let parameters = format!("force={force}{}", format_parameter("percent", percent));
+            if dry_run {
+                return dry_run::run(&connection.connect()?, &parameters, &bundle).await;
+            }
+            (connection, format!("/v1/deployments?{parameters}"), Some(bundle))
         }
         Command::Rollback { id, force, connection } => (
             connection,

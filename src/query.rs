@@ -88,6 +88,16 @@ impl RowPrinter {
     }
 }
 
+pub fn create_progress_bar() -> anyhow::Result<ProgressBar> {
+    let style = ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg} entities, {elapsed}")?;
+    Ok(ProgressBar::new(PROGRESS_STEPS).with_style(style).with_message("0"))
+}
+
+pub fn show_progress(bar: &ProgressBar, page: &QueryPage) {
+    bar.set_message(page.entity_count.to_string());
+    bar.set_position((page.progress * PROGRESS_STEPS as f64) as u64);
+}
+
 pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
     let Arguments { class, sql, parameters, prefix, reduce, format, timeout_ms, connection } = arguments;
     let statement = Statement { sql, params: parse_parameters(&parameters)? };
@@ -96,15 +106,12 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         connection.connect()?.query_entities(EntityQuery { class, statement, prefix, reduce, timeout });
     let mut printer =
         RowPrinter { format, columns: Vec::new(), has_printed_header: false, table_rows: Vec::new() };
-    let progress = ProgressBar::new(PROGRESS_STEPS)
-        .with_style(ProgressStyle::with_template("{wide_bar} {percent:>3}% {msg} entities, {elapsed}")?)
-        .with_message("0");
+    let progress = create_progress_bar()?;
     loop {
         let page = reader.read_page().await?;
         let is_last = page.is_none();
         if let Some(page) = &page {
-            progress.set_message(page.entity_count.to_string());
-            progress.set_position((page.progress * PROGRESS_STEPS as f64) as u64);
+            show_progress(&progress, page);
         }
         match progress.suspend(|| printer.print_page(page)) {
             Err(error) if error.kind() != io::ErrorKind::BrokenPipe => return Err(error.into()),

@@ -44,9 +44,16 @@ pub struct QueryPage {
 }
 
 #[derive(Serialize)]
+#[serde(untagged)]
+enum ScanRequest {
+    Query(EntityQuery),
+    MigrationTrial { trial: String },
+}
+
+#[derive(Serialize)]
 struct QueryBody<'a> {
     #[serde(flatten)]
-    query: &'a EntityQuery,
+    request: &'a ScanRequest,
     cursor: Option<&'a str>,
 }
 
@@ -70,7 +77,8 @@ struct LineError {
 /// Reads the response only as fast as its pages are taken. Dropping it cancels the query.
 pub struct QueryReader {
     client: Client,
-    query: EntityQuery,
+    request: ScanRequest,
+    timeout: Duration,
     response: Option<reqwest::Response>,
     /// What has arrived of the next lines.
     buffer: Vec<u8>,
@@ -87,9 +95,21 @@ pub struct QueryReader {
 impl Client {
     /// Runs a statement on every entity of a class. The query starts with the first [`QueryReader::read_page`].
     pub fn query_entities(&self, query: EntityQuery) -> QueryReader {
+        let timeout = query.timeout.unwrap_or(self.get_config().timeout);
+        self.create_query_reader(ScanRequest::Query(query), timeout)
+    }
+
+    /// Runs a trial from `POST /v1/deployments/check`. Each row has the name, the error code and the message of an
+    /// entity that fails. `timeout` is the limit for each entity.
+    pub fn try_migrations(&self, trial: &str, timeout: Duration) -> QueryReader {
+        self.create_query_reader(ScanRequest::MigrationTrial { trial: trial.into() }, timeout)
+    }
+
+    fn create_query_reader(&self, request: ScanRequest, timeout: Duration) -> QueryReader {
         QueryReader {
             client: self.clone(),
-            query,
+            request,
+            timeout,
             response: None,
             buffer: Vec::new(),
             columns: Vec::new(),
@@ -112,16 +132,16 @@ async fn limit_silence<T>(read: impl Future<Output = Result<T, Error>>) -> Resul
 }
 
 impl QueryReader {
-    fn get_timeout(&self) -> Duration {
-        self.query.timeout.unwrap_or(self.client.get_config().timeout)
-    }
-
     async fn send_request(&self) -> Result<reqwest::Response, Error> {
-        let body = QueryBody { query: &self.query, cursor: self.cursor.as_deref() };
+        let body = QueryBody { request: &self.request, cursor: self.cursor.as_deref() };
         let body = serde_json::to_vec(&body).map_err(Error::invalid_request)?;
         self.client.probe_configured_nodes().await;
-        let request = self.client.build_request(Method::POST, "/v1/query").body(body);
-        let timeout_ms = u64::try_from(self.get_timeout().as_millis()).unwrap_or(u64::MAX).max(1);
+        let path = match self.request {
+            ScanRequest::Query(_) => "/v1/query",
+            ScanRequest::MigrationTrial { .. } => "/v1/deployments/trial",
+        };
+        let request = self.client.build_request(Method::POST, path).body(body);
+        let timeout_ms = u64::try_from(self.timeout.as_millis()).unwrap_or(u64::MAX).max(1);
         limit_silence(self.client.send_request(request.header("pindb-timeout-ms", timeout_ms))).await
     }
 
@@ -160,8 +180,7 @@ impl QueryReader {
                 Ok(line) => return Ok(line),
                 Err(error) => Error { outcome: Outcome::NotApplied, ..error },
             };
-            let (start_time, timeout) =
-                (*self.failure_time.get_or_insert_with(Instant::now), self.get_timeout());
+            let (start_time, timeout) = (*self.failure_time.get_or_insert_with(Instant::now), self.timeout);
             let retries =
                 retries.get_or_insert_with(|| Retries::new(client.get_config(), start_time, timeout, true));
             let retry_time = retries.schedule_retry(&error, true).filter(|_| self.can_resume);

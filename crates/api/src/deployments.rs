@@ -28,6 +28,7 @@ mod bundles;
 mod class_hold;
 mod compatibility;
 mod creation;
+mod dry_run;
 mod loading;
 mod manifest;
 mod migration_history;

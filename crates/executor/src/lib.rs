@@ -24,6 +24,6 @@ pub use scheduler::{
 };
 pub use seeded_environment::SeededEnvironment;
 pub use task_scope::{TaskGate, TaskScope};
-pub use test_clock::{ApplicationSleep, DueWork, TestClock};
+pub use test_clock::{ApplicationSleep, DueWork, TestClock, TrackedTask};
 pub use time_slice::lengthen_time_slice;
 pub use timer::{Timer, arm_timer};

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicI64, AtomicU64, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,6 +20,7 @@ pub struct TestClock {
     /// The values of [`Self::get_elapsed_time`] at which work is due, each with a unique number.
     due_times: Mutex<BTreeSet<(Duration, u64)>>,
     registration_count: AtomicU64,
+    waiting_call_count: AtomicI64,
 }
 
 /// While it exists, the clock reports that work is due at its time.
@@ -42,6 +43,7 @@ impl TestClock {
             offset_applied: Notify::new(),
             due_times: Mutex::default(),
             registration_count: AtomicU64::new(0),
+            waiting_call_count: AtomicI64::new(0),
         })
     }
 
@@ -71,10 +73,66 @@ impl TestClock {
         DueWork { clock: self.clone(), entry }
     }
 
+    /// The sum of the arguments of all current [`TrackedTask::wait_for`] calls.
+    pub fn count_waiting_calls(&self) -> i64 {
+        self.waiting_call_count.load(Ordering::SeqCst)
+    }
+
     /// The time until the first registered work is due.
     pub fn get_next_delay(&self) -> Option<Duration> {
         let (due_time, _) = *self.due_times.lock().first()?;
         Some(due_time.saturating_sub(self.get_elapsed_time()))
+    }
+}
+
+/// A task that runs application code. A test clock counts it as due work, except during [`Self::wait_for`].
+pub struct TrackedTask {
+    clock: Option<Arc<TestClock>>,
+    due_work: Option<DueWork>,
+    waiting_call_count: i64,
+}
+
+impl TrackedTask {
+    pub fn new(environment: &dyn Environment) -> Self {
+        let mut task =
+            Self { clock: environment.get_test_clock().cloned(), due_work: None, waiting_call_count: 0 };
+        task.set_waiting(None);
+        task
+    }
+
+    fn set_waiting(&mut self, waiting_call_count: Option<i64>) {
+        let Some(clock) = &self.clock else { return };
+        self.due_work.get_or_insert_with(|| clock.register_work(Duration::ZERO));
+        let previous_count = std::mem::replace(&mut self.waiting_call_count, waiting_call_count.unwrap_or(0));
+        clock.waiting_call_count.fetch_add(self.waiting_call_count - previous_count, Ordering::SeqCst);
+        self.due_work.take_if(|_| waiting_call_count.is_some());
+    }
+
+    /// `waiting_call_count` is the calls that the task has not answered minus those that it awaits, or `None` if
+    /// `input` does not depend on application time and calls alone.
+    pub async fn wait_for<T>(
+        &mut self,
+        waiting_call_count: Option<i64>,
+        input: impl Future<Output = T>,
+    ) -> T {
+        let mut input = std::pin::pin!(input);
+        std::future::poll_fn(|context| {
+            self.set_waiting(None);
+            let poll = input.as_mut().poll(context);
+            self.set_waiting(waiting_call_count.filter(|_| poll.is_pending()));
+            poll
+        })
+        .await
+    }
+
+    pub fn has_test_clock(&self) -> bool {
+        self.clock.is_some()
+    }
+}
+
+impl Drop for TrackedTask {
+    fn drop(&mut self) {
+        self.set_waiting(None);
     }
 }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
 use pindb_protocol::{EntityKey, ProtocolVersion};
+use serde::{Deserialize, Serialize};
 
 use crate::initial_database::InitialImage;
 use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
@@ -44,7 +45,7 @@ pub trait Application: Send + Sync + 'static {
 }
 
 /// How deployments have changed the existing migrations of a class.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct MigrationEdits {
     /// Earlier versions of the migrations that an operator has declared equivalent to the current ones.
     pub replaced_hashes: BTreeSet<u64>,
@@ -68,6 +69,24 @@ pub(crate) struct Class {
 }
 
 impl Class {
+    pub fn new(
+        definition: ClassDefinition,
+        application: &Arc<dyn Application>,
+        deployment_id: Option<u64>,
+        edits: MigrationEdits,
+    ) -> Self {
+        let migration_hashes = hash_migrations(&definition.migrations);
+        Self {
+            definition,
+            application: application.clone(),
+            deployment_id,
+            initial_image: OnceLock::new(),
+            edits,
+            migration_digest: migration_hashes.iter().fold(0, |digest, hash| digest ^ hash),
+            migration_hashes,
+        }
+    }
+
     /// Whether an instance of this class also serves as one of `other`.
     pub fn has_same_code(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.application, &other.application)
@@ -141,16 +160,8 @@ impl DeployedCode {
         get_edits: impl Fn(&str) -> MigrationEdits,
     ) -> Self {
         let classes = application.list_classes().iter().map(|definition| {
-            let migration_hashes = hash_migrations(&definition.migrations);
-            let class = Class {
-                definition: definition.clone(),
-                application: application.clone(),
-                deployment_id,
-                initial_image: OnceLock::new(),
-                edits: get_edits(&definition.name),
-                migration_digest: migration_hashes.iter().fold(0, |digest, hash| digest ^ hash),
-                migration_hashes,
-            };
+            let class =
+                Class::new(definition.clone(), application, deployment_id, get_edits(&definition.name));
             (definition.name.clone(), Arc::new(class))
         });
         Self { classes: classes.collect(), share: None, worker: application.get_worker() }

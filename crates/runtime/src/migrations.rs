@@ -165,7 +165,7 @@ pub(crate) fn apply_pending_migrations(session: &Session, class: &Class) -> Resu
 }
 
 /// Version 0.2.0 stored no hashes, so nothing shows whether a database applied a migration before or after its edit.
-fn check_unhashed_migrations(session: &Session, class: &Class) -> Result<(), CallError> {
+pub(crate) fn check_unhashed_migrations(session: &Session, class: &Class) -> Result<(), CallError> {
     if class.edits.has_unconfirmed_edit && read_applied_hashes(session)?.contains(&UNKNOWN_HASH) {
         let message = format!(
             "a migration of class {} has been edited, and this database does not record which text it applied, since \
@@ -176,6 +176,17 @@ fn check_unhashed_migrations(session: &Session, class: &Class) -> Result<(), Cal
         return Err(CallError::not_applied(ErrorCode::MigrationFailed, message));
     }
     Ok(())
+}
+
+/// For the commit of pending migrations, which checks their deferred constraints.
+pub(crate) fn convert_commit_error(error: CallError) -> CallError {
+    match error.code {
+        ErrorCode::SqlError => CallError::not_applied(
+            ErrorCode::MigrationFailed,
+            format!("the pending migrations cannot commit: {error}"),
+        ),
+        _ => error,
+    }
 }
 
 /// Commits the pending migrations of an existing entity, all in one transaction. No request's deadline applies,
@@ -230,13 +241,7 @@ fn commit_pending_migrations(
     }
     check_unhashed_migrations(&store.session, class).map_err(|error| store.abort(error))?;
     apply_pending_migrations(&store.session, class).map_err(|error| store.abort(error))?;
-    store.commit(|| Ok(())).map_err(|error| match error.code {
-        ErrorCode::SqlError => CallError::not_applied(
-            ErrorCode::MigrationFailed,
-            format!("the pending migrations cannot commit: {error}"),
-        ),
-        _ => error,
-    })?;
+    store.commit(|| Ok(())).map_err(convert_commit_error)?;
     store.stored.migration_digest = Some(class.migration_digest);
     Ok(())
 }

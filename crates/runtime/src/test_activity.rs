@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::Runtime;
+use crate::alarms::AlarmQueue;
 use crate::instance::OperationKind;
 use crate::job::Job;
 use crate::slot::Slot;
@@ -22,6 +23,14 @@ pub struct TestActivity {
 impl TestActivity {
     pub fn add_delay(&mut self, delay_ms: Option<u64>) {
         self.next_delay_ms = self.next_delay_ms.into_iter().chain(delay_ms).min();
+    }
+
+    /// `None` stands for work that is running.
+    fn add_waiting_calls(&mut self, count: Option<i64>) {
+        match count {
+            Some(count) => self.waiting_call_count += count,
+            None => self.add_delay(Some(0)),
+        }
     }
 
     pub fn merge(&mut self, other: Self) {
@@ -66,23 +75,25 @@ impl Runtime {
         let (environment, mut activity) = (&self.host.environment, TestActivity::default());
         let Some(clock) = environment.get_test_clock() else { return activity };
         let partitions = self.list_open_partitions();
+        let queues =
+            || partitions.iter().flat_map(|partition| [&partition.alarms, &partition.messages.timers]);
         if starts_due_work {
             clock.wake_timers();
-            partitions.iter().for_each(|partition| partition.alarms.wake_dispatcher());
+            queues().for_each(AlarmQueue::wake_dispatcher);
         }
-        // Work passes from an alarm queue to the clock's registrations, and from there to a slot. This order misses none.
-        let alarm_time_ms =
-            partitions.iter().filter_map(|partition| partition.alarms.get_next_time_ms()).min();
+        // Work passes from an alarm queue to the clock's registrations, and from there to an outbox or a slot. This order
+        // misses none.
+        let alarm_time_ms = queues().filter_map(AlarmQueue::get_next_time_ms).min();
         activity
             .add_delay(alarm_time_ms.map(|time| time.saturating_sub(environment.get_application_time_ms())));
         activity.add_delay(clock.get_next_delay().map(|delay| delay.as_micros().div_ceil(1000) as u64));
-        for partition in partitions {
+        activity.waiting_call_count = clock.count_waiting_calls();
+        for partition in &partitions {
+            let delivery_count = partition.messages.dispatchers.count_awaited_deliveries();
+            activity.add_waiting_calls(delivery_count.map(|count| -(count as i64)));
             let slots = Vec::from_iter(partition.table.lock().slots.values().cloned());
             for slot in slots {
-                match count_waiting_calls(&slot) {
-                    Some(count) => activity.waiting_call_count += count,
-                    None => activity.add_delay(Some(0)),
-                }
+                activity.add_waiting_calls(count_waiting_calls(&slot));
             }
         }
         activity.event_count = self.host.last_id.load(std::sync::atomic::Ordering::Relaxed);

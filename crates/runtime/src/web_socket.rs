@@ -367,8 +367,8 @@ impl EntityState {
     /// An unfinished handler always counts, because any later event can settle the promise that it awaits. Work that it
     /// passes to `waitUntil` may follow that of a later event, and is inferred from the alarm and the operations.
     fn has_background_work_from(&mut self, slot: &Slot, call_id_bound: u64, deadline: Instant) -> bool {
-        let deadline_ms =
-            slot.get_host().environment.get_wall_time_ms() + (deadline - Instant::now()).as_millis() as u64;
+        let deadline_ms = slot.get_host().environment.get_application_time_ms()
+            + (deadline - Instant::now()).as_millis() as u64;
         let has_due_alarm =
             self.get_stored().metadata.get_due_time_ms().is_some_and(|time_ms| time_ms < deadline_ms);
         let Some(Instance { activity, .. }) = self.instance.as_deref() else { return false };

@@ -1,5 +1,6 @@
 //! `pindb deploy`, `deployments`, `rollback` and `secret`.
 
+mod dry_run;
 mod faults;
 mod instances;
 mod partial;

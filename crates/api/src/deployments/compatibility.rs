@@ -9,7 +9,7 @@ use pindb_runtime::{Application, CallError, ErrorCode, hash_migrations};
 use tokio::time::Instant;
 
 use super::migration_history::{ClassMigrations, MigrationHistory};
-use super::{Deployment, DeploymentManifest, Deployments, HoldClasses, reject_request};
+use super::{Deployment, DeploymentManifest, DeploymentOptions, Deployments, HoldClasses, reject_request};
 use crate::node::Node;
 use crate::routes::find_first_entity;
 use crate::shared_manifest::convert_read_error;
@@ -55,17 +55,19 @@ async fn check_class_is_empty(node: &Node, class: &str, conflict: &str) -> Resul
     }
 }
 
+async fn check_classes_are_empty(node: &Node, conflicts: &BTreeMap<String, String>) -> Result<(), CallError> {
+    let checks = conflicts.iter().map(|(class, conflict)| check_class_is_empty(node, class, conflict));
+    try_join_all(checks).await.map(drop)
+}
+
 /// Fails unless the classes of `conflicts` have no entity. If they have none, their requests wait for the deployment.
 async fn hold_empty_classes(
     node: &Node,
     conflicts: &BTreeMap<String, String>,
     manifest_version: u64,
 ) -> Result<(), CallError> {
-    let check_classes = || {
-        try_join_all(conflicts.iter().map(|(class, conflict)| check_class_is_empty(node, class, conflict)))
-    };
     // A class with entities is never held.
-    check_classes().await?;
+    check_classes_are_empty(node, conflicts).await?;
     let hold = HoldClasses { classes: conflicts.keys().cloned().collect(), manifest_version };
     let busy_class = node.query_all_nodes(&hold).await.replies.into_values().flatten().next();
     let result = match busy_class.and_then(|class| conflicts.get(&class)) {
@@ -75,7 +77,7 @@ async fn hold_empty_classes(
                 "{conflict}. The class has calls in progress, which may create entities; repeat the command once they have ended"
             ),
         )),
-        None => check_classes().await.map(drop),
+        None => check_classes_are_empty(node, conflicts).await,
     };
     if result.is_err() {
         node.query_all_nodes(&HoldClasses { classes: Default::default(), manifest_version }).await;
@@ -142,14 +144,16 @@ impl Deployments {
         node: &Node,
         manifest: &DeploymentManifest,
         classes: &ClassMigrations,
-        is_forced: bool,
+        DeploymentOptions { is_forced, is_dry_run, .. }: DeploymentOptions,
     ) -> Result<MigrationHistory, CallError> {
         let mut history = self.read_migration_history(manifest, is_forced).await?;
         if is_forced {
             history.accept_edits();
         } else if let Some(current) = manifest.deployments.last() {
             let conflicts = history.list_conflicts(&current.classes, classes);
-            if !conflicts.is_empty() {
+            if is_dry_run {
+                check_classes_are_empty(node, &conflicts).await?;
+            } else if !conflicts.is_empty() {
                 hold_empty_classes(node, &conflicts, manifest.version).await?;
             }
             conflicts.keys().for_each(|class| history.discard_class(class));

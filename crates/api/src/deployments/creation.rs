@@ -39,6 +39,8 @@ pub(crate) struct DeploymentOptions {
     pub is_forced: bool,
     /// Makes the deployment partial.
     pub percent: Option<u8>,
+    /// Delays no request during the checks.
+    pub is_dry_run: bool,
 }
 
 /// On a shared instance, one call's code can run another's callback, whose plain `ctx.step` would join the wrong call.
@@ -78,8 +80,7 @@ impl Deployments {
             let (bundle_json, rollback_to) = self.select_bundle(&manifest, &source).await?;
             let application = self.validate_bundle(&manifest, bundle_json.clone(), options).await?;
             let class_migrations = hash_classes(&*application);
-            let mut history =
-                self.check_compatibility(node, &manifest, &class_migrations, options.is_forced).await?;
+            let mut history = self.check_compatibility(node, &manifest, &class_migrations, options).await?;
             let mut shared_classes = BTreeMap::new();
             for class in application.list_classes() {
                 history.record_compatibility(class, options.is_forced && rollback_to.is_some());

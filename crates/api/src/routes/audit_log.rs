@@ -22,6 +22,7 @@ fn is_administrative(method: &Method, route: &str) -> bool {
     match route.trim_start_matches("foreign-keys-off/") {
         "call/{method}" | "sql" | "query" | "migrate" | "v2/pipeline" | "v3/pipeline" | "v3/cursor" => false,
         "/v1/batch" | "/v1/logs/query" | "/v1/probe" | "/v1/query" => false,
+        "/v1/deployments/check" | "/v1/deployments/trial" => false,
         "database" => true,
         _ => !method.is_safe(),
     }

@@ -50,19 +50,25 @@ async fn deploy_code(
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-struct DeploymentQuery {
+pub(super) struct DeploymentQuery {
     #[serde(default)]
     force: bool,
     percent: Option<u8>,
 }
 
+impl From<DeploymentQuery> for DeploymentOptions {
+    fn from(DeploymentQuery { force, percent }: DeploymentQuery) -> Self {
+        Self { is_forced: force, percent, is_dry_run: false }
+    }
+}
+
 async fn create_deployment(
     State(node): State<Arc<Node>>,
     _: Deployer,
-    QueryParameters(DeploymentQuery { force, percent }): QueryParameters<DeploymentQuery>,
+    QueryParameters(query): QueryParameters<DeploymentQuery>,
     body: RequestBody,
 ) -> ApiResult<Json<Value>> {
-    deploy_code(node, BundleSource::Upload(body.bytes), DeploymentOptions { is_forced: force, percent }).await
+    deploy_code(node, BundleSource::Upload(body.bytes), query.into()).await
 }
 
 #[derive(Deserialize)]
@@ -78,7 +84,7 @@ async fn roll_back(
     _: Deployer,
     QueryParameters(RollbackQuery { id, force }): QueryParameters<RollbackQuery>,
 ) -> ApiResult<Json<Value>> {
-    deploy_code(node, BundleSource::Rollback(id), DeploymentOptions { is_forced: force, percent: None }).await
+    deploy_code(node, BundleSource::Rollback(id), DeploymentQuery { force, percent: None }.into()).await
 }
 
 #[derive(Deserialize)]
@@ -92,7 +98,7 @@ async fn promote_deployment(
     _: Deployer,
     QueryParameters(PromotionQuery { percent }): QueryParameters<PromotionQuery>,
 ) -> ApiResult<Json<Value>> {
-    deploy_code(node, BundleSource::Promotion, DeploymentOptions { is_forced: false, percent }).await
+    deploy_code(node, BundleSource::Promotion, DeploymentQuery { force: false, percent }.into()).await
 }
 
 async fn abort_deployment(State(node): State<Arc<Node>>, _: Deployer) -> ApiResult<Json<Value>> {

@@ -29,6 +29,7 @@ mod console;
 mod databases;
 mod deadlines;
 mod deployments;
+mod dry_run;
 mod entities;
 mod entity_listing;
 mod error;
@@ -64,6 +65,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(entities::create_routes(node))
         .merge(batch::create_routes())
         .merge(deployments::create_routes())
+        .merge(dry_run::create_routes())
         .merge(test_clock::create_routes(node))
         .merge(tokens::create_routes())
         .merge(partition_routes::create_routes())

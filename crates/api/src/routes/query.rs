@@ -37,8 +37,17 @@ const MAX_BODY_BYTES: usize = 1 << 20;
 /// Without rows, lines follow each other at this interval. They show progress, and that the node is alive.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
+#[derive(Clone)]
+pub(super) struct ScanPermits(Arc<Semaphore>);
+
+impl Default for ScanPermits {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_QUERY_COUNT)))
+    }
+}
+
 pub(super) fn create_routes() -> Router<Arc<Node>> {
-    let permits = Extension(Arc::new(Semaphore::new(MAX_QUERY_COUNT)));
+    let permits = Extension(ScanPermits::default());
     Router::new().route("/v1/query", post(query_entities).route_layer(permits))
 }
 
@@ -182,7 +191,7 @@ fn parse_body(body: RequestBody) -> ApiResult<QueryBody> {
 
 async fn query_entities(
     State(node): State<Arc<Node>>,
-    Extension(permits): Extension<Arc<Semaphore>>,
+    Extension(permits): Extension<ScanPermits>,
     Caller(permissions): Caller,
     headers: HeaderMap,
     body: RequestBody,
@@ -193,15 +202,27 @@ async fn query_entities(
     let task = ScanTask::Statement(SqlStatement::from_json(sql, params.as_ref().map(RawJson::get))?);
     let timeout =
         Duration::from_millis(parse_timeout_ms(&headers)?.unwrap_or(node.http_config.default_timeout_ms));
+    stream_scan(&node, &permits, ScanPlan { class, name_prefix, task, timeout }, cursor, reduce).await
+}
+
+/// Responds with the rows of a scan, or of the statement `reduce` on them.
+pub(super) async fn stream_scan(
+    node: &Arc<Node>,
+    permits: &ScanPermits,
+    plan: ScanPlan,
+    cursor: Option<String>,
+    reduce: Option<String>,
+) -> ApiResult<Response> {
+    let timeout = plan.timeout;
     let cursor = cursor.map(|cursor| decode_token("cursor", &cursor)).transpose()?;
-    let permit = permits.try_acquire_owned().map_err(|_| {
+    let permit = permits.0.clone().try_acquire_owned().map_err(|_| {
         ApiError::new(ErrorCode::Overloaded, format!("the node is running {MAX_QUERY_COUNT} queries already"))
     })?;
     let reduction = match reduce {
         Some(sql) => Some(Reduction::new(node.get_scan_workspace().await?.clone(), sql, timeout)?),
         None => None,
     };
-    let scan = node.start_scan(ScanPlan { class, name_prefix, task, timeout }, cursor).await?;
+    let scan = node.start_scan(plan, cursor).await?;
 
     let (sender, mut receiver) = mpsc::channel(1);
     let sender =

@@ -4,11 +4,14 @@
 //! owner starts it from the metadata's `message_time_ms`, and it then finds the receivers in the table.
 
 use std::collections::{BTreeMap, HashMap, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select;
 use parking_lot::Mutex;
+use pindb_executor::ApplicationSleep;
 use pindb_protocol::{EntityKey, Sequence};
 use tokio::sync::{Notify, OwnedSemaphorePermit};
 
@@ -45,6 +48,8 @@ pub(super) struct DispatcherState {
     /// Whether `streams` has every receiver of a queued message.
     pub has_all_receivers: bool,
     pub needs_step: bool,
+    /// Whether the task is waiting for a step that it has submitted.
+    is_stepping: bool,
     pub backlog: Backlog,
     /// Why the latest delivery had no receipt, if it had none.
     pub last_error: Option<String>,
@@ -86,9 +91,9 @@ impl Dispatcher {
 
     /// Makes `receiver` ready after `delay`.
     pub fn schedule_retry(self: &Arc<Self>, slot: &Slot, receiver: EntityKey, delay: Duration) {
-        let dispatcher = self.clone();
+        let (dispatcher, sleep) = (self.clone(), ApplicationSleep::new(&*slot.get_host().environment, delay));
         slot.partition.tasks.spawn(async move {
-            _ = tokio::time::timeout(delay, dispatcher.retry_requested.notified()).await;
+            select(pin!(sleep.clone().wait()), pin!(dispatcher.retry_requested.notified())).await;
             dispatcher.request_step(|state| state.ready_receivers.push_back(receiver));
         });
     }
@@ -103,6 +108,15 @@ impl Dispatchers {
         let mut backlog = Backlog::default();
         self.0.lock().values().for_each(|dispatcher| backlog += dispatcher.state.lock().backlog);
         backlog
+    }
+
+    /// Returns `None` while a dispatcher has other work than to wait for receipts and retries.
+    pub fn count_awaited_deliveries(&self) -> Option<usize> {
+        let count_deliveries = |dispatcher: &Arc<Dispatcher>| {
+            let state = dispatcher.state.lock();
+            (!state.needs_step && !state.is_stepping).then_some(state.in_flight_count)
+        };
+        self.0.lock().values().map(count_deliveries).sum()
     }
 
     pub(super) fn find_dispatcher(&self, key: &EntityKey) -> Option<Arc<Dispatcher>> {
@@ -157,7 +171,8 @@ async fn run_dispatcher(slot: Arc<Slot>, dispatcher: Arc<Dispatcher>) {
             if !state.needs_step && state.streams.is_empty() && state.backlog.message_count == 0 {
                 return drop(dispatchers.remove(&slot.key));
             }
-            (std::mem::take(&mut state.needs_step), state.permit.take())
+            state.is_stepping = std::mem::take(&mut state.needs_step);
+            (state.is_stepping, state.permit.take())
         };
         if !needs_step {
             dispatcher.changed.notified().await;

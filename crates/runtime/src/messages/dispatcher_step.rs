@@ -78,7 +78,7 @@ impl EntityState {
         slot: &Arc<Slot>,
         dispatcher: &Arc<Dispatcher>,
     ) -> Result<(), CallError> {
-        let now_ms = slot.get_host().environment.get_wall_time_ms() as i64;
+        let now_ms = slot.get_host().environment.get_application_time_ms() as i64;
         let (reports, sequence) =
             (std::mem::take(&mut dispatcher.state.lock().reports), self.get_stored().metadata.sequence);
         let (delays, outbox_state) = match self.record_deliveries(slot, &reports, now_ms) {

@@ -205,7 +205,7 @@ impl ActiveTurn<'_> {
             }
         }
         let arguments = parse_arguments(arguments.as_bytes())?;
-        let (send_time_ms, is_timer) = (host.environment.get_wall_time_ms() as i64, !delay.is_zero());
+        let (send_time_ms, is_timer) = (host.environment.get_application_time_ms() as i64, !delay.is_zero());
         let delay_ms = i64::try_from(delay.as_micros().div_ceil(1000)).unwrap_or(i64::MAX);
         self.store.open_outbox()?;
         let position = self.store.allocate_position()?;

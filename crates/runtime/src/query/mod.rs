@@ -7,6 +7,7 @@
 mod cursor;
 mod listing;
 mod messages;
+mod migration_trial;
 mod range_reader;
 mod reading;
 mod reduction;
@@ -16,6 +17,7 @@ mod workspace;
 
 pub use cursor::ScanCursor;
 pub use messages::{ScanReply, ScanRequest};
+pub use migration_trial::MigrationTrial;
 pub use range_reader::{ScanPlan, ScanRouter};
 pub use reduction::Reduction;
 pub use scan::{Scan, ScanPage};

@@ -28,14 +28,14 @@ pub struct ScanPlan {
 }
 
 impl ScanPlan {
-    /// Returns a key for which the class is deployed. A partial deployment adds a class for only some keys.
+    /// Returns a key of the class. Fails if the task needs the class to be deployed, and it is not.
     pub(super) fn find_example_key(&self, host: &Host) -> Result<EntityKey, CallError> {
-        let mut keys = (0..2000).map_while(|index| EntityKey::new(&self.class, &index.to_string()).ok());
-        keys.find_map(|key| match host.find_class(&key) {
-            Err(error) if error.code == ErrorCode::UnknownClass => None,
-            result => Some(result.map(|_| key)),
-        })
-        .unwrap_or_else(|| Err(CallError::unknown_class(&self.class)))
+        let key =
+            EntityKey::new(&self.class, "example").map_err(|_| CallError::unknown_class(&self.class))?;
+        if matches!(self.task, ScanTask::Statement(_)) {
+            host.find_class(&key)?;
+        }
+        Ok(key)
     }
 }
 
@@ -47,7 +47,7 @@ pub trait ScanRouter: Send + Sync + 'static {
     fn send_request(&self, request: ScanRequest) -> BoxFuture<'static, Result<ScanReply, CallError>>;
 }
 
-fn is_transient(error: &CallError) -> bool {
+pub(super) fn is_transient(error: &CallError) -> bool {
     matches!(error.code.get_http_status(), 421 | 429 | 503)
 }
 

@@ -138,7 +138,10 @@ impl EntityReader<'_> {
         let (mut reply, mut rows) = (ScanReply::default(), Vec::new());
         let end_time = Instant::now() + TARGET_READ_DURATION;
         for (key, source) in sources {
-            match self.read_entity(&key, source, &mut archived) {
+            let result = self.read_entity(&key, source, &mut archived).map(|result| {
+                result.or_else(|error| self.plan.task.report_failure(&key, error, &mut self.rows).map(Some))
+            });
+            match result {
                 None => break,
                 Some(Err(error)) => {
                     reply.error = Some(error);

@@ -4,6 +4,8 @@ use pindb_protocol::EntityKey;
 use pindb_storage::Session;
 use serde::{Deserialize, Serialize};
 
+use super::MigrationTrial;
+use super::range_reader::is_transient;
 use crate::host::Host;
 use crate::memory::ResponseMemory;
 use crate::{CallError, SqlStatement, migrations, write_json_string};
@@ -12,9 +14,29 @@ use crate::{CallError, SqlStatement, migrations, write_json_string};
 pub enum ScanTask {
     /// Runs the entity's pending migrations, and then a statement that cannot write.
     Statement(SqlStatement),
+    /// Has a row for each entity that fails, or that cannot be read.
+    Migrations(MigrationTrial),
+}
+
+fn list_failure_columns() -> Vec<String> {
+    vec!["code".into(), "message".into()]
 }
 
 impl ScanTask {
+    /// Replaces `rows` by a row that describes `error`, if the scan goes on after an entity's failure.
+    pub(super) fn report_failure(
+        &self,
+        key: &EntityKey,
+        error: CallError,
+        rows: &mut Vec<u8>,
+    ) -> Result<Vec<String>, CallError> {
+        if matches!(self, Self::Statement(_)) || is_transient(&error) {
+            return Err(error);
+        }
+        *rows = format!("{},", serde_json::json!([key.name(), error.code.as_str(), error.message])).into();
+        Ok(list_failure_columns())
+    }
+
     /// Appends the rows of the entity `key` to `rows`, each with its name first, and returns the other columns.
     /// `session` has a transaction on a private copy of the entity's database, which never commits.
     pub(super) fn run(
@@ -24,7 +46,12 @@ impl ScanTask {
         session: &Session,
         rows: &mut Vec<u8>,
     ) -> Result<Vec<String>, CallError> {
-        let Self::Statement(statement) = self;
+        let statement = match self {
+            Self::Statement(statement) => statement,
+            Self::Migrations(trial) => {
+                return trial.run(host, key.class(), session).map(|()| list_failure_columns());
+            }
+        };
         migrations::apply_pending_migrations(session, &*host.find_class(key)?)?;
         let mut row_prefix = Vec::new();
         write_json_string(&mut row_prefix, key.name());

@@ -47,7 +47,7 @@ impl ScanWorkspace {
             cache_bytes: CACHE_BYTES,
             spill_bytes: SPILL_BYTES,
             max_database_bytes: u64::MAX,
-            wall_clock: Arc::new(move || environment.get_wall_time_ms()),
+            wall_clock: Arc::new(move || environment.get_application_time_ms()),
             is_scratch: true,
             ..StorageConfig::default()
         };

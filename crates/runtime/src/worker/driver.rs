@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::OptionFuture;
-use pindb_executor::{Group, set_slice_handler};
+use pindb_executor::{Group, TrackedTask, set_slice_handler};
 use pindb_flow_control::Flow;
 use pindb_protocol::EntityKey;
 use tokio::sync::{Notify, mpsc, oneshot};
@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::invocation::{HANDLER_CALL_ID, SocketEvent};
 use super::{Invocation, MessageBody, WORKER_CLASS, Worker, WorkerResponse};
 use crate::host::Host;
+use crate::instance::OperationKind;
 use crate::panic_guard::catch_entity_panic;
 use crate::{
     BodyStream, CallError, CallId, Entity, ErrorCode, Event, Interrupt, OperationId, OperationOutput, Turn,
@@ -95,7 +96,8 @@ impl Driver {
     pub async fn run(mut self, arguments: String, responder: Option<Responder>) -> Result<(), CallError> {
         self.deadline = responder.is_none().then(|| Instant::now() + SCHEDULED_TIMEOUT);
         self.responder = responder;
-        let result = self.run_turns(arguments).await;
+        let mut task = TrackedTask::new(&*self.host.environment);
+        let result = self.run_turns(arguments, &mut task).await;
         if let Err(error) = &result {
             self.report_failure(error.clone());
         }
@@ -106,8 +108,14 @@ impl Driver {
         }
         // A call that was not awaited still reaches its entity.
         let operations = invocation.operations.values();
-        operations.filter(|operation| !operation.is_entity_call).for_each(|task| task.abort_handle.abort());
-        while invocation.futures.next().await.is_some() {}
+        operations
+            .filter(|operation| operation.kind != OperationKind::EntityCall)
+            .for_each(|task| task.abort_handle.abort());
+        while task
+            .wait_for(Some(-(invocation.futures.len() as i64)), invocation.futures.next())
+            .await
+            .is_some()
+        {}
         result
     }
 
@@ -125,7 +133,7 @@ impl Driver {
         }
     }
 
-    async fn run_turns(&mut self, arguments: String) -> Result<(), CallError> {
+    async fn run_turns(&mut self, arguments: String, task: &mut TrackedTask) -> Result<(), CallError> {
         let mut input = Some(Input::Call { call_id: HANDLER_CALL_ID, method: self.handler_name, arguments });
         let mut has_handler_ended = false;
         loop {
@@ -157,8 +165,20 @@ impl Driver {
             if self.responder.is_none() && !is_sending_body && !has_sockets {
                 self.deadline.get_or_insert_with(|| Instant::now() + BACKGROUND_TIMEOUT);
             }
-            input = self.wait_for_input().await?;
+            let waiting_call_count = task.has_test_clock().then(|| self.count_waiting_calls()).flatten();
+            input = task.wait_for(waiting_call_count, self.wait_for_input()).await?;
         }
+    }
+
+    /// See [`TrackedTask::wait_for`].
+    fn count_waiting_calls(&mut self) -> Option<i64> {
+        let unanswered_count = i64::from(self.responder.is_some());
+        let mut operations = self.get_instance().invocation.operations.values();
+        operations.try_fold(unanswered_count, |count, operation| match operation.kind {
+            OperationKind::Timer => Some(count),
+            OperationKind::EntityCall => Some(count - 1),
+            OperationKind::Task => None,
+        })
     }
 
     fn send_response(&mut self, mut response: WorkerResponse) {

@@ -12,6 +12,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use super::{MessageBody, WorkerResponse};
 use crate::host::Host;
+use crate::instance::OperationKind;
 use crate::web_socket::{ABNORMAL_CLOSE_CODE, WebSockets, create_frame_channel};
 use crate::{
     CallError, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, Request,
@@ -28,7 +29,7 @@ pub(super) type SocketEvent = (WebSocketId, WebSocketEvent, Option<oneshot::Send
 
 pub(super) struct PendingOperation {
     pub abort_handle: AbortHandle,
-    pub is_entity_call: bool,
+    pub kind: OperationKind,
 }
 
 pub struct Invocation {
@@ -88,7 +89,7 @@ impl Invocation {
         request.client_id = PUBLIC_CLIENT_ID;
         let reply = router.route_request(request);
         self.start_operation(
-            true,
+            OperationKind::EntityCall,
             reply.map(|reply| OperationOutput::EntityCall(reply.map(|reply| reply.body))),
         )
     }
@@ -119,7 +120,7 @@ impl Invocation {
         let router =
             router.ok_or_else(|| EntityError::new("a WebSocket to an entity needs every node upgraded"))?;
         let (opening, (sender, receiver)) = (router.open_web_socket(key, url, headers), oneshot::channel());
-        let operation_id = self.start_operation(false, async move {
+        let operation_id = self.start_operation(OperationKind::Task, async move {
             OperationOutput::EntityCall(opening.await.map(|mut connection| {
                 let open_result = std::mem::take(&mut connection.output.open_result);
                 _ = sender.send(connection);
@@ -155,7 +156,7 @@ impl Invocation {
 
     pub(super) fn start_operation(
         &mut self,
-        is_entity_call: bool,
+        kind: OperationKind,
         operation: impl Future<Output = OperationOutput> + Send + 'static,
     ) -> Result<OperationId, EntityError> {
         let limit = self.host.config.max_operations_per_entity;
@@ -166,7 +167,7 @@ impl Invocation {
         }
         let (operation_id, (abort_handle, registration)) =
             (OperationId(self.allocate_id()), AbortHandle::new_pair());
-        self.operations.insert(operation_id, PendingOperation { abort_handle, is_entity_call });
+        self.operations.insert(operation_id, PendingOperation { abort_handle, kind });
         let operation = Abortable::new(operation, registration);
         self.futures.push(operation.map(move |output| Some((operation_id, output.ok()?))).boxed());
         Ok(operation_id)

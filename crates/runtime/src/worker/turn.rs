@@ -12,6 +12,7 @@ use pindb_storage::Session;
 
 use super::Invocation;
 use super::invocation::HANDLER_CALL_ID;
+use crate::instance::OperationKind;
 use crate::{
     Answer, CallId, EntityError, Interrupt, Operation, OperationId, OperationOutput, Request, SendOptions,
     StepState, StreamRouter, TaskOutput, TransferMemory, Turn, WebSocketFrame, WebSocketId, WebSocketMessage,
@@ -77,11 +78,11 @@ impl Turn for Invocation {
 
     fn start_timer(&mut self, delay: Duration) -> Result<OperationId, EntityError> {
         let sleep = ApplicationSleep::new(&*self.host.environment, delay);
-        self.start_operation(false, sleep.wait().map(|()| OperationOutput::Timer))
+        self.start_operation(OperationKind::Timer, sleep.wait().map(|()| OperationOutput::Timer))
     }
 
     fn start_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError> {
-        self.start_operation(false, task.map(OperationOutput::Task))
+        self.start_operation(OperationKind::Task, task.map(OperationOutput::Task))
     }
 
     fn start_read_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError> {
@@ -94,7 +95,7 @@ impl Turn for Invocation {
 
     fn cancel_operation(&mut self, operation_id: OperationId) {
         if let Some(operation) = self.operations.remove(&operation_id)
-            && !operation.is_entity_call
+            && operation.kind != OperationKind::EntityCall
         {
             operation.abort_handle.abort();
         }
