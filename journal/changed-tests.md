@@ -358,3 +358,8 @@ Three tests in crates/replication/tests/replication/failover.rs list a relay's e
 
 `a_moved_partition_is_served_at_once_and_its_epoch_record_is_raised_when_puts_succeed` required a new owner to serve although no put of its record succeeds. That is the window which
 [reservations](claim-reservations.md) close, so it failed. 0.4.0's test of the opposite is back with an unchanged body, as `a_moved_partition_is_not_served_until_its_epoch_record_names_the_claim`.
+
+## The example's search is a view
+
+In tests/applications/marisol-fares.test.ts, "a search lists what a booking then takes, and a failed leg gives everything back" compared two searches directly after a booking and a cancellation.
+The search is now a view that messages update, so the test waits until it shows the same two results. It was changed with the design, before any failure. Its first search is still compared at once.
