@@ -29,6 +29,7 @@ mod quarantine;
 mod queries;
 mod site_loss;
 mod sql_scripts;
+mod stale_reads;
 mod standbys;
 mod starting_nodes;
 mod three_buckets;
