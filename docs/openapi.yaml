@@ -701,6 +701,56 @@ paths:
         "200": { $ref: "#/components/responses/NewDeployment" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/deployments/check:
+    post:
+      operationId: checkDeployment
+      summary: Make the checks of a deployment without deploying, as the first step of a dry run
+      security: [{ token: [deploy] }]
+      parameters:
+        - { name: force, in: query, schema: { type: boolean }, description: "As for a deployment." }
+        - { name: percent, in: query, schema: { type: integer, minimum: 1, maximum: 100 }, description: "As for a deployment." }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Bundle" }
+      responses:
+        "200":
+          description: The deployment would be accepted
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [trials]
+                properties:
+                  trials: { type: object, additionalProperties: { type: string }, description: "For each class, the trial to send to /v1/deployments/trial." }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/deployments/trial:
+    post:
+      operationId: tryMigrations
+      summary: Run a class's pending migrations on a copy of each entity. The timeout applies to each entity, and is 10 minutes by default
+      security: [{ token: [deploy] }]
+      parameters:
+        - $ref: "#/components/parameters/Timeout"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [trial]
+              properties:
+                trial: { type: string }
+                cursor: { type: string, description: "The cursor of the last line of an interrupted response." }
+      responses:
+        "200":
+          description: The lines of /v1/query. Each row has the name, the error code and the message of an entity that fails.
+          content:
+            application/x-ndjson:
+              schema: { $ref: "#/paths/~1v1~1query/post/responses/200/content/application~1x-ndjson/schema" }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/deployments/rollback:
     post:
       operationId: rollBack
@@ -1316,6 +1366,7 @@ components:
             properties:
               pending_nodes: { $ref: "#/components/schemas/NodeFailures" }
               deployment: { $ref: "#/components/schemas/Deployment" }
+              warnings: { type: array, items: { type: string } }
               shared_classes:
                 description: The reason for each class whose calls share an instance
                 type: object

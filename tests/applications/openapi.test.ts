@@ -86,7 +86,7 @@ async function sendOperation(
   const { content = {} } = operation.responses[response.status] ?? operation.responses.default;
   const mediaType = response.headers.get("content-type")?.split(";")[0];
   assert.equal(mediaType, Object.keys(content).at(0), operationId);
-  if (["callBatch", "queryEntities"].includes(operationId) && response.ok) {
+  if (["callBatch", "queryEntities", "tryMigrations"].includes(operationId) && response.ok) {
     const lines = (await response.text()).trimEnd().split("\n");
     for (const line of lines) assertMatchesSchema(content[mediaType ?? ""].schema, JSON.parse(line), operationId);
     return [response.status, lines];
@@ -247,6 +247,9 @@ test("application and token operations match the description", async () => {
   await checkOperation("promoteDeployment", { query: { percent: "20" } });
   await checkOperation("abortDeployment");
   await checkOperation("promoteDeployment", {}, 404);
+  const { trials } = await checkOperation<{ trials: Record<string, string> }>("checkDeployment", { body });
+  await checkOperation("tryMigrations", { body: { trial: trials.Logger } });
+  await checkOperation("tryMigrations", { body: { trial: "invalid" } }, 400);
   await cluster.callMethod("Logger/a", "writeLog");
   assert.equal(
     (await checkOperation<{ entries: unknown[] }>("queryLogs", { body: { class: "Logger" } })).entries.length,

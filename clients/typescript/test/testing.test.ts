@@ -17,6 +17,8 @@ interface Recorder {
   repeatAlarm(log: string, name: string, intervalMs: number, count: number): void;
   runOverlappingTimers(): void;
   sleepDurably(delayMs: number): string;
+  sendMessages(name: string, delayMs: number): void;
+  sendEarlyMessage(name: string, timeMs: number): void;
   sleepOnOther(name: string, delayMs: number): string;
 }
 
@@ -83,6 +85,23 @@ test("a call that sleeps on another entity ends only when its time has come", as
   await cluster.advanceTime(HOUR_MS);
   assert.deepEqual(await listEventNames("sleeper"), ["begin", "end"]);
   assert.equal(await call, "done");
+});
+
+test("messages arrive when their delays have passed", async () => {
+  await getRecorder("sender").call("sendMessages", "receiver", DAY_MS);
+  const expected = ["immediate", "delayed", "begin", "end"];
+  for (let dayCount = 0; dayCount < expected.length; dayCount++) {
+    await cluster.advanceTime(dayCount === 0 ? 0 : DAY_MS + HOUR_MS);
+    assert.deepEqual(await listEventNames("receiver"), expected.slice(0, dayCount + 1));
+  }
+});
+
+test("a failed message is retried as time advances", async () => {
+  await getRecorder("sender").call("sendEarlyMessage", "strict", cluster.getTimeMs() + HOUR_MS);
+  await cluster.advanceTime(HOUR_MS / 2);
+  assert.deepEqual(await listEventNames("strict"), []);
+  await cluster.advanceTime(HOUR_MS);
+  assert.deepEqual(await listEventNames("strict"), ["retried"]);
 });
 
 test("an alarm and a durable call survive each of several failed owners", async () => {

@@ -106,6 +106,32 @@ async fn share_is_stable_through_failovers_and_restarts() {
     assert_eq!(list_share(&cluster).await, [].into());
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn steps_of_a_partial_deployment_drop_no_call() {
+    let cluster = TestCluster::start_with_source(&create_source(1, ""), &CLUSTER_ARGUMENTS).await;
+    let is_finished = AtomicBool::new(false);
+    let add_events = async |index| {
+        for expected_count in (1..).take_while(|_| !is_finished.load(Ordering::Relaxed)) {
+            let (status, body) = call_counter(&cluster, index, "addEvent").await;
+            assert_eq!((status, &body["result"]["count"]), (200, &json!(expected_count)), "{body}");
+        }
+    };
+    let change_shares = async {
+        let source = create_source(2, NOTE_COLUMN);
+        for ending in ["abort", "promote"] {
+            deploy_with(&cluster, &source, &["--dry-run"]).await.expect_success();
+            for percent in ["30", "70", "10"] {
+                deploy_with(&cluster, &source, &["--percent", percent]).await.expect_success();
+            }
+            cluster.run_command(&["deployments", ending]).await.expect_success();
+        }
+        cluster.run_command(&["rollback"]).await.expect_success();
+        is_finished.store(true, Ordering::Relaxed);
+    };
+    tokio::join!(futures::future::join_all((0..ENTITY_COUNT).map(&add_events)), change_shares);
+    expect_version(&cluster, 1).await;
+}
+
 #[tokio::test]
 async fn partial_deployment_that_an_abort_could_not_undo_is_refused() {
     let cluster = TestCluster::start_with_source(&create_source(1, ""), &CLUSTER_ARGUMENTS).await;

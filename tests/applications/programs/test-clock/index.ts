@@ -65,6 +65,23 @@ export class Recorder extends Entity<Env> {
     return "done";
   }
 
+  /** The receiver of the last message sleeps for `delayMs` too. */
+  sendMessages(name: string, delayMs: number): void {
+    const receiver = this.env.Recorder.getByName(name);
+    this.ctx.send(receiver, "recordEvent", ["immediate"]);
+    this.ctx.send(receiver, "recordEvent", ["delayed"], { delayMs });
+    this.ctx.send(receiver, "sleepDurably", [delayMs], { delayMs: 2 * delayMs });
+  }
+
+  sendEarlyMessage(name: string, timeMs: number): void {
+    this.ctx.send(this.env.Recorder.getByName(name), "failBefore", [timeMs]);
+  }
+
+  failBefore(timeMs: number): void {
+    if (Date.now() < timeMs) throw new Error("too early");
+    this.recordEvent("retried");
+  }
+
   sleepOnOther(name: string, delayMs: number): Promise<string> {
     return this.env.Recorder.getByName(name).sleepDurably(delayMs);
   }
