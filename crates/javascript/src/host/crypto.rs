@@ -4,7 +4,7 @@ use std::ops::Deref;
 
 use rquickjs::class::{JsClass, Trace, Tracer, Writable};
 use rquickjs::function::Constructor;
-use rquickjs::{ArrayBuffer, Class, Ctx, Exception, FromJs, IntoJs, JsLifetime, Object, Result, Value};
+use rquickjs::{ArrayBuffer, Class, Ctx, Exception, FromJs, IntoJs, JsLifetime, Object, Result, Value, qjs};
 
 use super::HostObject;
 use super::scope::check_native_size;
@@ -78,11 +78,10 @@ fn install_hash_functions<'js>(host: &HostObject<'js>) -> Result<()> {
             let costs: [u64; 3] = [options.get("N")?, options.get("r")?, options.get("p")?];
             let max_memory_bytes = options.get("maxmem")?;
             let block_count = costs[0].saturating_add(costs[2]).saturating_mul(costs[1]);
-            check_native_size(
-                &ctx,
-                (block_count.saturating_mul(128) as usize).min(max_memory_bytes).max(length),
-            )?;
-            run(&ctx, || crypto::derive_scrypt(&password, &salt, costs, max_memory_bytes, length).map(Output))
+            let byte_count = (block_count.saturating_mul(128) as usize).min(max_memory_bytes).max(length);
+            run_with_reservation(&ctx, byte_count, || {
+                crypto::derive_scrypt(&password, &salt, costs, max_memory_bytes, length).map(Output)
+            })
         },
     )
 }
@@ -196,6 +195,24 @@ fn run<T>(ctx: &Ctx<'_>, operation: impl FnOnce() -> CryptoResult<T>) -> Result<
     poll_limits()
         .and_then(|()| operation())
         .map_err(|error| Exception::throw_message(ctx, &error.to_string()))
+}
+
+/// Holds an untouched block in the heap meanwhile, so that the host's budget covers the memory of `operation`.
+fn run_with_reservation<T>(
+    ctx: &Ctx<'_>,
+    byte_count: usize,
+    operation: impl FnOnce() -> CryptoResult<T>,
+) -> Result<T> {
+    check_native_size(ctx, byte_count)?;
+    // SAFETY: the context is alive.
+    let block = unsafe { qjs::js_malloc(ctx.as_raw().as_ptr(), byte_count.max(1) as _) };
+    if block.is_null() {
+        return Err(rquickjs::Error::Exception);
+    }
+    let result = run(ctx, operation);
+    // SAFETY: the block came from this context.
+    unsafe { qjs::js_free(ctx.as_raw().as_ptr(), block) };
+    result
 }
 
 fn create_key<'js>(ctx: &Ctx<'js>, create: impl FnOnce() -> CryptoResult<Key>) -> Result<Handle<'js, Key>> {
