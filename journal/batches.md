@@ -31,8 +31,17 @@ An independent record of 54,000 batches under faults had 8 whose calls ran out o
 In 35,000 batches after that change, keyed calls overtook a write without a key in 3. Such a write waits for its first attempt's reply or for a probe, since it cannot be sent twice.
 A draining partition also serves short methods while longer ones wait for the next owner, so a planned move reverses a batch of a long and a short call.
 
-A strict order would need each call to name its predecessor, as calls between entities do. We did not build that: a call can fail alone, so a caller
-that depends on an earlier call must wait for its answer anyway.
+The order now holds by construction:
+
+| Mechanism | Covers |
+|---|---|
+| An attempt that is forwarded or repeated names its predecessor, as calls between entities do. The owner holds it until that has arrived. | Failovers, path changes and lost connections. A first attempt on the owner needs no name, so a hold pays only four uncontended locks. |
+| A drain that has refused a connection's call refuses its later calls to that entity. | A short call behind a long one. Failing the long call instead would have made planned moves fail calls. |
+| A call without a key is not repeated once a later call of its batch may have run. | A read or a declined call that has run, and whose reply was lost. |
+
+Waiting for each answer before the next call was rejected: it costs a round trip for each call, and a call may wait for a later one.
+
+One case remains, by argument: an owner refuses a keyed call for overload, runs a later one, and dies before either reply. The keyed call is then repeated, as its client would have done after the refusal.
 
 ## The Rust client
 

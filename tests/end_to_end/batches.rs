@@ -1,6 +1,7 @@
 //! `POST /v1/batch`: each call's own answer, order, streaming and limits.
 
 use std::collections::HashMap;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use pindb_client::Method;
 use pindb_test_support::{TEST_TIMEOUT, TestCluster, send_request, wait_until};
@@ -32,6 +33,12 @@ export class Ledger extends Entity {
   async waitForValue() {
     while (this.countValues() === 0) await new Promise((resolve) => setTimeout(resolve, 10));
     return "ended";
+  }
+
+  async appendAndWait(value, delayMs) {
+    const count = this.appendValue(value);
+    await new Promise((resolve) => setTimeout(resolve, delayMs));
+    return count;
   }
 
   createText(length) {
@@ -207,4 +214,80 @@ async fn the_token_the_headers_and_the_limits_apply() {
     assert!(send_batch(build_request().body("\u{feff}{\r\n\"calls\": []\r\n}")).await.is_empty());
     let answers = send_batch(create_request(&vec![calls[0].clone(); 1000])).await;
     assert!(answers.len() == 1000 && answers.iter().all(|answer| answer["result"] == 1));
+}
+
+/// Sends batches of slow and short calls, with and without keys, until `is_stopped`. Each call returns its entity's row count.
+async fn check_batch_order(
+    cluster: &TestCluster,
+    node_id: &str,
+    seed: u64,
+    round_count: &AtomicU64,
+    is_stopped: &AtomicBool,
+) {
+    let mut random = StdRng::seed_from_u64(seed);
+    while !is_stopped.load(Ordering::Relaxed) {
+        let generate_call = |_| {
+            let append = create_call("moved", "appendValue", json!([0]));
+            let call = match random.random_range(0..4) {
+                0 => create_call("moved", "appendAndWait", json!([0, 300])),
+                1 => return set_field(create_call("moved", "countValues", json!([])), "read_only", true),
+                _ => append,
+            };
+            // A slow call has committed before it ends, so after a failure its key would only report that.
+            match call["method"] == "appendValue" && random.random() {
+                true => set_field(call, "idempotency_key", random.random::<u64>().to_string()),
+                false => call,
+            }
+        };
+        let calls = Vec::from_iter((0..12).map(generate_call));
+        let request =
+            cluster.build_request(node_id, Method::POST, "/v1/batch").header("Pindb-Timeout-Ms", "180000");
+        let answers = send_batch(request.json(&json!({ "calls": calls }))).await;
+        let counts = Vec::from_iter(answers.iter().filter_map(|answer| answer["result"].as_u64()));
+        assert!(counts.is_sorted(), "through {node_id}: {calls:?} gave {answers:?}");
+        round_count.fetch_add(1, Ordering::Relaxed);
+    }
+}
+
+#[tokio::test]
+async fn calls_to_one_entity_keep_their_order_through_moves_and_a_failover() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "7", "--sites", "7"]).await;
+    let entity = cluster.get_entity("Ledger", "moved");
+    entity.call::<u32>("appendValue", [0]).await.unwrap();
+    let first_owner = cluster.wait_for_full_ensemble(&entity).await.owner;
+    let other_node = &cluster.file.nodes.iter().find(|node| node.id != first_owner).unwrap().id;
+    let (round_count, is_stopped) = (AtomicU64::new(0), AtomicBool::new(false));
+    let wait_for_rounds = async || {
+        let end_count = round_count.load(Ordering::Relaxed) + 16;
+        wait_until("further batches", async || {
+            (round_count.load(Ordering::Relaxed) >= end_count).then_some(())
+        })
+        .await;
+    };
+    let inject_faults = async {
+        let mut owner = first_owner.clone();
+        // A drained node stays drained, so neither node that receives the batches is the owner that is killed.
+        for node_id in [&first_owner, other_node] {
+            wait_for_rounds().await;
+            let request = cluster.build_request(node_id, Method::PUT, &format!("/v1/nodes/{node_id}/drain"));
+            assert!(request.send().await.unwrap().status().is_success());
+            let find_next_owner =
+                async || Some(entity.get_location().await.ok()?.owner).filter(|owner| owner != node_id);
+            owner = wait_until("the move", find_next_owner).await;
+        }
+        wait_for_rounds().await;
+        cluster.destroy_nodes(&[&owner]).await;
+        wait_for_rounds().await;
+        is_stopped.store(true, Ordering::Relaxed);
+    };
+    let senders = (0..8).map(|seed| {
+        check_batch_order(
+            &cluster,
+            [&first_owner, other_node][seed % 2],
+            seed as u64,
+            &round_count,
+            &is_stopped,
+        )
+    });
+    tokio::join!(inject_faults, futures::future::join_all(senders));
 }

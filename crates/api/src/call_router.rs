@@ -15,13 +15,14 @@ use pindb_protocol::{
     DecodeError, EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned,
 };
 use pindb_runtime::{
-    CallError, ErrorCode, Operation, Outcome, PageSet, ROLLBACK_RESET_MESSAGE, Request, Response, Router,
-    Runtime, TimingReport,
+    CallError, CallOrder, ErrorCode, Operation, Outcome, PageSet, ROLLBACK_RESET_MESSAGE, Request, Response,
+    Router, Runtime, TimingReport,
 };
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+pub(crate) use self::batch_order::{BatchOrder, BatchPosition};
 use self::cancellation::{CancellableRequests, CancellationGuard, take_request_id};
 use self::forwarding_credits::ForwardingCredits;
 use self::path_monitor::PathMonitor;
@@ -29,6 +30,7 @@ use self::path_probes::ClusterPaths;
 use self::reply_window::ReplyWindows;
 use crate::deployments::Deployments;
 
+mod batch_order;
 mod cancellation;
 mod forwarding_credits;
 mod owner_change;
@@ -166,29 +168,48 @@ impl CallRouter {
         self: &Arc<Self>,
         request: Request,
         forwarding: Forwarding,
+        position: Option<BatchPosition>,
     ) -> impl Future<Output = CallResult> {
         match request.stale_read {
             Some(read) => Either::Left(Box::pin(self.route_stale_read(request, read, forwarding))),
-            None => Either::Right(self.route_to_owner(request, forwarding)),
+            None => Either::Right(self.route_to_owner(request, forwarding, position)),
         }
     }
 
     /// Most requests end with one attempt on this node, which needs none of the allocations of an ordered call.
-    async fn route_to_owner(self: &Arc<Self>, mut request: Request, forwarding: Forwarding) -> CallResult {
+    async fn route_to_owner(
+        self: &Arc<Self>,
+        mut request: Request,
+        forwarding: Forwarding,
+        position: Option<BatchPosition>,
+    ) -> CallResult {
         let (arrival_time, route) = (Instant::now(), self.cluster.get_route(&request.key));
         request.timeout_ms.get_or_insert(self.default_timeout_ms);
         let mut first_error = None;
-        if matches!(route, Route::Local { .. }) && self.find_due_route(&request).is_none() {
-            match self.execute_locally(&request).await {
+        if matches!(route, Route::Local { .. })
+            && self.find_due_route(&request).is_none()
+            && position.as_ref().is_none_or(|position| position.begin_local_attempt(&request))
+        {
+            let result = self.execute_locally(&request).await;
+            position.iter().for_each(|position| position.end_attempt(&result));
+            match result {
                 Err(error) if needs_other_route(&error) => first_error = Some(error),
                 result => {
                     return result.map_err(|error| combine_outcomes(&request, Outcome::NotApplied, error));
                 }
             }
         }
+        position.iter().for_each(BatchPosition::begin_routing);
         let request = Box::new(request);
-        run_ordered_call(self.clone().deliver_request(request, forwarding, arrival_time, route, first_error))
-            .await
+        run_ordered_call(self.clone().deliver_request(
+            request,
+            forwarding,
+            position,
+            arrival_time,
+            route,
+            first_error,
+        ))
+        .await
     }
 
     /// Returns the stale route of earlier calls that have yet to resume, and that a client's `request` must follow.
@@ -202,14 +223,18 @@ impl CallRouter {
         self: Arc<Self>,
         mut request: Box<Request>,
         forwarding: Forwarding,
+        position: Option<BatchPosition>,
         arrival_time: Instant,
         mut route: Route,
         mut first_error: Option<CallError>,
     ) -> CallResult {
         let deadline =
             arrival_time + Duration::from_millis(request.timeout_ms.unwrap_or(self.default_timeout_ms));
-        if first_error.is_none()
-            && let Some(stale_route) = self.find_due_route(&request)
+        let (key, due_route) =
+            (request.key.clone(), first_error.is_none().then(|| self.find_due_route(&request)).flatten());
+        let listing = (request.call_depth == 0)
+            .then(|| self.cluster.list_call(&key, due_route.as_ref().unwrap_or(&route), arrival_time));
+        if let Some(stale_route) = due_route
             && let Some(_charge) =
                 self.memory.try_charge_waiting_request(request.operation.get_payload_bytes())
         {
@@ -219,39 +244,57 @@ impl CallRouter {
         loop {
             request.timeout_ms = Some((deadline - Instant::now()).as_micros().div_ceil(1000) as u64);
             let is_redirect = forwarding == Forwarding::Disabled && matches!(route, Route::Remote { .. });
-            let result = match &route {
-                Route::Local { .. } => match first_error.take() {
-                    Some(error) => Err(error),
-                    None => self.execute_locally(&request).await,
-                },
-                Route::Remote { node_id, .. } if needs_probe => {
-                    let mut probe = Box::new(create_probe(request.key.clone(), request.timeout_ms));
-                    match Box::pin(self.forward_request(node_id, &route, &mut probe, arrival_time..deadline))
-                        .await
-                    {
-                        Err(error) if needs_other_route(&error) => {
-                            Err(CallError { outcome: Outcome::NotApplied, ..error })
-                        }
-                        _ => {
-                            needs_probe = false;
-                            continue;
-                        }
+            let attempt = async {
+                match (&route, first_error.take()) {
+                    (_, Some(error)) => Some(Err(error)),
+                    (Route::Remote { node_id, .. }, _) if needs_probe => {
+                        Box::pin(self.probe_owner(node_id, &route, &request, arrival_time..deadline))
+                            .await
+                            .err()
+                            .map(Err)
                     }
+                    (Route::Unknown, _) => Some(Err(create_not_owner_error(&request.key))),
+                    _ if is_redirect => Some(Err(create_not_owner_error(&request.key))),
+                    _ => Some(
+                        self.send_attempt(&route, &mut request, position.as_ref(), arrival_time..deadline)
+                            .await,
+                    ),
                 }
-                Route::Remote { node_id, .. } if !is_redirect => {
-                    Box::pin(self.forward_request(node_id, &route, &mut request, arrival_time..deadline))
-                        .await
-                }
-                Route::Unknown | Route::Remote { .. } => Err(create_not_owner_error(&request.key)),
+            };
+            // The attempt's first poll sends or queues it.
+            let record_attempt = async { listing.iter().for_each(|listing| listing.record_attempt(&route)) };
+            let (Some(result), ()) = futures::future::join(attempt, record_attempt).await else {
+                needs_probe = false;
+                continue;
             };
             let error = match result {
                 Ok(response) => return Ok(response),
+                Err(error) if position.is_some() && CallOrder::is_predecessor_missing(&error) => {
+                    if Instant::now() < deadline {
+                        continue;
+                    }
+                    let message =
+                        "the deadline passed before an earlier call of the batch reached the entity";
+                    combine_outcomes(
+                        &request,
+                        earlier_outcome,
+                        CallError::not_applied(ErrorCode::DeadlineExceeded, message),
+                    )
+                }
                 Err(error) => combine_outcomes(&request, earlier_outcome, error),
             };
             earlier_outcome = error.outcome;
             let is_repeatable = error.outcome == Outcome::NotApplied || request.idempotency_key.is_some();
             if is_redirect || !is_repeatable || !needs_other_route(&error) {
                 return Err(error);
+            }
+            // With a key, an attempt that has run is not repeated.
+            if let Some(position) = &position
+                && (request.idempotency_key.is_none() || request.operation.is_read_only())
+                && tokio::time::timeout_at(deadline, position.was_overtaken()).await == Ok(true)
+            {
+                let message = "the entity's owner changed after a later call of the batch may have run";
+                return Err(CallError::not_applied(ErrorCode::Unavailable, message));
             }
             let Some(_charge) = self.memory.try_charge_waiting_request(request.operation.get_payload_bytes())
             else {
@@ -268,6 +311,48 @@ impl CallRouter {
                 && request.call_depth == 0
                 && !can_abandon_attempt(&request);
             route = next_route;
+        }
+    }
+
+    /// Sends `request` to the owner of `route`, which is not `Route::Unknown`.
+    async fn send_attempt(
+        &self,
+        route: &Route,
+        request: &mut Request,
+        position: Option<&BatchPosition>,
+        lifetime: Range<Instant>,
+    ) -> CallResult {
+        if let Some(position) = position {
+            // An owner of protocol version 3 refuses an ordered call with a key.
+            let can_order =
+                self.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4;
+            let order = position.begin_routed_attempt(request).filter(|_| can_order);
+            request.operation.set_call_order(order);
+        }
+        let result = match route {
+            Route::Remote { node_id, .. } => {
+                Box::pin(self.forward_request(node_id, route, request, lifetime)).await
+            }
+            _ => self.execute_locally(request).await,
+        };
+        position.inspect(|position| position.end_attempt(&result));
+        result
+    }
+
+    /// Fails if `owner` cannot take `request`.
+    async fn probe_owner(
+        &self,
+        owner: &NodeId,
+        route: &Route,
+        request: &Request,
+        lifetime: Range<Instant>,
+    ) -> Result<(), CallError> {
+        let mut probe = create_probe(request.key.clone(), request.timeout_ms);
+        match self.forward_request(owner, route, &mut probe, lifetime).await {
+            Err(error) if needs_other_route(&error) => {
+                Err(CallError { outcome: Outcome::NotApplied, ..error })
+            }
+            _ => Ok(()),
         }
     }
 
@@ -581,7 +666,7 @@ struct EntityCallRouter(Arc<CallRouter>);
 impl Router for EntityCallRouter {
     fn route_request(&self, request: Request) -> BoxFuture<'static, CallResult> {
         let router = self.0.clone();
-        Box::pin(async move { router.route_request(request, Forwarding::Enabled).await })
+        Box::pin(async move { router.route_request(request, Forwarding::Enabled, None).await })
     }
 }
 

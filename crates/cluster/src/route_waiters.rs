@@ -6,6 +6,9 @@
 //! A waiter is *due* while its stale route differs from the current one. It stays listed until it is the entity's
 //! earliest due waiter, so the order also holds if the route changes again meanwhile.
 //!
+//! A call is also *listed* from its arrival to its end, with the route of its latest attempt. So it keeps its position
+//! while its thread is between two waits.
+//!
 //! An owner can also become reachable again on the same route. So an entity's calls that retry a route all become due
 //! when the first of their timers expires. On their own timers, they would reach that owner in any order.
 
@@ -37,13 +40,17 @@ enum Condition {
         stale_route: Route,
         has_retry: bool,
     },
+    /// The entry of a [`CallListing`], for which the call does not wait.
+    Listed {
+        stale_route: Route,
+    },
     /// The waiter is due on any route.
     RetryIsDue,
 }
 
 impl Condition {
     fn is_met(&self, route: &Route) -> bool {
-        !matches!(self, Self::RouteChange { stale_route, .. } if stale_route == route)
+        !matches!(self, Self::RouteChange { stale_route, .. } | Self::Listed { stale_route } if stale_route == route)
     }
 }
 
@@ -53,11 +60,18 @@ struct EntityWaiters {
     /// The runtime of the first waiter, on which the calls are resumed.
     runtime: Handle,
     is_resuming: bool,
+    /// The waiter that is being resumed.
+    resumed_id: Option<WaiterId>,
 }
 
 impl EntityWaiters {
     fn new() -> Self {
-        Self { by_condition: Vec::with_capacity(1), runtime: Handle::current(), is_resuming: false }
+        Self {
+            by_condition: Vec::with_capacity(1),
+            runtime: Handle::current(),
+            is_resuming: false,
+            resumed_id: None,
+        }
     }
 
     fn insert_waiter(&mut self, condition: Condition, id: WaiterId, wakeup: Wakeup) {
@@ -78,8 +92,25 @@ impl EntityWaiters {
         wakeup
     }
 
-    fn count_waiters(&self) -> usize {
-        self.by_condition.iter().map(|(_, waiters)| waiters.len()).sum()
+    /// Whether the entity has only one call, which needs no task to resume it in order.
+    fn has_single_call(&self) -> bool {
+        let mut entries = self.by_condition.iter().flat_map(|(condition, waiters)| {
+            waiters
+                .keys()
+                .map(move |(arrival_time, _)| (arrival_time, matches!(condition, Condition::Listed { .. })))
+        });
+        let is_single = match [entries.next(), entries.next(), entries.next()] {
+            [Some(first), Some(second), None] => first.0 == second.0 && first.1 != second.1,
+            [_, second, _] => second.is_none(),
+        };
+        is_single && !self.is_resuming
+    }
+
+    /// The first due waiter that is no listing. A listing stays, so that a new call follows its call.
+    fn find_due_wait(&self, route: &Route) -> Option<WaiterId> {
+        let is_due =
+            |condition: &Condition| !matches!(condition, Condition::Listed { .. }) && condition.is_met(route);
+        self.by_condition.iter().find(|(condition, _)| is_due(condition))?.1.keys().next().copied()
     }
 
     fn start_resumption(&mut self, source: &Arc<impl RouteSource>, key: &EntityKey) {
@@ -117,6 +148,29 @@ impl Drop for WaiterGuard<'_> {
     }
 }
 
+/// Keeps a call's position among the calls to its entity until it is dropped.
+pub struct CallListing<'a>(WaiterGuard<'a>);
+
+impl<'a> CallListing<'a> {
+    fn new(waiters: &'a RouteWaiters, key: &'a EntityKey, arrival_time: Instant) -> Self {
+        waiters.guard_count.fetch_add(1, Ordering::SeqCst);
+        Self(WaiterGuard(waiters, key, (arrival_time, waiters.next_number.fetch_add(1, Ordering::Relaxed))))
+    }
+
+    /// Records that the call has been sent on `route`. Once that changes, no later call resumes before this one is polled.
+    pub fn record_attempt(&self, route: &Route) {
+        let WaiterGuard(waiters, key, id) = self.0;
+        let mut table = waiters.table.lock();
+        let entity = table.entry(key.clone()).or_insert_with(EntityWaiters::new);
+        entity.remove_waiter(id);
+        entity.insert_waiter(
+            Condition::Listed { stale_route: route.clone() },
+            id,
+            Wakeup::for_current_call().0,
+        );
+    }
+}
+
 trait RouteSource: Send + Sync + 'static {
     fn get_waiters(&self) -> &RouteWaiters;
 
@@ -139,19 +193,30 @@ trait RouteSource: Send + Sync + 'static {
 
 /// Returns `None` if the call need not wait.
 fn register_waiter<'a>(
-    source: &'a impl RouteSource,
+    source: &'a Arc<impl RouteSource>,
     key: &'a EntityKey,
     condition: Condition,
     arrival_time: Instant,
 ) -> Option<(oneshot::Receiver<()>, WaiterGuard<'a>)> {
     let id = (arrival_time, source.get_waiters().next_number.fetch_add(1, Ordering::Relaxed));
     let receiver = source.update_waiters(key, |mut table, route| {
-        let find_first_due = || table.get(key)?.find_first_due(&route);
-        if condition.is_met(&route) && find_first_due().is_none_or(|first_id| id < first_id) {
+        let is_due = condition.is_met(&route);
+        let has_earlier_call = |entity: &EntityWaiters| {
+            entity
+                .resumed_id
+                .into_iter()
+                .chain(entity.find_first_due(&route))
+                .any(|(time, _)| time < arrival_time)
+        };
+        if is_due && !table.get(key).is_some_and(has_earlier_call) {
             return None;
         }
         let (wakeup, receiver) = Wakeup::for_current_call();
-        table.entry(key.clone()).or_insert_with(EntityWaiters::new).insert_waiter(condition, id, wakeup);
+        let entity = table.entry(key.clone()).or_insert_with(EntityWaiters::new);
+        entity.insert_waiter(condition, id, wakeup);
+        if is_due {
+            entity.start_resumption(source, key);
+        }
         source.get_waiters().guard_count.fetch_add(1, Ordering::SeqCst);
         Some(receiver)
     })?;
@@ -167,8 +232,7 @@ async fn wait_for_retry(
     retry_interval: Duration,
 ) {
     let create_condition = || Condition::RouteChange { stale_route: stale_route.clone(), has_retry: true };
-    let Some((mut receiver, guard)) = register_waiter(&**source, key, create_condition(), arrival_time)
-    else {
+    let Some((mut receiver, guard)) = register_waiter(source, key, create_condition(), arrival_time) else {
         return;
     };
     if tokio::time::timeout(retry_interval, &mut receiver).await.is_ok() {
@@ -178,7 +242,7 @@ async fn wait_for_retry(
         let (condition, mut table) = (create_condition(), source.get_waiters().table.lock());
         let Some(entity) = table.get_mut(key) else { return };
         // A failover has thousands of entities with one call each, which need no task.
-        if entity.count_waiters() == 1 && !entity.is_resuming {
+        if entity.has_single_call() {
             return;
         }
         let mut entries = entity.by_condition.iter_mut();
@@ -195,41 +259,54 @@ fn find_due_route(source: &impl RouteSource, key: &EntityKey) -> Option<Route> {
         return None;
     }
     source.update_waiters(key, |table, route| {
-        table.get(key)?.by_condition.iter().find_map(|(condition, _)| match condition {
-            Condition::RouteChange { stale_route, .. } if *stale_route != route => Some(stale_route.clone()),
+        let entity = table.get(key)?;
+        let stale_route = entity.by_condition.iter().find_map(|(condition, _)| match condition {
+            Condition::RouteChange { stale_route, .. } | Condition::Listed { stale_route }
+                if *stale_route != route =>
+            {
+                Some(stale_route.clone())
+            }
             _ => None,
-        })
+        });
+        stale_route.or(entity.resumed_id.map(|_| Route::Unknown))
     })
 }
 
 /// Starts the tasks that resume the due waiters. No route may change until this returns.
 fn start_resumptions(source: &Arc<impl RouteSource>, get_route: impl Fn(&EntityKey) -> Route) {
     let mut single_waiters = BTreeMap::new();
-    source.get_waiters().table.lock().retain(|key, entity| {
-        match entity.find_first_due(&get_route(key)).filter(|_| !entity.is_resuming) {
-            Some(id) if entity.count_waiters() == 1 => {
-                drop(single_waiters.insert(id, entity.remove_waiter(id)))
-            }
-            Some(_) => entity.start_resumption(source, key),
-            None => {}
+    for (key, entity) in source.get_waiters().table.lock().iter_mut() {
+        let route = get_route(key);
+        if entity.has_single_call() {
+            single_waiters.extend(entity.find_due_wait(&route).map(|id| (id, key.clone())));
+        } else if entity.find_first_due(&route).is_some() {
+            entity.start_resumption(source, key);
         }
-        !entity.is_unused()
-    });
-    if !single_waiters.is_empty() {
-        source.get_tasks().spawn(async move {
-            while single_waiters.pop_first().is_some() {
-                if single_waiters.len().is_multiple_of(WAKE_GROUP_SIZE) {
-                    tokio::task::yield_now().await;
-                }
-            }
-        });
     }
+    if single_waiters.is_empty() {
+        return;
+    }
+    let task_source = source.clone();
+    source.get_tasks().spawn(async move {
+        while let Some((id, key)) = single_waiters.pop_first() {
+            // A new call may have started the entity's resumption meanwhile.
+            if let Some(entity) =
+                task_source.get_waiters().table.lock().get_mut(&key).filter(|entity| !entity.is_resuming)
+            {
+                entity.remove_waiter(id);
+            }
+            if single_waiters.len().is_multiple_of(WAKE_GROUP_SIZE) {
+                tokio::task::yield_now().await;
+            }
+        }
+    });
 }
 
 async fn resume_calls(source: Arc<impl RouteSource>, key: EntityKey) {
     let take_first_due = |mut table: MutexGuard<WaiterTable>, route| {
         let entity = table.get_mut(&key)?;
-        let wakeup = entity.find_first_due(&route).and_then(|id| entity.remove_waiter(id));
+        entity.resumed_id = entity.find_first_due(&route);
+        let wakeup = entity.resumed_id.and_then(|id| entity.remove_waiter(id));
         entity.is_resuming = wakeup.is_some();
         if entity.is_unused() {
             table.remove(&key);
@@ -267,9 +344,21 @@ impl Cluster {
         find_due_route(self, key)
     }
 
+    /// The caller must run in [`crate::run_ordered_call`].
+    pub fn list_call<'a>(
+        &'a self,
+        key: &'a EntityKey,
+        route: &Route,
+        arrival_time: Instant,
+    ) -> CallListing<'a> {
+        let listing = CallListing::new(&self.route_waiters, key, arrival_time);
+        listing.record_attempt(route);
+        listing
+    }
+
     /// Returns once the route in memory differs from `stale_route`. Calls resume in the order of `arrival_time`.
     pub async fn wait_until_route_changes(
-        &self,
+        self: &Arc<Self>,
         key: &EntityKey,
         stale_route: &Route,
         arrival_time: Instant,

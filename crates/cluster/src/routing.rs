@@ -126,7 +126,12 @@ impl Cluster {
 
     /// Returns once the remote host of `route` has lost `key`, and does not answer or does not know that. A host that has
     /// handed the entity over finishes its exchanges by itself. Each check follows a pause of `interval`.
-    pub async fn wait_until_owner_has_failed(&self, key: &EntityKey, mut route: Route, interval: Duration) {
+    pub async fn wait_until_owner_has_failed(
+        self: &Arc<Self>,
+        key: &EntityKey,
+        mut route: Route,
+        interval: Duration,
+    ) {
         let Route::Remote { node_id: host, .. } = route.clone() else { return std::future::pending().await };
         let is_routed_to_host =
             |route: &Route| matches!(route, Route::Remote { node_id, .. } if *node_id == host);

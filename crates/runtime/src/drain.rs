@@ -4,7 +4,7 @@
 //! other entities. After that, the partition starts only the entity calls that its own calls may be waiting for. All work
 //! has one deadline.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -35,6 +35,8 @@ pub(crate) struct Drain {
     later_work: TaskTracker,
     /// The number of the partition's unfinished calls to entities, by call depth.
     outgoing_call_counts: Mutex<BTreeMap<u32, usize>>,
+    /// The entity hash and the client id of each request that was sent to the next owner.
+    refused_clients: Mutex<BTreeSet<(u64, u64)>>,
 }
 
 impl Drain {
@@ -70,6 +72,15 @@ impl Drain {
                 && handler.is_short()
     }
 
+    /// Like [`Self::admit_request`], but refuses a request that would overtake one which the same client has sent to the
+    /// same entity, and which waits for the next owner.
+    pub fn admit_client_request(&self, handler: &Handler, entity_hash: u64, client_id: u64) -> bool {
+        let (mut refused_clients, client) = (self.refused_clients.lock(), (entity_hash, client_id));
+        let is_admitted = self.admit_request(handler) && !refused_clients.contains(&client);
+        refused_clients.extend((!is_admitted).then_some(client));
+        is_admitted
+    }
+
     /// Whether one of the partition's outgoing calls may be, or may have caused, a call at `call_depth`.
     ///
     /// An admitted call makes only deeper ones, so steady traffic cannot prolong the drain. Of partitions that wait for
@@ -103,5 +114,26 @@ impl Drain {
             _ = timeout_at(deadline, earlier_work).await;
         }
         _ = timeout_at(deadline, self.later_work.wait()).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::handlers::HandlerTable;
+
+    #[test]
+    fn a_short_request_does_not_overtake_its_clients_refused_one() {
+        let (drain, handlers) = (Drain::default(), HandlerTable::new(Duration::from_secs(1)));
+        let [short, long] = [1, 2].map(|handler_id| handlers.get_handler(handler_id));
+        short.record_duration(Duration::from_millis(1));
+        let _earlier_work = drain.track_work();
+        drain.start();
+        assert!(drain.admit_client_request(&short, 1, 1));
+        assert!(!drain.admit_client_request(&long, 1, 1));
+        let requests = [(1, 1), (1, 2), (2, 1)];
+        let admissions = requests
+            .map(|(entity_hash, client_id)| drain.admit_client_request(&short, entity_hash, client_id));
+        assert_eq!(admissions, [false, true, true]);
     }
 }

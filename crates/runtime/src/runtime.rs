@@ -188,7 +188,10 @@ impl Runtime {
             if idempotency_key.is_some()
                 && !matches!(
                     operation,
-                    Operation::Call { .. } | Operation::ReadOnlyCall { .. } | Operation::Sql { .. }
+                    Operation::Call { .. }
+                        | Operation::OrderedCall { .. }
+                        | Operation::ReadOnlyCall { .. }
+                        | Operation::Sql { .. }
                 )
             {
                 return Err(CallError::bad_request("this operation accepts no idempotency key"));
@@ -213,7 +216,9 @@ impl Runtime {
             let Partition { drain, incoming_streams, .. } = &*slot.partition;
             // The token precedes the admission, so that the partition does not close under an admitted call.
             let _drain_token = drain.track_work();
-            let is_admitted = !drain.is_started()
+            // The drain decides on a client's call when that is about to run.
+            let is_admitted = call_depth == 0
+                || !drain.is_started()
                 || drain.may_await_call(call_depth)
                 || drain.admit_request(&self.host.handlers.get_handler(handler_id));
             let submission = slot.submit_request(submission, create_job);

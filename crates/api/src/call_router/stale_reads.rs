@@ -66,7 +66,7 @@ impl CallRouter {
             }
             request.timeout_ms = get_remaining_ms(deadline);
         }
-        read.check_result(self.route_to_owner(request, forwarding).await)
+        read.check_result(self.route_to_owner(request, forwarding, None).await)
     }
 
     /// See [`Runtime::read_owned_snapshot`] for `read_pages`.

@@ -24,12 +24,13 @@ use pindb_runtime::{ErrorCode, Operation};
 use tokio::task::unconstrained;
 
 use self::parser::{BatchCall, parse_calls};
-use super::entities::{create_call_operation, execute_operation, is_logged, set_serving_node};
+use super::entities::{create_call_operation, execute_at_position, is_logged, set_serving_node};
 use super::error::{ApiError, ApiResult};
 use super::extractors::{Caller, ClientId, EntityTarget, limit_timeout_ms};
 use super::request_body::RequestBody;
 use super::startup_wait::{StartupDelay, create_startup_error};
 use crate::Scope;
+use crate::call_router::{BatchOrder, BatchPosition};
 use crate::draining_body::ClientBody;
 use crate::http_server::UnpacedBody;
 use crate::node::Node;
@@ -96,10 +97,17 @@ pub(crate) fn call_batch(
         let body = RequestBody::read(body, node).await?.bytes;
         let is_stale_read = template.max_staleness_ms.is_some();
         let batch = Batch { node: node.clone(), template, identity, startup_delay };
+        let calls = parse_calls(&body)?;
+        let order = BatchOrder::new(node.context.environment.generate_random(), calls.len());
+        let start_call = |(index, call)| {
+            let call = batch.prepare_call(call, &body);
+            // A stale read may precede any call.
+            let ordered_call = call.as_ref().ok().filter(|(target, _)| target.max_staleness_ms.is_none());
+            let position = ordered_call.map(|(target, _)| order.add_call(&target.key));
+            run_call(node.clone(), index, call, position)
+        };
         // The set first polls its futures in this order, and a call's first poll queues it at its entity.
-        let calls: FuturesUnordered<_> = (parse_calls(&body)?.into_iter().enumerate())
-            .map(|(index, call)| run_call(node.clone(), index, batch.prepare_call(call, &body)))
-            .collect();
+        let calls: FuturesUnordered<_> = calls.into_iter().enumerate().map(start_call).collect();
         // Any call's arguments keep the whole body alive.
         let _charge = node.memory.charge_bytes(body.len());
         let mut answers = AnswerStream { batch, calls, first_frame: None, _charge };
@@ -123,10 +131,15 @@ pub(crate) fn call_batch(
     }
 }
 
-async fn run_call(node: Arc<Node>, index: usize, call: ApiResult<(EntityTarget, Operation)>) -> Answer {
+async fn run_call(
+    node: Arc<Node>,
+    index: usize,
+    call: ApiResult<(EntityTarget, Operation)>,
+    position: Option<BatchPosition>,
+) -> Answer {
     match call {
         Ok((target, operation)) => {
-            let (result, timings) = execute_operation(&node, &target, operation).await;
+            let (result, timings) = execute_at_position(&node, &target, operation, position).await;
             Answer { index, execution: Some(Execution { key: target.key, timings }), result }
         }
         Err(error) => Answer { index, execution: None, result: Err(error) },

@@ -26,6 +26,7 @@ use super::extractors::{Caller, ClientId, EntityTarget, QueryParameters, check_p
 use super::owner_routes::forward_to_owner;
 use super::request_body::RequestBody;
 use crate::Scope;
+use crate::call_router::BatchPosition;
 use crate::draining_body::ClientBody;
 use crate::node::Node;
 use crate::request_log::{RequestTimings, is_failure};
@@ -203,13 +204,24 @@ async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> Ap
 }
 
 /// Runs `operation` on the entity's owner.
-pub(super) async fn execute_operation(
+pub(super) fn execute_operation(
     node: &Node,
     target: &EntityTarget,
     operation: Operation,
+) -> impl Future<Output = (ApiResult<pindb_runtime::Response>, RequestTimings)> {
+    execute_at_position(node, target, operation, None)
+}
+
+/// Like [`execute_operation`], for a call that keeps its `position` in a batch.
+pub(super) async fn execute_at_position(
+    node: &Node,
+    target: &EntityTarget,
+    operation: Operation,
+    position: Option<BatchPosition>,
 ) -> (ApiResult<pindb_runtime::Response>, RequestTimings) {
     let start_time = Instant::now();
-    let routing = pin!(node.router.route_request(target.create_request(operation), target.forwarding));
+    let routing =
+        pin!(node.router.route_request(target.create_request(operation), target.forwarding, position));
     let (result, report) = TimingReport::collect_from(routing).await;
     let end_time = Instant::now();
     let is_local = matches!(report, Some(TimingReport::Local { .. }));

@@ -153,7 +153,7 @@ async fn calls_retry_an_unchanged_route_in_order_and_once_in_each_interval() {
     let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
     let key = EntityKey::new("Flight", "unchanged").unwrap();
     let condition = Condition::RouteChange { stale_route: Route::Unknown, has_retry: false };
-    let (mut attempt_in_flight, guard) = register_waiter(&*routes, &key, condition, start_time).unwrap();
+    let (mut attempt_in_flight, guard) = register_waiter(&routes, &key, condition, start_time).unwrap();
     // The first attempts fail in another order than the calls arrived in.
     let calls = [(0, 90), (1, 0), (2, 200), (3, 0), (4, 30)].map(|(index, failure_delay_ms)| {
         let (routes, key) = (routes.clone(), key.clone());
@@ -173,4 +173,42 @@ async fn calls_retry_an_unchanged_route_in_order_and_once_in_each_interval() {
     assert_eq!(attempt_in_flight.try_recv(), Err(oneshot::error::TryRecvError::Empty));
     drop(guard);
     assert!(routes.waiters.table.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_keeps_its_position_while_its_thread_is_between_two_waits() {
+    for is_later_call_waiting in [true, false] {
+        let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
+        let key = EntityKey::new("Flight", "moved").unwrap();
+        let (sender, receiver) = mpsc::sync_channel(0);
+        let (call_routes, call_key) = (routes.clone(), key.clone());
+        let first_call = run_ordered_call(async move {
+            let listing = CallListing::new(&call_routes.waiters, &call_key, start_time);
+            listing.record_attempt(&Route::Unknown);
+            sender.send(()).unwrap();
+            // The thread stalls until the route has changed, and the later call has run or waits for this one.
+            let is_resumed = || call_routes.waiters.table.lock()[&call_key].resumed_id.is_some();
+            while !is_resumed() && call_routes.attempts.lock().is_empty() {
+                std::thread::yield_now();
+            }
+            call_routes.send_call("moved", Route::Unknown, start_time, 0).await
+        });
+        let later_routes = routes.clone();
+        let later_call = run_ordered_call(async move {
+            let stale_route = find_due_route(&*later_routes, &key);
+            assert_eq!(stale_route.is_none(), is_later_call_waiting);
+            later_routes.send_call("moved", Route::Unknown, start_time, 1).await
+        });
+        let mut later_call = std::pin::pin!(later_call);
+        if is_later_call_waiting {
+            assert!(futures::poll!(&mut later_call).is_pending());
+        }
+        let runtime = tokio::runtime::Handle::current();
+        let thread = std::thread::spawn(move || runtime.block_on(first_call));
+        receiver.recv().unwrap();
+        routes.set_epoch(2);
+        later_call.await;
+        thread.join().unwrap();
+        assert_eq!(*routes.attempts.lock(), [(0, 2), (1, 2)]);
+    }
 }
