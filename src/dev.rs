@@ -10,7 +10,7 @@ use tokio::sync::Notify;
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// A directory with pindb.toml [default: the built-in Marisol Fares example]
+    /// A directory with pindb.toml or a Wrangler configuration [default: the built-in Marisol Fares example]
     app_directory: Option<PathBuf>,
     /// The number of nodes [default: 9]
     #[arg(long)]
@@ -144,6 +144,9 @@ fn print_instructions(cluster: &LocalCluster, is_example: bool) {
     };
     println!("pindb is serving at {url} with {} nodes. Ctrl-C stops it.", cluster_file.nodes.len());
     println!("  console       {url}/console#token={}", cluster_file.token);
+    if let Some(public_url) = cluster_file.nodes.iter().find_map(|node| node.public_url.as_ref()) {
+        println!("  public API    {public_url}");
+    }
     println!("  cluster file  {}", cluster.get_cluster_file_path().display());
     println!("  logs          {}\n", cluster.get_log_directory().display());
     if is_example {

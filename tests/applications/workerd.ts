@@ -20,7 +20,6 @@ export interface Platform {
 
 /** The Worker in front of the classes. Its paths are `/<class>/<name>/<method>`. */
 const ROUTER_SOURCE = `
-  export * from "./index";
   export default {
     async fetch(request, env) {
       const [, className, name, method] = new URL(request.url).pathname.split("/");
@@ -56,17 +55,22 @@ function formatConfig(classNames: string[]): string {
     );`;
 }
 
-/** Each class is bound under its name in upper case. */
-export async function startWorkerd(programDirectory: string, classNames: string[]): Promise<Platform> {
+/** Each class is bound under its name in upper case. `workerSource` provides the default export. */
+export async function startWorkerd(
+  programDirectory: string,
+  classNames: string[],
+  workerSource = ROUTER_SOURCE,
+): Promise<Platform & { url: string }> {
   const directory = mkdtempSync(join(tmpdir(), "pindb-workerd-"));
   buildSync({
-    stdin: { contents: ROUTER_SOURCE, resolveDir: programDirectory },
+    stdin: { contents: `export * from "./index"; ${workerSource}`, resolveDir: programDirectory },
     bundle: true,
     conditions: ["workerd", "worker", "browser"],
     external: ["cloudflare:*", "node:*", ...builtinModules],
     // CommonJS packages reach the Node.js modules through this.
     banner: { js: 'const require = process.getBuiltinModule("node:module").createRequire("/");' },
     format: "esm",
+    target: "es2024",
     outfile: join(directory, "main.js"),
   });
   writeFileSync(join(directory, "config.capnp"), formatConfig(classNames));
@@ -82,6 +86,7 @@ export async function startWorkerd(programDirectory: string, classNames: string[
   const url = `http://127.0.0.1:${(JSON.parse(String(listenEvent)) as { port: number }).port}`;
 
   return {
+    url,
     async callMethod<T>(entity: string, method: string, ...parameters: unknown[]): Promise<T> {
       const response = await fetch(`${url}/${entity}/${method}`, {
         method: "POST",

@@ -1,4 +1,4 @@
-// The module "cloudflare:workers". Only Durable Objects run. The other classes exist so that a module that
+// The module "cloudflare:workers". Only Durable Objects and the default entrypoint run. The other classes exist so that a module that
 // declares subclasses of them loads.
 
 import { addBackgroundWork } from "./session.ts";

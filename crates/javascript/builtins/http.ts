@@ -14,7 +14,7 @@ import type { WebSocket } from "./web-socket.ts";
 export const REDIRECT_STATUSES = [301, 302, 303, 307, 308];
 const MAX_HEADERS_LENGTH = 1 << 20;
 const NULL_BODY_STATUSES = [101, 204, 205, 304];
-const METHODS =
+export const METHODS =
   `GET HEAD POST PUT DELETE PATCH PURGE OPTIONS TRACE COPY LOCK MKCOL MOVE PROPFIND PROPPATCH SEARCH UNLOCK
   ACL REPORT MKACTIVITY CHECKOUT MERGE MSEARCH NOTIFY SUBSCRIBE UNSUBSCRIBE QUERY BAN`.split(/\s+/);
 
@@ -48,7 +48,11 @@ export interface PackedMessage {
 
 export type PackedRequest = PackedMessage & { method: string; cf?: object };
 
-export type PackedResponse = PackedMessage & { status: number; statusText: string };
+export type PackedResponse = PackedMessage & {
+  status: number;
+  statusText: string;
+  webSocket?: WebSocket | null;
+};
 
 /** Marks the options that the host has provided. They are not validated, and their `headers` is not copied. */
 const RECEIVED = Symbol("received");
@@ -301,8 +305,8 @@ export function packResponse(value: unknown): PackedResponse {
 
 export function unpackResponse(packed: unknown, request: Request): Response {
   const message = packed as PackedResponse;
-  const { status, statusText } = message;
-  const options = Object.assign(createReceivedOptions(message), { status, statusText });
+  const { status, statusText, webSocket } = message;
+  const options = Object.assign(createReceivedOptions(message), { status, statusText, webSocket });
   const hasBody = request.method !== "HEAD" && !NULL_BODY_STATUSES.includes(status);
   const response = new Response(hasBody ? options.body : null, options);
   if (request.redirect === "error" && REDIRECT_STATUSES.includes(status))
@@ -323,24 +327,6 @@ export function bufferResponse(result: unknown): unknown {
 export function isStreamed(message: Body): boolean {
   const content = getContent(message);
   return content !== undefined && content.bytes === undefined;
-}
-
-/** Implements `stub.fetch`. `send` delivers a packed request to the entity, and returns its packed response. */
-export async function fetchFromEntity(
-  request: Request,
-  send: (packed: unknown) => Promise<unknown>,
-): Promise<Response> {
-  if (isStreamed(request)) request = new Request(request, { body: await request.bytes() });
-  const reply = await raceWithSignal(send(packRequest(request)), request.signal);
-  const response = unpackResponse({ ...(reply as object), url: request.url }, request);
-  if (
-    request.redirect === "follow" &&
-    REDIRECT_STATUSES.includes(response.status) &&
-    response.headers.has("location") &&
-    getSession().entityClass.isDurableObject
-  )
-    throw new TypeError('stub.fetch() does not follow redirects; pass the option redirect: "manual"');
-  return response;
 }
 
 /** Rejects as soon as `signal` aborts, and then calls `cancel`. */

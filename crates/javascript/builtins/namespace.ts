@@ -16,6 +16,13 @@ export function isClonedArguments(json: string): boolean {
 /** The method through which a stub reaches the `fetch` handler. */
 export const FETCH_METHOD = "$fetch";
 
+/** The class under which the default export runs. No entity class has this name. */
+export const WORKER_CLASS = "default";
+
+export interface StubOptions {
+  idempotencyKey?: string | null;
+}
+
 let getClassName: (id: EntityId) => string;
 
 export class EntityId {
@@ -64,15 +71,15 @@ export class EntityNamespace {
     return this.idFromName(loadModule("crypto").crypto.getRandomValues(new Uint8Array(16)).toHex());
   }
 
-  getByName(name: string): object {
-    return this.get(this.idFromName(name));
+  getByName(name: string, options?: StubOptions): object {
+    return this.get(this.idFromName(name), options);
   }
 
-  get(id: EntityId): object {
+  get(id: EntityId, options?: StubOptions): object {
     if (!(id instanceof EntityId)) throw new TypeError("get() takes an id; use getByName() for a name");
     if (getClassName(id) !== this.#className && getSession().entityClass.isDurableObject)
       throw new Error(`the id belongs to ${getClassName(id)}, not to ${this.#className}`);
-    return loadModule("stub").createStub(this.#className, id);
+    return loadModule("stub").createStub(this.#className, id, options);
   }
 
   static {

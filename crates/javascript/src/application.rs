@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use pindb_protocol::{EntityKey, ProtocolVersion};
-use pindb_runtime::{Application, ClassDefinition, Entity, EntityError};
+use pindb_runtime::{Application, ClassDefinition, Entity, EntityError, Worker};
 
 use crate::isolate::{Isolate, Program};
 use crate::module_table::ModuleTable;
@@ -13,6 +13,7 @@ use crate::nesting::run_on_parser_stack;
 use crate::new_features::find_new_feature;
 use crate::pool::{Instance, IsolatePool};
 use crate::statelessness::{ClassDescription, Classification, classify_classes};
+use crate::worker::JavaScriptWorker;
 use crate::{Bundle, JavaScriptConfig};
 
 #[derive(Debug, thiserror::Error)]
@@ -26,6 +27,7 @@ pub enum LoadError {
 struct JavaScriptApplication {
     classes: Vec<ClassDefinition>,
     pool: Arc<IsolatePool>,
+    worker: Option<Arc<dyn Worker>>,
     modules: ModuleTable,
     /// A declaration of a class that nodes before protocol version 4 would refuse or misread.
     new_declaration: Option<String>,
@@ -61,6 +63,10 @@ impl Application for JavaScriptApplication {
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError> {
         Ok(Box::new(Instance::new(&self.pool, key)))
     }
+
+    fn get_worker(&self) -> Option<Arc<dyn Worker>> {
+        self.worker.clone()
+    }
 }
 
 /// Compiles `bundle` and runs its top-level code. It blocks the calling thread.
@@ -74,13 +80,13 @@ pub fn load_application(
     let result = run_on_parser_stack(|| {
         let program = Program::new(bundle, config);
         let modules = program.modules.clone();
-        evaluate_program(program)
+        evaluate_program(program, &bundle.crons)
             .map_err(|error| modules.find_compilation_error().map_or(error, EntityError::from))
     });
     Ok(Arc::new(result.unwrap_or_else(|error| Err(error.into())).map_err(LoadError::Evaluation)?))
 }
 
-fn evaluate_program(mut program: Program) -> Result<JavaScriptApplication, EntityError> {
+fn evaluate_program(mut program: Program, crons: &[String]) -> Result<JavaScriptApplication, EntityError> {
     Isolate::define_facades(&program)?;
     // The first isolate compiles the modules. The second loads their bytecode, as every later one will.
     program.modules.keeps_source_text = true;
@@ -122,7 +128,19 @@ fn evaluate_program(mut program: Program) -> Result<JavaScriptApplication, Entit
             plain_step_location,
         });
     }
+    let worker = JavaScriptWorker::create(&program, &isolate, startup_duration, crons)?;
+    if classes.is_empty() && worker.is_none() {
+        return Err(EntityError::new(
+            "the main module exports no class that extends Entity from \"pindb:runtime\", and no default handler",
+        ));
+    }
+    if classes.is_empty() {
+        new_declaration = Some("a default export without entity classes".to_owned());
+    } else if !crons.is_empty() {
+        new_declaration = Some("triggers.crons".to_owned());
+    }
+    let worker = worker.map(|worker| Arc::new(worker) as _);
     let modules = program.modules.clone();
     let pool = IsolatePool::new(program, isolate, startup_duration);
-    Ok(JavaScriptApplication { classes, pool, modules, new_declaration })
+    Ok(JavaScriptApplication { classes, pool, worker, modules, new_declaration })
 }

@@ -24,6 +24,7 @@ mod pool;
 mod raw;
 mod statelessness;
 mod templates;
+mod worker;
 
 pub use application::{LoadError, load_application};
 pub use bundle::{Bundle, BundleModule, ModuleFormat};

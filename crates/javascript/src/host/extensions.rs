@@ -14,7 +14,9 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
             "crypto" => super::crypto::install_functions(&extension),
             "messages" => super::messages::install_functions(&extension),
             "multipart" => super::multipart::install_functions(&extension),
+            "stub-bodies" => super::stub_bodies::install_functions(&extension),
             "url" => super::url::install_functions(&extension),
+            "worker" => super::worker::install_functions(&extension),
             _ => Err(Exception::throw_message(&ctx, &format!("there is no host extension {name:?}"))),
         }?;
         Ok::<_, rquickjs::Error>(extension.0)
