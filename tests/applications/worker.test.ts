@@ -16,6 +16,9 @@ import { startWorkerd } from "./workerd.ts";
 const PROGRAM_DIRECTORY = join(import.meta.dirname, "programs/worker");
 const MAX_REQUEST_COUNT = 64;
 
+// Each restart of a node adds a listener.
+process.setMaxListeners(20);
+
 const workerd = await startWorkerd(PROGRAM_DIRECTORY, ["Room"], 'export { default } from "./index.ts";');
 const pindb = await Cluster.start(
   PROGRAM_DIRECTORY,
@@ -268,12 +271,14 @@ test("a chunk whose write never becomes durable is not sent, and the stream and 
   const reader = await openReader(`${ownerUrl}/room/gate/events`);
   const client = await connectWebSocket(`${otherUrl}/room/gate/socket`);
   assert.equal(await readChunk(reader), "open");
+  const failure = assert.rejects(reader.read());
   await pindb.setNodeFaults(owner, { isolated: true });
-  callRoom(ownerUrl, "gate/publish", "lost", { "Idempotency-Key": "lost" }).catch(() => undefined);
+  callRoom(ownerUrl, "gate/publish", "lost").catch(() => undefined);
   assert.equal((await client.closure)[0], 1012);
   await pindb.destroyNode(owner);
-  await assert.rejects(reader.read());
+  await failure;
   assert.ok(!((await callRoom(otherUrl, "gate/list")) as unknown[]).includes("lost"));
+  await pindb.setNodeFaults(owner, {});
   await pindb.restartNode(owner);
 });
 
