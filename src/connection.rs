@@ -109,8 +109,8 @@ impl EntityOptions {
     }
 
     pub fn get_entity(&self, client: &Client) -> anyhow::Result<Entity> {
-        let entity = client.get_entity(&self.class, &self.name)?;
-        entity.record_sequence(self.min_sequence.unwrap_or(0));
+        let entity =
+            client.get_entity(&self.class, &self.name)?.with_min_sequence(self.min_sequence.unwrap_or(0));
         Ok(entity.with_max_staleness(Duration::from_millis(self.max_staleness_ms.unwrap_or(0))))
     }
 

@@ -29,6 +29,7 @@ export interface Operation {
   /** Lists the class. The result has each entity's name and sequence. */
   list_prefix?: string;
   max_staleness_ms?: number;
+  min_sequence?: number;
   idempotency_key?: string;
   read_only?: boolean;
   quorum_read?: boolean;

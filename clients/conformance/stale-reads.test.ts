@@ -56,9 +56,11 @@ testScenario(
     await driver.runOperation();
     assert.equal(await driver.runOperation(STALE_READ), 7);
     await assert.rejects(driver.runOperation(STALE_READ), { code: "bad_request" });
+    // The caller's own minimum is never dropped.
+    await assert.rejects(driver.runOperation({ ...STALE_READ, min_sequence: 6 }), { code: "bad_request" });
     assert.deepEqual(
       node.calls.slice(1).map((call) => call.min_sequence),
-      [9, 0, 4, 0],
+      [9, 0, 4, 0, 6],
     );
   },
 );

@@ -38,6 +38,7 @@ async def run_operation(client: AsyncClient, operation: dict[str, Any]) -> objec
     )
     entity = client.get_entity("Flight", operation["name"])
     entity = entity.with_max_staleness(operation.get("max_staleness_ms", 0) / 1000)
+    entity = entity.with_min_sequence(operation.get("min_sequence", 0))
     if sql := operation.get("sql"):
         return (await entity.execute_sql_with_options([sql], options)).results[0].rows
     return (await entity.call_with_options(operation["method"], operation["arguments"], options)).result

@@ -34,6 +34,7 @@ struct Operation {
     quorum_read: bool,
     timeout_ms: Option<u64>,
     max_staleness_ms: u64,
+    min_sequence: u64,
     list_prefix: Option<String>,
     query: Option<Query>,
 }
@@ -92,7 +93,8 @@ async fn run_operation(client: Client, operation: Operation) -> Result<Value, Er
     };
     let entity = client
         .get_entity("Flight", &operation.name)?
-        .with_max_staleness(Duration::from_millis(operation.max_staleness_ms));
+        .with_max_staleness(Duration::from_millis(operation.max_staleness_ms))
+        .with_min_sequence(operation.min_sequence);
     Ok(match operation.sql {
         Some(sql) => {
             json!(entity.execute_sql_with_options(&[Statement::new(sql)], &options).await?.results[0].rows)

@@ -86,12 +86,21 @@ pub struct Entity {
     pub(crate) key: RouteKey,
     /// 0 if reads are linearizable.
     max_staleness_ms: u64,
+    min_sequence: u64,
 }
 
 impl Entity {
     pub(crate) fn new(client: Client, class: &str, name: &str) -> Result<Self, Error> {
         let (path, key) = (format_entity_path(class, name)?, RouteKey::new(class, name));
-        Ok(Self { client, class: class.to_owned(), name: name.to_owned(), path, key, max_staleness_ms: 0 })
+        Ok(Self {
+            client,
+            class: class.to_owned(),
+            name: name.to_owned(),
+            path,
+            key,
+            max_staleness_ms: 0,
+            min_sequence: 0,
+        })
     }
 
     /// Returns a handle whose read-only requests may miss the writes that other clients made within `max_staleness`.
@@ -101,8 +110,13 @@ impl Entity {
         Self { max_staleness_ms: max_staleness.as_millis().min(u32::MAX.into()) as u64, ..self.clone() }
     }
 
-    /// Makes this client's stale reads include the commit `sequence`, which another client has seen.
-    pub fn record_sequence(&self, sequence: u64) {
+    /// Returns a handle whose stale reads also include the commit `min_sequence`, which another client has seen.
+    #[must_use]
+    pub fn with_min_sequence(&self, min_sequence: u64) -> Self {
+        Self { min_sequence, ..self.clone() }
+    }
+
+    fn record_sequence(&self, sequence: u64) {
         self.client.shared.sequences.record_sequence(self.key.hash, sequence);
     }
 
@@ -199,7 +213,8 @@ impl Entity {
         request.is_read_only = body.is_some() && options.idempotency == Idempotency::ReadOnly;
         request.is_quorum_read = options.is_quorum_read;
         if self.max_staleness_ms > 0 && request.is_read_only && !request.is_quorum_read {
-            let min_sequence = self.client.shared.sequences.get_sequence(self.key.hash);
+            let min_sequence =
+                self.client.shared.sequences.get_sequence(self.key.hash).max(self.min_sequence);
             request.staleness = Some(Staleness { max_ms: self.max_staleness_ms, min_sequence });
         }
         request.body = body.unwrap_or_default().into();
@@ -224,11 +239,12 @@ impl Entity {
             // The cluster was restored from a backup that lacks a commit which this client has seen.
             if result.as_ref().is_err_and(|error: &Error| {
                 error.message.starts_with("min_sequence") && error.code == "bad_request"
-            }) && let Some(Staleness { min_sequence: min_sequence @ 1.., .. }) =
-                &mut Arc::make_mut(&mut request).staleness
+            }) && let Some(Staleness { min_sequence, .. }) = &mut Arc::make_mut(&mut request).staleness
+                && *min_sequence > self.min_sequence
             {
                 self.client.shared.sequences.remove_sequence(self.key.hash);
-                (*min_sequence, remaining_time) = (0, timeout.saturating_sub(start_time.elapsed()));
+                (*min_sequence, remaining_time) =
+                    (self.min_sequence, timeout.saturating_sub(start_time.elapsed()));
                 continue;
             }
             let Err(Error { cluster_time_ms: Some(time_ms), outcome, .. }) = result else { return result };

@@ -125,11 +125,11 @@ export class Entity<Class = Methods> {
     return new Entity(this.#transport, target, this.#batchFields);
   }
 
-  /** Makes this client's stale reads include the commit `sequence`, which another client has seen. */
-  recordSequence(sequence: number): void {
-    if (!(Number.isSafeInteger(sequence) && sequence >= 0))
-      throw createInvalidRequestError(`sequence must be an integer of at least 0, not ${sequence}`);
-    this.#transport.sequences.recordSequence(this.#target.path, sequence);
+  /** Returns a handle whose stale reads also include the commit `minSequence`, which another client has seen. */
+  withMinSequence(minSequence: number): Entity<Class> {
+    if (!(Number.isSafeInteger(minSequence) && minSequence >= 0))
+      throw createInvalidRequestError(`minSequence must be an integer of at least 0, not ${minSequence}`);
+    return new Entity(this.#transport, { ...this.#target, minSequence }, this.#batchFields);
   }
 
   /** Calls `method`, which is applied at most once however many attempts it takes. */

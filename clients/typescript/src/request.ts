@@ -22,6 +22,7 @@ export interface Target {
   hash?: string;
   /** The bound for read-only requests. They are linearizable without one, and with 0. */
   readonly maxStalenessMs?: number;
+  readonly minSequence?: number;
 }
 
 export const CLUSTER_TARGET: Target = { path: "/v1" };

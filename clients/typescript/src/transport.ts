@@ -19,7 +19,7 @@ export class Transport {
   readonly retryBudget = new RetryBudget();
   /** The requests that have not ended. The discarded tables of a `Set` would keep ended ones from being collected. */
   readonly deliveries: Delivery[] = [];
-  readonly sequences = new SequenceCache();
+  readonly #sequences = new SequenceCache();
   readonly fetch: ClientConfig["fetch"];
   readonly attemptTimeoutMs: number;
   readonly useDirectRouting: boolean;
@@ -57,10 +57,11 @@ export class Transport {
     batchPrefix?: string,
   ): Promise<unknown> {
     const request = this.requestFactory.createRequest(target, suffix, body, options, batchPrefix);
+    const { minSequence = 0 } = target;
     if (target.maxStalenessMs && body && request.isReadOnly && !request.isQuorumRead)
       request.staleness = {
         maxMs: target.maxStalenessMs,
-        minSequence: this.sequences.getSequence(target.path),
+        minSequence: Math.max(this.#sequences.getSequence(target.path), minSequence),
       };
     try {
       return this.#readResponse(request, await this.deliverRequest(request, false));
@@ -68,12 +69,13 @@ export class Transport {
       if (!(error instanceof PindbError)) throw error;
       // The cluster was restored from a backup that lacks a commit which this client has seen.
       if (
-        request.staleness?.minSequence &&
+        request.staleness &&
+        request.staleness.minSequence > minSequence &&
         error.code === "bad_request" &&
         error.message.startsWith("min_sequence")
       ) {
-        this.sequences.removeSequence(target.path);
-        const retry = { ...request, staleness: { ...request.staleness, minSequence: 0 } };
+        this.#sequences.removeSequence(target.path);
+        const retry = { ...request, staleness: { ...request.staleness, minSequence } };
         return this.#readResponse(retry, await this.deliverRequest(retry, false));
       }
       if (error.clusterTimeMs === undefined) throw error;
@@ -88,7 +90,7 @@ export class Transport {
   #readResponse(request: Request, body: string): unknown {
     const response = decodeResult(request, body) as { sequence?: unknown } | null;
     if (typeof response?.sequence === "number")
-      this.sequences.recordSequence(request.target.path, response.sequence);
+      this.#sequences.recordSequence(request.target.path, response.sequence);
     return response;
   }
 

@@ -48,7 +48,8 @@ async function runOperation(operation: Operation): Promise<unknown> {
   };
   const entity = client
     .getEntity("Flight", operation.name ?? "")
-    .withMaxStaleness(operation.max_staleness_ms ?? 0);
+    .withMaxStaleness(operation.max_staleness_ms ?? 0)
+    .withMinSequence(operation.min_sequence ?? 0);
   if (operation.sql) return (await entity.executeSqlWithOptions([operation.sql], options)).results[0].rows;
   return (await entity.callWithOptions(operation.method ?? "", operation.arguments ?? [], options)).result;
 }

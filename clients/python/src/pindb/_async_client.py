@@ -43,9 +43,9 @@ class AsyncEntity:
         """
         return AsyncEntity(self._client, self._target.with_max_staleness(seconds))
 
-    def record_sequence(self, sequence: int) -> None:
-        """Make this client's stale reads include the commit ``sequence``, which another client has seen."""
-        self._target.record_sequence(sequence)
+    def with_min_sequence(self, sequence: int) -> "AsyncEntity":
+        """Return a handle whose stale reads also include the commit ``sequence``."""
+        return AsyncEntity(self._client, self._target.with_min_sequence(sequence))
 
     async def call(self, method: str, *arguments: Any) -> Any:
         """Call ``method``, which is applied at most once however many attempts it takes."""

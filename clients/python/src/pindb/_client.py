@@ -45,9 +45,9 @@ class Entity:
         """
         return Entity(self._client, self._target.with_max_staleness(seconds))
 
-    def record_sequence(self, sequence: int) -> None:
-        """Make this client's stale reads include the commit ``sequence``, which another client has seen."""
-        self._target.record_sequence(sequence)
+    def with_min_sequence(self, sequence: int) -> "Entity":
+        """Return a handle whose stale reads also include the commit ``sequence``."""
+        return Entity(self._client, self._target.with_min_sequence(sequence))
 
     def call(self, method: str, *arguments: Any) -> Any:
         """Call ``method``, which is applied at most once however many attempts it takes."""

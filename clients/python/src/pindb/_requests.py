@@ -2,7 +2,6 @@
 
 import json
 import math
-import operator
 import os
 import time
 from base64 import urlsafe_b64encode
@@ -84,6 +83,7 @@ class Target:
         batch_fields: The JSON fields that name an entity in a batch.
         sequences: The cache of an entity's client.
         max_staleness_ms: The bound for read-only requests, or 0 if they are linearizable.
+        min_sequence: What stale reads include, whatever ``sequences`` has.
     """
 
     path: str
@@ -92,16 +92,22 @@ class Target:
     batch_fields: str = ""
     sequences: SequenceCache | None = None
     max_staleness_ms: int = 0
+    min_sequence: int = 0
 
     def with_max_staleness(self, seconds: float) -> "Target":
         if not seconds >= 0:
             raise create_invalid_request_error(f"the staleness must be at least 0 seconds, not {seconds}")
         return replace(self, max_staleness_ms=int(min(1000 * seconds, 2**32 - 1)))
 
+    def with_min_sequence(self, sequence: int) -> "Target":
+        if not isinstance(sequence, int) or sequence < 0:
+            raise create_invalid_request_error(f"sequence must be an integer of at least 0, not {sequence!r}")
+        return replace(self, min_sequence=sequence)
+
     def record_sequence(self, sequence: int) -> int:
         """Return ``sequence``."""
         if self.sequences:
-            self.sequences.record_sequence(self.hash, operator.index(sequence))
+            self.sequences.record_sequence(self.hash, sequence)
         return sequence
 
 
@@ -133,7 +139,7 @@ class Request(Generic[Result]):
         is_read = body and options.is_read_only and not options.is_quorum_read
         if target.max_staleness_ms and target.sequences and is_read:
             self.max_staleness_ms = target.max_staleness_ms
-            self.min_sequence = target.sequences.get_sequence(target.hash)
+            self.min_sequence = max(target.sequences.get_sequence(target.hash), target.min_sequence)
         if self.idempotency_key is not None:
             check_header_value("idempotency_key", self.idempotency_key)
 
@@ -144,12 +150,12 @@ class Request(Generic[Result]):
             self.idempotency_key = f"pindb:{time_ms:013}:{os.urandom(16).hex()}"
 
     def drop_refused_sequence(self, error: PindbError) -> bool:
-        """Return whether the cluster lacks ``min_sequence``, as after its restore from a backup."""
+        """Return whether the cluster lacks the cached sequence, as after its restore from a backup."""
         is_refused = error.code == "bad_request" and error.message.startswith("min_sequence")
-        if not (is_refused and self.min_sequence and self.target.sequences):
+        if not (is_refused and self.min_sequence > self.target.min_sequence and self.target.sequences):
             return False
         self.target.sequences.remove_sequence(self.target.hash)
-        self.min_sequence = 0
+        self.min_sequence = self.target.min_sequence
         return True
 
     def decode_result(self, result: bytes | PindbError) -> Result:
