@@ -13,7 +13,7 @@ const STREAM_CHUNK_BYTES = 64 << 10;
 export let getBlobBytes: (blob: Blob) => Bytes;
 
 /** Takes `bytes` over, without a copy. */
-export let createBlob: (bytes: Bytes, type: unknown) => Blob;
+export let createBlob: (bytes: Bytes, type: string) => Blob;
 
 function convertPart(part: unknown): Uint8Array {
   if (part instanceof Blob) return getBlobBytes(part);
@@ -21,26 +21,29 @@ function convertPart(part: unknown): Uint8Array {
   return encodeText(convertToText(part));
 }
 
+function normalizeType(type: unknown = ""): string {
+  return /[^ -~]/.test(`${type}`) ? "" : `${type}`.toLowerCase();
+}
+
 export class Blob {
   #bytes: Bytes;
-  readonly #type: string;
+  #type: string;
 
   static {
     defineTag(this);
     getBlobBytes = (blob) => blob.#bytes;
     createBlob = (bytes, type) => {
-      const blob = new Blob([], { type });
-      blob.#bytes = bytes;
+      const blob = new Blob();
+      [blob.#bytes, blob.#type] = [bytes, type];
       return blob;
     };
   }
 
   constructor(parts: Iterable<unknown> = [], options?: { type?: unknown }) {
-    if (typeof parts !== "object" || parts === null || !(Symbol.iterator in parts))
+    if (typeof parts !== "object" || parts === null || !(Symbol.iterator in parts) || ArrayBuffer.isView(parts))
       throw new TypeError("the parts of a Blob must be an array");
     this.#bytes = concatenateBytes(Array.from(parts, convertPart));
-    const { type = "" } = convertToOptions(options);
-    this.#type = /[^ -~]/.test(`${type}`) ? "" : `${type}`.toLowerCase();
+    this.#type = normalizeType(convertToOptions(options).type);
   }
 
   get size(): number {
@@ -52,7 +55,7 @@ export class Blob {
   }
 
   slice(start?: number, end?: number, type?: string): Blob {
-    return createBlob(this.#bytes.subarray(start, end), type);
+    return createBlob(this.#bytes.subarray(start, end), normalizeType(type));
   }
 
   async bytes(): Promise<Bytes> {

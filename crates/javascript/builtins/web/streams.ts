@@ -7,6 +7,12 @@ export * from "../vendor/web-streams-polyfill.js";
 
 for (const { prototype } of Object.values(streams)) markPlatformObject(prototype);
 
+// The package omits this tag.
+Object.defineProperty(Object.getPrototypeOf(new streams.ReadableStream().values()), Symbol.toStringTag, {
+  configurable: true,
+  value: "ReadableStream AsyncIterator",
+});
+
 Object.defineProperty(streams.ReadableStreamBYOBReader.prototype, "readAtLeast", {
   configurable: true,
   writable: true,

@@ -3,7 +3,7 @@
 import { encodeText } from "../body-host.ts";
 import { TextDecoder } from "../encoding.ts";
 import { viewBytes } from "../host.ts";
-import { defineTag } from "../web-idl.ts";
+import { convertToOptions, defineTag } from "../web-idl.ts";
 import { TransformStream } from "./streams.ts";
 
 export class TextEncoderStream extends TransformStream<unknown, Uint8Array> {
@@ -32,7 +32,9 @@ export class TextDecoderStream extends TransformStream<unknown, string> {
   readonly #decoder: TextDecoder;
 
   constructor(label?: string, options?: TextDecoderOptions) {
-    const decoder = new TextDecoder(label, options);
+    // On workerd, `fatal` defaults to true if there are options.
+    const { fatal = options !== undefined, ignoreBOM } = convertToOptions(options);
+    const decoder = new TextDecoder(label, { fatal, ignoreBOM });
     super({
       transform(chunk, controller) {
         const text = decoder.decode(viewBytes(chunk), { stream: true });

@@ -5,12 +5,14 @@ import { DurableObject } from "cloudflare:workers";
 import { describeValue } from "../compatibility/observation.ts";
 import * as bodyScenarios from "./bodies.ts";
 import * as fetchScenarios from "./fetch.ts";
+import * as globalScenarios from "./globals.ts";
 import * as streamScenarios from "./streams.ts";
 
 const scenarios: Record<string, (origin: string) => unknown[] | Promise<unknown[]>> = {
   ...streamScenarios,
   ...bodyScenarios,
   ...fetchScenarios,
+  ...globalScenarios,
 };
 
 export class Scenario extends DurableObject {
