@@ -48,6 +48,9 @@ const LENIENT_MEMBERS =
     /\s+/,
   );
 
+/** Objects that pindb lacks. Packages test for them, so reading one must not throw. */
+const ABSENT_MEMBERS = ["ctx.facets", "cloudflare:workers.cache", "cloudflare:workers.tracing"];
+
 const workerd = await startWorkerd(PROGRAM_DIRECTORY, ["Peer", "Probe"]);
 const pindb = await Cluster.start(PROGRAM_DIRECTORY);
 after(() => Promise.all([workerd.stop(), pindb.stop()]));
@@ -77,6 +80,7 @@ async function compareMember(subject: string, key: string): Promise<string[]> {
   const path = `${subject}.${key}`;
   if (PLATFORM_DEPENDENT_MEMBERS.test(path)) return [];
   const [expected, actual] = await callBoth<string>(subject, "readMember", subject, key);
+  if (ABSENT_MEMBERS.includes(path)) return actual === "undefined" ? [] : [`${path}: got ${actual}`];
   // Using an absent function or global throws, and packages test for both.
   const isAbsent = actual === "undefined" && (expected === "function" || subject === "globalThis");
   if (isAbsent || actual === "throws") return [];

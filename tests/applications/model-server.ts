@@ -27,13 +27,24 @@ export async function handleModelRequest(request: IncomingMessage, response: Ser
   if (model === "absent") return sendJson(response, 404, { error: { message: "no such model" } });
   const { role, content } = messages[messages.length - 1];
   const call = tools && role !== "tool" && { name: tools[0].function.name, arguments: '{"row":12}' };
-  const message = call ? { tool_calls: [{ index: 0, id: "call", type: "function", function: call }] } : { content };
+  const message = call
+    ? { tool_calls: [{ index: 0, id: "call", type: "function", function: call }] }
+    : { content };
   const ending = { index: 0, finish_reason: call ? "tool_calls" : "stop" };
-  const fields = { id: "id", created: 1, model, usage: { prompt_tokens: 1, completion_tokens: 2, total_tokens: 3 } };
+  const fields = {
+    id: "id",
+    created: 1,
+    model,
+    usage: { prompt_tokens: 1, completion_tokens: 2, total_tokens: 3 },
+  };
   if (!stream)
-    return sendJson(response, 200, { ...fields, choices: [{ ...ending, message: { role: "assistant", ...message } }] });
+    return sendJson(response, 200, {
+      ...fields,
+      choices: [{ ...ending, message: { role: "assistant", ...message } }],
+    });
 
-  const sendChoice = (choice: object): unknown => response.write(`data: ${JSON.stringify({ ...fields, choices: [choice] })}\n\n`);
+  const sendChoice = (choice: object): unknown =>
+    response.write(`data: ${JSON.stringify({ ...fields, choices: [choice] })}\n\n`);
   response.writeHead(200, { "content-type": "text/event-stream" });
   for (const delta of call ? [message] : content.split(/(?= )/).map((word) => ({ content: word })))
     sendChoice({ index: 0, delta: { role: "assistant", ...delta } });

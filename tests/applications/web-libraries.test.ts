@@ -28,11 +28,16 @@ function compareOnBothPlatforms(name: string, observe: (platform: Platform) => P
 }
 
 for (const name of await workerd.callMethod<string[]>("Scenario/list", "listScenarios"))
-  compareOnBothPlatforms(name, (platform) => platform.callMethod(`Scenario/${name}`, "runScenario", name, origin));
+  compareOnBothPlatforms(name, (platform) =>
+    platform.callMethod(`Scenario/${name}`, "runScenario", name, origin),
+  );
 
 compareOnBothPlatforms("an agent's methods, requests and schedules", async (platform) => {
   const observations = await platform.callMethod<unknown[]>("Scenario/agent", "useAgent", "a");
-  await waitUntil("the scheduled call has run", async () => (await platform.callMethod("Counter/a", "getCount")) === 5);
+  await waitUntil(
+    "the scheduled call has run",
+    async () => (await platform.callMethod("Counter/a", "getCount")) === 5,
+  );
   return observations;
 });
 

@@ -30,10 +30,6 @@ function createUnsupportedFunction(name: string): () => never {
   };
 }
 
-function createUnsupportedObject(name: string): object {
-  return new Proxy({}, { get: createUnsupportedFunction(name) });
-}
-
 export const [RpcPromise, RpcProperty, RpcStub, ServiceStub] = [
   "RpcPromise",
   "RpcProperty",
@@ -46,7 +42,9 @@ export const [abortIsolate, withEnv, withEnvAndExports, withExports] = [
   "withEnvAndExports",
   "withExports",
 ].map(createUnsupportedFunction);
-export const [cache, tracing] = ["cache", "tracing"].map(createUnsupportedObject);
+
+/** Packages test for these before they use them. */
+export const [cache, tracing] = [undefined, undefined];
 
 export const restore = Symbol("cloudflare:workers:restore");
 

@@ -13,6 +13,9 @@ const FRAME_PREFIX = "\n    at ";
 const ERROR_CLASSES = [EvalError, RangeError, ReferenceError, SyntaxError, TypeError, URIError];
 
 export function formatStackTrace(error: Error, callSites: CallSite[]): string {
+  // The global stays undefined, so that a package's feature test selects its JavaScript fallback.
+  if (error instanceof ReferenceError && error.message === "WebAssembly is not defined")
+    error.message += ", because pindb runs only JavaScript; use a package's JavaScript build";
   let stack = Error.prototype.toString.call(error);
   for (const callSite of callSites) {
     const moduleName = callSite.getFileName();

@@ -8,6 +8,8 @@ import { formatStackTrace } from "./errors.ts";
 import { type LazyModules, loadModule } from "./host.ts";
 import { listLazyGlobals } from "./lazy-globals.ts";
 
+export const getMonotonicTimeMs = performance.now;
+
 function defineGlobal(name: string, value: unknown): unknown {
   Object.defineProperty(globalThis, name, { value, configurable: true, enumerable: false, writable: true });
   return value;
@@ -31,15 +33,6 @@ defineGlobal("self", globalThis);
 defineGlobal("global", globalThis);
 
 Object.assign(Error, { stackTraceLimit: 16, prepareStackTrace: formatStackTrace });
-
-// QuickJS counts `performance.timeOrigin` from the machine's start.
-const { now } = performance;
-defineGlobal("performance", {
-  now,
-  get timeOrigin(): number {
-    return Date.now() - now();
-  },
-});
 
 // QuickJS does not record the last match, so these would read as `undefined`.
 function rejectLegacyProperty(): never {

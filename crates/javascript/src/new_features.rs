@@ -2,8 +2,9 @@
 
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
-use oxc::ast::ast::ImportDeclarationSpecifier;
+use oxc::ast::ast::{ImportDeclarationSpecifier, Program};
 use oxc::ast_visit::Visit;
+use oxc::semantic::SemanticBuilder;
 use oxc::span::{SourceType, Span};
 use pindb_protocol::ProtocolVersion;
 
@@ -19,6 +20,23 @@ const AMBIGUOUS_METHODS: [(&str, ProtocolVersion); 1] = [("send", ProtocolVersio
 /// The exports of "pindb:runtime", likewise.
 const EXPORTS: [(&str, ProtocolVersion); 2] =
     [("storage", ProtocolVersion::V4), ("NonRetryableError", ProtocolVersion::V4)];
+/// The global classes of protocol 4. Only the application's own `new` counts, because packages test for them first.
+const CLASSES: [&str; 14] = [
+    "Blob",
+    "CompressionStream",
+    "DecompressionStream",
+    "File",
+    "FixedLengthStream",
+    "FormData",
+    "IdentityTransformStream",
+    "MessageChannel",
+    "ReadableStream",
+    "TextDecoderStream",
+    "TextEncoderStream",
+    "TransformStream",
+    "URLPattern",
+    "WritableStream",
+];
 
 /// Describes the first use of something that nodes of `version` lack. It must run on the parser's stack.
 pub(crate) fn find_new_feature(modules: &ModuleTable, version: ProtocolVersion) -> Option<String> {
@@ -29,13 +47,25 @@ pub(crate) fn find_new_feature(modules: &ModuleTable, version: ProtocolVersion) 
         |name| {
             let (allocator, mut finder) =
                 (Allocator::default(), FeatureFinder { modules, name, version, first_use: None });
-            finder.visit_program(
-                &parse_script(&allocator, name, modules.get_source(name)?, SourceType::mjs()).ok()?.program,
-            );
+            let program =
+                parse_script(&allocator, name, modules.get_source(name)?, SourceType::mjs()).ok()?.program;
+            finder.visit_program(&program);
+            if version < ProtocolVersion::V4 && !name.contains("node_modules/") {
+                finder.first_use = finder.first_use.or_else(|| find_global_class(&program));
+            }
             let (feature, span) = finder.first_use?;
             Some(format!("{feature} ({})", modules.map_offset(name, span.start as usize)))
         },
     )
+}
+
+fn find_global_class(program: &Program<'_>) -> Option<(&'static str, Span)> {
+    let semantic = SemanticBuilder::new().with_build_nodes(true).build(program).semantic;
+    semantic.nodes().iter().find_map(|node| {
+        let callee = node.kind().as_new_expression()?.callee.get_identifier_reference()?;
+        let class_name = CLASSES.iter().find(|class_name| callee.name == **class_name)?;
+        semantic.is_reference_to_global_variable(callee).then_some((*class_name, callee.span))
+    })
 }
 
 struct FeatureFinder<'a> {

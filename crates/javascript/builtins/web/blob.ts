@@ -40,7 +40,12 @@ export class Blob {
   }
 
   constructor(parts: Iterable<unknown> = [], options?: { type?: unknown }) {
-    if (typeof parts !== "object" || parts === null || !(Symbol.iterator in parts) || ArrayBuffer.isView(parts))
+    if (
+      typeof parts !== "object" ||
+      parts === null ||
+      !(Symbol.iterator in parts) ||
+      ArrayBuffer.isView(parts)
+    )
       throw new TypeError("the parts of a Blob must be an array");
     this.#bytes = concatenateBytes(Array.from(parts, convertPart));
     this.#type = normalizeType(convertToOptions(options).type);

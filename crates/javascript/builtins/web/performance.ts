@@ -59,9 +59,16 @@ export const performance = {
     const options = typeof startOrOptions === "string" ? { start: startOrOptions } : (startOrOptions ?? {});
     const { duration, detail = null } = options;
     const [start, end] = [resolveTime(options.start), resolveTime(options.end ?? endMark)];
-    const endTime = end ?? (start === undefined || duration === undefined ? getMonotonicTimeMs() : start + duration);
+    const endTime =
+      end ?? (start === undefined || duration === undefined ? getMonotonicTimeMs() : start + duration);
     const startTime = start ?? (duration === undefined ? 0 : endTime - duration);
-    return addEntry({ name: `${name}`, entryType: "measure", startTime, duration: endTime - startTime, detail });
+    return addEntry({
+      name: `${name}`,
+      entryType: "measure",
+      startTime,
+      duration: endTime - startTime,
+      detail,
+    });
   },
   getEntries: (): Entry[] => listEntries(),
   getEntriesByName: (name: string, type?: string): Entry[] => listEntries(type, `${name}`),

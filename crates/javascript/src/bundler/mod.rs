@@ -118,6 +118,10 @@ pub fn bundle_application_with_inputs(
             match resolver.resolve(path.parent().unwrap_or(&root), &import.specifier) {
                 Ok(resolution) => {
                     let target = format_module_name(&root, resolution.path());
+                    if target.ends_with(".wasm") {
+                        let message = format!("{target} is WebAssembly, and pindb runs only JavaScript");
+                        return Err(BundleError::at_offset(&name, &text, import.offset, message));
+                    }
                     let is_text =
                         import.module_type.as_deref() == Some("text") && manifest.is_text_module(&target);
                     if !is_text && let Err(message) = unsupported_syntax::check_import_type(&import, &target)

@@ -7,11 +7,21 @@ export function measureMarks(): unknown[] {
   performance.mark("end", { startTime: 8 });
   const { name, entryType, startTime, duration } = performance.measure("span", "start", "end");
   performance.clearMarks("start");
-  return [name, entryType, startTime, duration, performance.getEntriesByType("mark").map((mark) => mark.name)];
+  return [
+    name,
+    entryType,
+    startTime,
+    duration,
+    performance.getEntriesByType("mark").map((mark) => mark.name),
+  ];
 }
 
 export async function postMessages(): Promise<unknown[]> {
-  const [{ port1, port2 }, messages, message] = [new MessageChannel(), [] as unknown[], { date: new Date(1) }];
+  const [{ port1, port2 }, messages, message] = [
+    new MessageChannel(),
+    [] as unknown[],
+    { date: new Date(1) },
+  ];
   port1.postMessage(message);
   message.date.setTime(2);
   port2.onmessage = ({ data }) => messages.push(data);

@@ -18,7 +18,10 @@ const app = new Hono()
   .use("/compressed", compress())
   .post("/flights/:code", bodyLimit({ maxSize: 16 }), async (context) => {
     setCookie(context, "seen", `${getCookie(context, "user")}`);
-    return context.json([context.req.param(), context.req.query(), await context.req.json(), getRuntimeKey()], 201);
+    return context.json(
+      [context.req.param(), context.req.query(), await context.req.json(), getRuntimeKey()],
+      201,
+    );
   })
   .post("/form", async (context) => {
     const { name, file } = await context.req.parseBody();

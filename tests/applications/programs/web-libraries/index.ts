@@ -9,7 +9,10 @@ import type { Counter } from "./agent.ts";
 
 export { Counter } from "./agent.ts";
 
-const scenarios: Record<string, (origin: string) => Promise<unknown[]>> = { ...honoScenarios, ...modelScenarios };
+const scenarios: Record<string, (origin: string) => Promise<unknown[]>> = {
+  ...honoScenarios,
+  ...modelScenarios,
+};
 
 export class Scenario extends DurableObject<{ COUNTER: never }> {
   listScenarios(): string[] {
