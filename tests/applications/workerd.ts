@@ -39,6 +39,8 @@ function formatConfig(classNames: string[]): string {
     using Workerd = import "/workerd/workerd.capnp";
     const config :Workerd.Config = (
       sockets = [(name = "http", address = "127.0.0.1:0", http = (), service = "main")],
+      # "cloudflare:email", which the package agents imports, needs this module.
+      extensions = [(modules = [(name = "cloudflare-internal:email", internal = true, esModule = "export default {};")])],
       services = [
         (name = "disk", disk = (path = ".", writable = true)),
         (name = "loopback", network = (allow = ["127.0.0.1/32"])),
