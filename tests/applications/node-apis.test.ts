@@ -75,8 +75,9 @@ for (const [platform, runProducer] of Object.entries({
   for (const [producer, consumer] of [
     ["producePairs", "consumePairs"],
     ["produceSignatures", "consumeSignatures"],
+    ["produceArchives", "consumeArchives"],
   ] as const) {
-    if (platform === "workerd" && producer === "produceSignatures") continue;
+    if (platform === "workerd" && producer !== "producePairs") continue;
     test(`Node.js and pindb agree on the output of ${producer} on ${platform}`, async () => {
       const observations = await compareWith(runOnNode, consumer, await runProducer(producer));
       for (const [key, value] of Object.entries(observations)) {
@@ -85,6 +86,10 @@ for (const [platform, runProducer] of Object.entries({
       }
     });
   }
+
+test("DigestStream gives the results of workerd", async () => {
+  assert.deepEqual(listFailures(await compareWith(runOnWorkerd, "observeDigestStream")), ["number"]);
+});
 
 test("a certificate gives its public key", async () => {
   for (const pem of rootCertificates.slice(0, 20))

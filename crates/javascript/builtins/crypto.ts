@@ -6,6 +6,7 @@ import { defineTag } from "./web-idl.ts";
 
 declare module "./host.ts" {
   interface LazyModules {
+    "crypto/digest-stream": typeof import("./crypto/digest-stream.ts");
     "crypto/subtle": typeof import("./crypto/subtle.ts");
   }
 }
@@ -19,6 +20,10 @@ export class Crypto {
 
   get subtle(): object {
     return loadModule("crypto/subtle").subtle;
+  }
+
+  get DigestStream(): object {
+    return loadModule("crypto/digest-stream").DigestStream;
   }
 
   randomUUID(): string {

@@ -4,6 +4,7 @@ import { crypto } from "../crypto.ts";
 import { native } from "../crypto/host.ts";
 import { viewBytes } from "../host.ts";
 import * as namespace from "./crypto.ts";
+import { withCallback, withOptionalCallback } from "./internal/callbacks.ts";
 import { CIPHERS } from "./internal/crypto/ciphers.ts";
 import { hkdfSync, pbkdf2Sync, scryptSync } from "./internal/crypto/hashes.ts";
 import { CURVE_NAMES } from "./internal/crypto/keys.ts";
@@ -17,7 +18,7 @@ import {
   verifyData,
 } from "./internal/crypto/public-keys.ts";
 import { generateBytes, generateInteger, randomFillSync } from "./internal/crypto/random.ts";
-import { HASHES, withCallback, withOptionalCallback } from "./internal/crypto/values.ts";
+import { HASHES } from "./internal/crypto/values.ts";
 import { createError } from "./internal/errors.ts";
 import { collectExports } from "./internal/exports.ts";
 

@@ -5,13 +5,15 @@ import EventEmitter, { on, once } from "node:events";
 import path from "node:path";
 import querystring from "node:querystring";
 import { PassThrough, Readable, Transform } from "node:stream";
+import consumers from "node:stream/consumers";
 import { pipeline } from "node:stream/promises";
 import { StringDecoder } from "node:string_decoder";
 import timers from "node:timers/promises";
 import url from "node:url";
 import util from "node:util";
+import zlib from "node:zlib";
 
-import { catchCode, type Observations, observe, observeAll } from "./observation.ts";
+import { catchCode, createBytes, type Observations, observe, observeAll } from "./observation.ts";
 
 function createValues(): unknown[] {
   const cycle: Record<string, unknown> = { name: "cycle" };
@@ -160,6 +162,10 @@ export function observeEvents(): Promise<Observations> {
       await pipeline(Readable.from([...Buffer.from("é€a")].map((byte) => Buffer.of(byte))), decode, output);
       return Buffer.concat(await output.toArray()).toString();
     },
+    webStreams: () =>
+      consumers.json(
+        Readable.fromWeb(Readable.toWeb(Readable.from([Buffer.from("[1,"), Buffer.from("2]")]))),
+      ),
     timers: () => timers.setTimeout(1, "value"),
     abortedTimer: () => timers.setTimeout(1, "value", { signal: AbortSignal.abort() }),
     immediate: () => new Promise((resolve) => setImmediate(resolve, 1)),
@@ -201,6 +207,42 @@ export function observeTextModules(): Promise<Observations> {
       url.resolve("http://a/b/c", "../d"),
       url.URL === URL,
     ],
+  });
+}
+
+export async function produceArchives(): Promise<string[]> {
+  const data = createBytes(200_000);
+  const streamed = await consumers.buffer(
+    Readable.from([data.subarray(0, 9), data.subarray(9)]).pipe(zlib.createGzip()),
+  );
+  const members = Buffer.concat([
+    zlib.gzipSync("é"),
+    zlib.gzipSync(""),
+    await util.promisify(zlib.gzip)("2"),
+    Buffer.alloc(3),
+  ]);
+  return [streamed, members, zlib.deflateSync(data, { level: 9 }), zlib.deflateRawSync(data)].map((bytes) =>
+    bytes.toString("base64"),
+  );
+}
+
+export function consumeArchives(archives: string[]): Promise<Observations> {
+  const [gzip, members, deflate, raw] = archives.map((text) => Buffer.from(text, "base64"));
+  const isData = (bytes: Buffer): boolean => bytes.equals(createBytes(200_000));
+  const stream = (bytes: Buffer): NodeJS.ReadableStream =>
+    Readable.from([...bytes].map((byte) => Buffer.of(byte))).pipe(zlib.createUnzip());
+  return observeAll({
+    "gzip valid": async () => isData(await util.promisify(zlib.gunzip)(gzip)) && isData(zlib.unzipSync(gzip)),
+    "deflate valid": async () =>
+      isData(zlib.inflateSync(deflate)) && isData(await consumers.buffer(stream(deflate))),
+    "raw valid": () => isData(zlib.inflateRawSync(raw)),
+    members: async () => [zlib.gunzipSync(members), await consumers.text(stream(members.subarray(0, -3)))],
+    codes: () =>
+      [deflate, gzip.subarray(0, -1), Buffer.alloc(0), Buffer.concat([gzip, Buffer.from("other bytes")])].map(
+        (bytes) => catchCode(() => zlib.gunzipSync(bytes).length),
+      ),
+    limit: () => util.promisify(zlib.gunzip)(gzip, { maxOutputLength: 1000 }),
+    truncatedStream: () => consumers.buffer(stream(members.subarray(0, 12))),
   });
 }
 

@@ -121,7 +121,7 @@ export async function consumePairs(products: Product[]): Promise<Observations> {
         keys: () => [describeKey(publicKey), describeKey(privateKey)],
         valid: () => use(bytes),
         damaged: () => use(damagedBytes),
-        short: () => use(bytes.subarray(1)),
+        short: () => use(bytes.subarray(0, -1)),
         spki: () => subtle.exportKey("spki", publicKey),
         pkcs8: () => subtle.exportKey("pkcs8", privateKey),
         jwk: () => Promise.all([publicKey, privateKey].map(exportJwk)),
@@ -228,6 +228,22 @@ export async function observeSecretKeys(): Promise<Observations> {
       };
   }
   return observeAll(actions);
+}
+
+export function observeDigestStream(): Promise<Observations> {
+  const digest = async (...chunks: unknown[]): Promise<unknown> => {
+    const stream = Reflect.construct(Reflect.get(crypto, "DigestStream"), ["SHA-256"]) as WritableStream &
+      Record<string, unknown>;
+    const writer = stream.getWriter();
+    for (const chunk of chunks) await writer.write(chunk);
+    await writer.close();
+    return [await stream.digest, stream.bytesWritten];
+  };
+  return observeAll({
+    empty: digest,
+    chunks: () => digest(MESSAGE, "é", MESSAGE.buffer),
+    number: () => digest(1),
+  });
 }
 
 export async function observeRefusals(): Promise<Observations> {

@@ -1,5 +1,6 @@
 // `Buffer`.
 
+import { viewBytes } from "../../host.ts";
 import { defineNumberMethods } from "./buffer-numbers.ts";
 import { codecs, findEncoding, getEncoding } from "./codecs.ts";
 import { checkInteger, createError, rejectRange, rejectType, rejectValue } from "./errors.ts";
@@ -26,6 +27,13 @@ function convertIndex(value: unknown, fallback: number): number {
 
 export function encodeString(text: string, encoding?: unknown): Bytes {
   return new Bytes(codecs.encodeString(text, encoding ? getEncoding(encoding) : "utf8"));
+}
+
+export function convertToBytes(name: string, value: unknown, encoding?: unknown): Uint8Array {
+  if (value instanceof Uint8Array) return value;
+  if (typeof value === "string") return encodeString(value, findEncoding(encoding));
+  if (ArrayBuffer.isView(value) || value instanceof ArrayBuffer) return viewBytes(value);
+  return rejectType(name, "a string, Buffer, typed array or ArrayBuffer", value);
 }
 
 function findPattern(

@@ -2,11 +2,11 @@
 
 import { native } from "../../../crypto/host.ts";
 import { host } from "../../../host.ts";
-import { Bytes } from "../buffer.ts";
+import { Bytes, convertToBytes } from "../buffer.ts";
 import { getEncoding } from "../codecs.ts";
 import { createError, rejectValue } from "../errors.ts";
 import { readSecretKey } from "./keys.ts";
-import { convertToBytes, convertToInput } from "./values.ts";
+import { convertToInput } from "./values.ts";
 
 interface Decoder {
   write(bytes: Bytes): string;

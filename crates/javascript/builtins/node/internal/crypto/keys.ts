@@ -12,10 +12,9 @@ import {
 } from "../../../crypto/key-material.ts";
 import { loadModule } from "../../../host.ts";
 import { defineTag } from "../../../web-idl.ts";
-import { Bytes, encodeString } from "../buffer.ts";
+import { Bytes, convertToBytes, encodeString } from "../buffer.ts";
 import { codecs } from "../codecs.ts";
 import { createError, rejectType, rejectValue } from "../errors.ts";
-import { convertToBytes } from "./values.ts";
 
 declare module "../../../host.ts" {
   interface LazyModules {

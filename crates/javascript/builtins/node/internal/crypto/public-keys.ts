@@ -2,10 +2,10 @@
 
 import { type KeyKind, native, type NativeKey, type SignatureOptions } from "../../../crypto/host.ts";
 import { generateSecret } from "../../../crypto/key-material.ts";
-import { Buffer, Bytes } from "../buffer.ts";
+import { Buffer, Bytes, convertToBytes } from "../buffer.ts";
 import { checkInteger, createError, rejectValue } from "../errors.ts";
 import { createKeyObject, type KeyObject, type KeyOptions, readAsymmetricKey, selectCurve } from "./keys.ts";
-import { convertToBytes, convertToInput, formatOutput, selectHash } from "./values.ts";
+import { convertToInput, formatOutput, selectHash } from "./values.ts";
 
 /** A key, which may have options beside it. */
 interface KeyArgument {
