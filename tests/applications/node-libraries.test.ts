@@ -6,6 +6,8 @@ import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
 
+import { SignJWT } from "jose";
+
 import { Cluster } from "./cluster.ts";
 import { startHttpServer } from "./http-server.ts";
 import type { issueTokens } from "./node-programs/libraries/tokens.ts";
@@ -102,4 +104,19 @@ test("better-auth keeps users and sessions in the entity's database", async () =
     ["sign-out", 200, "success"],
     ["get-session", 200, null],
   ]);
+});
+
+test("concurrent requests of the Worker each keep the user of their own token", async () => {
+  const { publicKey, privateKey } = generateKeyPairSync("rsa", { modulusLength: 2048 });
+  const header = { alg: "RS256", kid: "key" };
+  const keys = [{ ...publicKey.export({ format: "jwk" }), ...header }];
+  const jwksUrl = await startHttpServer((_, response) => response.end(JSON.stringify({ keys })));
+  const url = `${pindb.listLiveNodes()[0].public_url}/?jwksUrl=${jwksUrl}`;
+  const readUser = async (sub: string, suffix = ""): Promise<string> => {
+    const token = await new SignJWT({ sub }).setProtectedHeader(header).sign(privateKey);
+    return (await fetch(url, { headers: { Authorization: `Bearer ${token}${suffix}` } })).text();
+  };
+  const users = Array.from({ length: 20 }, (_, index) => `user${index}`);
+  assert.deepEqual(await Promise.all(users.map((user) => readUser(user))), users);
+  assert.equal(await readUser("ada", "AA"), "Unauthorized");
 });
