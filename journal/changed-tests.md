@@ -368,3 +368,8 @@ The search is now a view that messages update, so the test waits until it shows 
 
 The case `saturated_node_reorders_waiting_call` is deleted with its known issue. It failed in about 1 of 25 failovers at a load average of 200. Its replacement,
 `a_call_keeps_its_position_while_its_thread_is_between_two_waits`, forces the one of its two suspected causes that a node can prevent. Not checked yet.
+
+## A shortened signature
+
+`consumePairs` of tests/applications/node-apis.test.ts shortened each random signature by its first byte, and expected Node.js and pindb to refuse it. OpenSSL accepts an RSA-PSS
+signature without a leading zero byte (32 of 5,000 signatures, exactly those that began with 0), so Node.js failed the test at random. It now removes the last byte. 604 further rounds had no mismatch.
