@@ -25,6 +25,8 @@ paths:
         - $ref: "#/components/parameters/Read"
         - $ref: "#/components/parameters/ReadOnly"
         - $ref: "#/components/parameters/SenderTime"
+        - $ref: "#/components/parameters/MaxStaleness"
+        - $ref: "#/components/parameters/MinSequence"
         - $ref: "#/components/parameters/Timing"
       requestBody:
         required: true
@@ -56,6 +58,8 @@ paths:
         - $ref: "#/components/parameters/Read"
         - $ref: "#/components/parameters/ReadOnly"
         - $ref: "#/components/parameters/SenderTime"
+        - $ref: "#/components/parameters/MaxStaleness"
+        - $ref: "#/components/parameters/MinSequence"
         - $ref: "#/components/parameters/Timing"
       requestBody:
         required: true
@@ -78,6 +82,7 @@ paths:
                       arguments: { type: array, items: {} }
                       idempotency_key: { type: string }
                       timeout_ms: { type: integer, minimum: 1 }
+                      max_staleness_ms: { type: integer, minimum: 0 }
                       min_sequence: { type: integer, minimum: 0 }
                       read_only: { type: boolean }
                       quorum_read: { type: boolean }
@@ -91,7 +96,7 @@ paths:
                 required: [index]
                 properties:
                   index: { type: integer }
-                  owner_url: { type: string, description: "The owner's URL, if it is another node." }
+                  owner_url: { type: string, description: "The owner's URL, if the call was forwarded." }
                   result: {}
                   sequence: { type: integer }
                   error: { $ref: "#/components/schemas/Error" }
@@ -114,6 +119,8 @@ paths:
         - $ref: "#/components/parameters/Read"
         - $ref: "#/components/parameters/ReadOnly"
         - $ref: "#/components/parameters/SenderTime"
+        - $ref: "#/components/parameters/MaxStaleness"
+        - $ref: "#/components/parameters/MinSequence"
         - $ref: "#/components/parameters/Timing"
       requestBody:
         required: true
@@ -138,6 +145,8 @@ paths:
         - $ref: "#/components/parameters/Forward"
         - $ref: "#/components/parameters/Read"
         - $ref: "#/components/parameters/SenderTime"
+        - $ref: "#/components/parameters/MaxStaleness"
+        - $ref: "#/components/parameters/MinSequence"
         - $ref: "#/components/parameters/Timing"
       requestBody:
         required: true
@@ -1002,8 +1011,9 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [urls, partitions]
+                required: [urls, partitions, site_hosts]
                 properties:
+                  site_hosts: { type: array, items: { type: integer }, description: "The indexes in `urls` of the active hosts in the answering node's site." }
                   urls: { type: array, items: { type: string } }
                   partitions:
                     type: array
@@ -1259,6 +1269,16 @@ components:
       in: header
       schema: { type: boolean, default: false }
       description: If true, the request fails with 403 when it attempts a write or another effect.
+    MaxStaleness:
+      name: Pindb-Max-Staleness-Ms
+      in: header
+      schema: { type: integer, minimum: 0 }
+      description: Makes the request read-only, and lets it miss the writes of this many milliseconds. The response's Pindb-Served-By names the node that ran it.
+    MinSequence:
+      name: Pindb-Min-Sequence
+      in: header
+      schema: { type: integer, minimum: 0 }
+      description: A commit that a request with Pindb-Max-Staleness-Ms must see.
     Read:
       name: Pindb-Read
       in: header

@@ -46,6 +46,23 @@ export class Ledger extends Entity {
   }
 }
 
+export class Agency extends Entity {
+  async callLedger(method, options) {
+    return await this.env.Ledger.getByName("a", options)[method](1);
+  }
+}
+
+export default {
+  async fetch(request, env) {
+    try {
+      const [method, options] = await request.json();
+      return Response.json(await env.Ledger.getByName("a", options)[method](1));
+    } catch (error) {
+      return Response.json(error.code ?? error.message);
+    }
+  },
+};
+
 export class Counter extends DurableObject {
   constructor(ctx, env) {
     super(ctx, env);
@@ -252,4 +269,41 @@ async fn a_stale_read_does_not_wait_for_the_writer() {
     reader.expect_count(3, 3).await;
     Reader { node_id: owner, ..reader }.expect_count(3, 3).await;
     assert!(!endless_call.is_finished());
+}
+
+#[tokio::test]
+async fn a_stub_with_a_bound_reads_the_replica_of_its_host() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER).await;
+    append_entries(&cluster, "a", 3).await;
+    let (Reader { node_id, .. }, _) = Reader::connect(&cluster, "Ledger", "a").await;
+    let call_worker = async |method: &str, options: Value| {
+        let url = cluster.get_node(&node_id).public_url.as_ref().unwrap();
+        send_request(cluster.http.post(url).json(&json!([method, options]))).await.1
+    };
+    let agency = cluster.get_entity("Agency", &format!("site:{}:a", cluster.get_node(&node_id).site));
+    let call_agency =
+        async |method: &str, options: Value| agency.call::<Value>("callLedger", (method, options)).await;
+    let options = json!({ "maxStalenessMs": BOUND_MS });
+    let count_local_reads = async || cluster.get_metric(&node_id, "pindb_host_stale_reads_total").await;
+    wait_until("the default export reads the replica", async || {
+        assert_eq!(call_worker("countEntries", options.clone()).await, 3);
+        (count_local_reads().await > 0.0).then_some(())
+    })
+    .await;
+    let initial_count = count_local_reads().await;
+    wait_until("an entity reads the replica", async || {
+        assert_eq!(call_agency("countEntries", options.clone()).await.unwrap(), 3);
+        (count_local_reads().await > initial_count).then_some(())
+    })
+    .await;
+
+    append_entries(&cluster, "a", 1).await;
+    assert_eq!(call_worker("countEntries", json!({ "maxStalenessMs": BOUND_MS, "minSequence": 2 })).await, 4);
+    assert_eq!(call_worker("countEntries", json!({ "maxStalenessMs": 0 })).await, 4);
+    for options in [options.clone(), json!({ "maxStalenessMs": 0 })] {
+        assert_eq!(call_worker("appendEntries", options.clone()).await, "forbidden");
+        assert!(call_agency("appendEntries", options).await.unwrap_err().message.contains("read-only"));
+    }
+    let message = call_worker("countEntries", json!({ "maxStalenessMs": "1 s" })).await;
+    assert_eq!(message, "maxStalenessMs must be a number that is not negative, not 1 s");
 }

@@ -21,6 +21,8 @@ export const WORKER_CLASS = "default";
 
 export interface StubOptions {
   idempotencyKey?: string | null;
+  maxStalenessMs?: number | null;
+  minSequence?: number | null;
 }
 
 let getClassName: (id: EntityId) => string;

@@ -124,13 +124,15 @@ async fn execute_query(
 }
 
 /// A cancellable query gets its own connection to the owner, which closes when the client disconnects or this node
-/// ends.
+/// ends. One with bounded staleness may run on this node instead.
 async fn forward_cancellable_query(
     node: State<Arc<Node>>,
     mut request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    if !parse_choice(request.headers(), "pindb-cancellable", [("false", false), ("true", true)])? {
+    if !parse_choice(request.headers(), "pindb-cancellable", [("false", false), ("true", true)])?
+        || request.headers().contains_key("pindb-max-staleness-ms")
+    {
         return Ok(next.run(request).await);
     }
     let target = request.extract_parts_with_state(&node.0).await?;

@@ -20,6 +20,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use metrics::{Counter, counter};
 use parking_lot::RwLock;
 use pindb_protocol::{EntityKey, Mutation, ProtocolVersion, Sequence};
@@ -36,7 +37,7 @@ use self::replica_table::ReplicaTable;
 use crate::host::Host;
 use crate::responder::CallResult;
 use crate::seeded_hasher::SeededHasher;
-use crate::{CallError, ErrorCode, Request, Runtime};
+use crate::{CallError, ErrorCode, Operation, Request, Runtime};
 
 /// A replica holds all pages of a database up to this size.
 const MAX_SMALL_PAGE_COUNT: u32 = 256;
@@ -142,6 +143,19 @@ pub(crate) async fn release_unused_snapshots(runtime: Weak<Runtime>) {
     }
 }
 
+/// The request of a stub's read-only call.
+pub(crate) fn create_read_request(
+    key: EntityKey,
+    method: &str,
+    arguments: Bytes,
+    stale_read: Option<StaleRead>,
+) -> Request {
+    Request {
+        stale_read,
+        ..Request::new(key, Operation::ReadOnlyCall { method: method.into(), arguments, order: None })
+    }
+}
+
 /// The error of a read that needs a migration of its snapshot, which only the entity itself can commit.
 pub(crate) fn create_migration_error() -> CallError {
     CallError::not_applied(ErrorCode::Unavailable, "the snapshot lacks a migration of the deployed class")
@@ -221,6 +235,11 @@ impl Runtime {
         let snapshot = match snapshots.try_get_snapshot(&freshness) {
             Some(snapshot) => Some(snapshot),
             None => {
+                let Some(_charge) =
+                    self.host.memory.try_charge_waiting_request(request.operation.get_payload_bytes())
+                else {
+                    return Some(Err(CallError::out_of_memory()));
+                };
                 let timeout_ms = request.timeout_ms.unwrap_or(self.host.config.default_timeout_ms);
                 let deadline = freshness.request_time + Duration::from_millis(timeout_ms);
                 let wait =

@@ -23,6 +23,18 @@ use crate::{
     migrations,
 };
 
+impl ActiveTurn<'_> {
+    /// Fails if the running code may call no entity.
+    fn get_router(&self) -> Result<Arc<Arc<dyn crate::Router>>, EntityError> {
+        let host = self.store.slot.get_host();
+        let limit = host.config.max_call_depth;
+        if self.call_depth >= limit {
+            return Err(EntityError::new(format!("the call passes the call depth limit of {limit}")));
+        }
+        host.router.load_full().ok_or_else(|| EntityError::new("this host cannot call other entities"))
+    }
+}
+
 impl Turn for ActiveTurn<'_> {
     fn get_key(&self) -> &EntityKey {
         &self.store.slot.key
@@ -279,15 +291,7 @@ impl Turn for ActiveTurn<'_> {
         method: &str,
         arguments: Bytes,
     ) -> Result<OperationId, EntityError> {
-        let host = self.store.slot.get_host();
-        let limit = host.config.max_call_depth;
-        if self.call_depth >= limit {
-            return Err(EntityError::new(format!("the call passes the call depth limit of {limit}")));
-        }
-        let router = host
-            .router
-            .load_full()
-            .ok_or_else(|| EntityError::new("this host cannot call other entities"))?;
+        let router = self.get_router()?;
         let call =
             self.store.slot.partition.outgoing_streams.begin_call(self.store.slot, key, self.call_depth + 1);
         let method = method.to_owned();
@@ -299,6 +303,22 @@ impl Turn for ActiveTurn<'_> {
         let operation = async move {
             let result = call.send_request(&**router, method, arguments, is_read_only).await;
             OperationOutput::EntityCall(result.map(|response| response.body))
+        };
+        self.start_gated_operation(OperationKind::EntityCall, operation)
+    }
+
+    fn read_entity(
+        &mut self,
+        key: EntityKey,
+        method: &str,
+        arguments: Bytes,
+        stale_read: Option<crate::StaleRead>,
+    ) -> Result<OperationId, EntityError> {
+        let router = self.get_router()?;
+        let mut request = crate::stale_reads::create_read_request(key, method, arguments, stale_read);
+        request.call_depth = self.call_depth + 1;
+        let operation = async move {
+            OperationOutput::EntityCall(router.route_request(request).await.map(|response| response.body))
         };
         self.start_gated_operation(OperationKind::EntityCall, operation)
     }

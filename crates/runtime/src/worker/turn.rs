@@ -76,6 +76,16 @@ impl Turn for Invocation {
         self.send_request(Request::new(key, Operation::Call { method: method.to_owned(), arguments }))
     }
 
+    fn read_entity(
+        &mut self,
+        key: EntityKey,
+        method: &str,
+        arguments: Bytes,
+        stale_read: Option<crate::StaleRead>,
+    ) -> Result<OperationId, EntityError> {
+        self.send_request(crate::stale_reads::create_read_request(key, method, arguments, stale_read))
+    }
+
     fn start_timer(&mut self, delay: Duration) -> Result<OperationId, EntityError> {
         let sleep = ApplicationSleep::new(&*self.host.environment, delay);
         self.start_operation(OperationKind::Timer, sleep.wait().map(|()| OperationOutput::Timer))
