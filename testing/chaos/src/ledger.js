@@ -27,6 +27,38 @@ export class ChaosProxy extends Entity {
   }
 }
 
+/** @typedef {{ receiver: number, delay_ms: number, is_replaceable: boolean }} Message */
+
+/** A sender or a receiver of messages. Each logs them. */
+export class ChaosMailbox extends Entity {
+  static migrations = ["CREATE TABLE log (message TEXT)"];
+
+  /** @param {Message} message @param {boolean} isRolledBack @returns {void} */
+  post(message, isRolledBack) {
+    const options = { delayMs: message.delay_ms, replacementKey: message.is_replaceable ? "key" : undefined };
+    this.#append(message);
+    this.ctx.send(this.env.ChaosMailbox.getByName(String(message.receiver)), "receive", [message], options);
+    if (isRolledBack) throw new Error("intentional rollback");
+  }
+
+  /** @param {Message} message @returns {void} */
+  receive(message) {
+    this.#append(message);
+    if (Math.random() < 0.02) throw new Error("intentional rollback");
+  }
+
+  /** @returns {Message[]} */
+  readLog() {
+    const rows = this.ctx.storage.sql.exec("SELECT message FROM log ORDER BY rowid").toArray();
+    return rows.map((row) => JSON.parse(row.message));
+  }
+
+  /** @param {Message} message @returns {void} */
+  #append(message) {
+    this.ctx.storage.sql.exec("INSERT INTO log VALUES (?)", JSON.stringify(message));
+  }
+}
+
 /** A booking, or with the suffix `-seat` in its name, that booking's seat. */
 export class ChaosBooking extends Entity {
   static migrations = ["CREATE TABLE steps (name TEXT)"];

@@ -10,6 +10,7 @@ mod faults;
 mod health;
 mod injector;
 mod ledger_client;
+mod messages;
 mod recorder;
 mod report;
 mod runner;

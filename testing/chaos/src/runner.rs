@@ -24,6 +24,7 @@ use crate::faults::{Fault, Target, inject_fault};
 use crate::health::{sum_metric, wait_until_ok};
 use crate::injector::{Injector, sleep_for_random_time};
 use crate::ledger_client::LEDGER_CLASS;
+use crate::messages::run_messages;
 use crate::recorder::Recorder;
 use crate::scenario::Requirement;
 use crate::stale_read_probe::StaleReadProbe;
@@ -89,12 +90,14 @@ pub async fn run_scenario(options: &RunOptions, history_path: &Path) -> anyhow::
     let recorder = injector.get_recorder();
     run_workload(&workload, options.seed, async {
         let stop = CancellationToken::new();
-        let (rounds_result, bookings_result) = tokio::join!(
+        let (rounds_result, bookings_result, messages_result) = tokio::join!(
             run_rounds(&injector, options, random).inspect(|_| stop.cancel()),
             run_bookings(&client, &workload.client.hosts, &stop),
+            run_messages(&client, options.seed, &stop),
         );
         recorder.record_failure(rounds_result);
         recorder.record_failure(bookings_result);
+        recorder.record_failure(messages_result);
     })
     .await?;
     injector.restart_exited_processes()?;

@@ -9,6 +9,7 @@ mod entity_history;
 mod history;
 mod ledger;
 mod linearizability;
+mod messages;
 mod ownership;
 mod sequences;
 mod staleness;
@@ -19,6 +20,7 @@ pub use history::{
     StaleRead,
 };
 pub use ledger::{LEDGER_SCHEMA, LedgerState, read_ledger_database};
+pub use messages::{LoggedMessage, find_missing_message};
 pub use violation::{Violation, ViolationKind};
 
 use entity_history::group_by_entity;

@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use pindb_simulation::{
     Report, enable_tracing, run_bucket_seed, run_deletion_seed, run_dormancy_seed, run_manifest_damage_seed,
-    run_runtime_seed, run_seed,
+    run_message_seed, run_runtime_seed, run_seed,
 };
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
@@ -38,6 +38,9 @@ struct Arguments {
     /// Like `--runtime`, while further clients delete entities and retry keyed requests.
     #[arg(long, conflicts_with_all = ["runtime", "manifest_damage"])]
     deletions: bool,
+    /// Like `--runtime`, while further entities send messages.
+    #[arg(long, conflicts_with_all = ["runtime", "deletions", "manifest_damage", "upgrade", "three_buckets", "dormancy"])]
+    messages: bool,
     /// Also overwrites manifests, which an operator puts back.
     #[arg(long, conflicts_with = "runtime")]
     manifest_damage: bool,
@@ -64,6 +67,7 @@ fn run_seed_with_timeout(seed: u64, arguments: &Arguments) -> Report {
         Arguments { dormancy: true, .. } => |seed, _| run_dormancy_seed(seed, false),
         Arguments { runtime: true, .. } => run_runtime_seed,
         Arguments { deletions: true, .. } => |seed, _| run_deletion_seed(seed),
+        Arguments { messages: true, .. } => |seed, _| run_message_seed(seed),
         Arguments { manifest_damage: true, .. } => |seed, _| run_manifest_damage_seed(seed),
         _ => run_seed,
     };

@@ -14,7 +14,7 @@ use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
 use crate::manifest_faults::inject_manifest_damage;
 use crate::metric_recorder::MetricRecorder;
-use crate::runtime::{inject_runtime_faults, run_deletion_clients};
+use crate::runtime::{MessageClients, inject_runtime_faults, run_deletion_clients};
 use crate::upgrade::upgrade_nodes;
 use crate::{Settings, Simulator, World};
 
@@ -76,6 +76,27 @@ pub fn run_deletion_seed(seed: u64) -> Report {
     run_random_faults(seed, settings, random)
 }
 
+/// Like [`run_runtime_seed`], while further entities send messages. With every other seed, entities become dormant.
+pub fn run_message_seed(seed: u64) -> Report {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    let mut settings = Settings::generate_with_runtime(&mut random);
+    let host = &mut settings.runtime.as_mut().expect("the settings have a runtime").host;
+    (host.max_message_backlog, host.max_inbox_senders) = (random.u32(12..40), random.i64(1..8));
+    if seed % 2 == 1 {
+        settings.enable_dormancy(&mut random);
+    }
+    run_scenario(seed, settings, async |world| {
+        let clients = Arc::new(MessageClients::default());
+        let senders = tokio::spawn(clients.clone().send_messages(world.simulator.clone()));
+        run_faults(world, random, || senders.abort()).await;
+        world
+            .heal_until(async {
+                world.simulator.report_result(clients.check_deliveries(&world.simulator).await)
+            })
+            .await;
+    })
+}
+
 /// Like [`run_seed`] or [`run_runtime_seed`], on three buckets of which one usually fails.
 pub fn run_bucket_seed(seed: u64, has_runtime: bool) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
@@ -98,50 +119,53 @@ pub fn run_dormancy_seed(seed: u64, has_runtime: bool) -> Report {
     run_random_faults(seed, settings, random)
 }
 
-fn run_random_faults(seed: u64, settings: Settings, mut random: fastrand::Rng) -> Report {
-    run_scenario(seed, settings, async |world| {
-        if world.settings.has_three_buckets {
-            tokio::spawn(inject_bucket_faults(world.clone()));
-        }
-        // The faults meet the drawn load, which may overload a log. Liveness is checked under a load that cannot.
-        let sustainable_traffic = Some(world.settings.compute_sustainable_traffic());
-        *world.traffic.lock() = sustainable_traffic;
-        if random.u8(0..8) > 0 {
-            world.wait_until_available().await;
-        }
-        *world.traffic.lock() = Some(world.settings.traffic);
-        let runtime_faults =
-            world.settings.runtime.is_some().then(|| tokio::spawn(inject_runtime_faults(world.clone())));
-        let manifest_faults =
-            world.settings.has_manifest_damage.then(|| tokio::spawn(inject_manifest_damage(world.clone())));
-        let upgrade = world.settings.is_upgrading.then(|| tokio::spawn(upgrade_nodes(world.clone())));
-        let deletions =
-            world.settings.has_deletions.then(|| tokio::spawn(run_deletion_clients(world.clone())));
-        if deletions.is_some() {
-            // This outage fills the archive's backlog, and can outlast a deletion's wait for it.
-            sleep(Duration::from_secs(2)).await;
-            world.store_faults.lock().blocked_nodes.extend(world.list_nodes_except(&[]));
-            sleep(Duration::from_secs(random.u64(1..=9))).await;
-            world.store_faults.lock().blocked_nodes.clear();
-        }
-        inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
-        runtime_faults.iter().chain(&manifest_faults).chain(&upgrade).for_each(|task| task.abort());
-        if let Some(deletions) = deletions {
-            // The retries go on after the last fault, so that they meet what its recovery has left.
-            world.heal_and_check().await;
-            sleep(Duration::from_secs(2)).await;
-            deletions.abort();
-        }
-        *world.traffic.lock() = sustainable_traffic;
-        if sustainable_traffic != Some(world.settings.traffic) {
-            world.heal_until(world.wait_until_queues_drain()).await;
-        }
-        // This makes every entity's last acknowledged writes pass through a recovery.
-        if random.u8(0..3) == 0 {
-            world.heal_and_check().await;
-            world.list_nodes_except(&[]).into_iter().for_each(|node_index| world.cut_power(node_index));
-        }
-    })
+fn run_random_faults(seed: u64, settings: Settings, random: fastrand::Rng) -> Report {
+    run_scenario(seed, settings, async |world| run_faults(world, random, || ()).await)
+}
+
+/// `stop_clients` follows the last random fault.
+async fn run_faults(world: &Arc<World>, mut random: fastrand::Rng, stop_clients: impl FnOnce()) {
+    if world.settings.has_three_buckets {
+        tokio::spawn(inject_bucket_faults(world.clone()));
+    }
+    // The faults meet the drawn load, which may overload a log. Liveness is checked under a load that cannot.
+    let sustainable_traffic = Some(world.settings.compute_sustainable_traffic());
+    *world.traffic.lock() = sustainable_traffic;
+    if random.u8(0..8) > 0 {
+        world.wait_until_available().await;
+    }
+    *world.traffic.lock() = Some(world.settings.traffic);
+    let runtime_faults =
+        world.settings.runtime.is_some().then(|| tokio::spawn(inject_runtime_faults(world.clone())));
+    let manifest_faults =
+        world.settings.has_manifest_damage.then(|| tokio::spawn(inject_manifest_damage(world.clone())));
+    let upgrade = world.settings.is_upgrading.then(|| tokio::spawn(upgrade_nodes(world.clone())));
+    let deletions = world.settings.has_deletions.then(|| tokio::spawn(run_deletion_clients(world.clone())));
+    if deletions.is_some() {
+        // This outage fills the archive's backlog, and can outlast a deletion's wait for it.
+        sleep(Duration::from_secs(2)).await;
+        world.store_faults.lock().blocked_nodes.extend(world.list_nodes_except(&[]));
+        sleep(Duration::from_secs(random.u64(1..=9))).await;
+        world.store_faults.lock().blocked_nodes.clear();
+    }
+    inject_random_faults(world, Duration::from_secs(random.u64(4..=16))).await;
+    runtime_faults.iter().chain(&manifest_faults).chain(&upgrade).for_each(|task| task.abort());
+    stop_clients();
+    if let Some(deletions) = deletions {
+        // The retries go on after the last fault, so that they meet what its recovery has left.
+        world.heal_and_check().await;
+        sleep(Duration::from_secs(2)).await;
+        deletions.abort();
+    }
+    *world.traffic.lock() = sustainable_traffic;
+    if sustainable_traffic != Some(world.settings.traffic) {
+        world.heal_until(world.wait_until_queues_drain()).await;
+    }
+    // This makes every entity's last acknowledged writes pass through a recovery.
+    if random.u8(0..3) == 0 {
+        world.heal_and_check().await;
+        world.list_nodes_except(&[]).into_iter().for_each(|node_index| world.cut_power(node_index));
+    }
 }
 
 /// Starts a cluster under traffic and runs `scenario`. Afterwards it ends all faults, and checks that every entity

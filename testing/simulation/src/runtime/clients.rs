@@ -58,6 +58,9 @@ pub(super) struct SimulatedRouter(pub Arc<Simulator>);
 
 impl Router for SimulatedRouter {
     fn route_request(&self, request: Request) -> BoxFuture<'static, Result<Response, CallError>> {
+        if matches!(request.operation, Operation::Deliver(_) | Operation::Messages(_)) {
+            return super::messages::route_request(self.0.clone(), request).boxed();
+        }
         let (simulator, observation_index) =
             (self.0.clone(), decode_script(&request).sender_observation_index);
         simulator.increment_counter("entity_calls");

@@ -42,7 +42,7 @@ pub(super) fn create_class(simulator: &Arc<Simulator>) -> NativeClass<()> {
 }
 
 /// Sends `request` once, to any process that believes that it owns the entity.
-async fn send_request(simulator: &Simulator, mut request: Request) -> Result<Response, CallError> {
+pub(super) async fn send_request(simulator: &Simulator, mut request: Request) -> Result<Response, CallError> {
     request.timeout_ms = Some(TIMEOUT_MS);
     let mut holders = simulator.list_processes();
     holders.retain(|process| process.host.find_ownership(&request.key).is_some());

@@ -6,6 +6,7 @@ mod complete_source;
 mod deletions;
 mod entity;
 mod host;
+mod messages;
 mod observer;
 mod script;
 
@@ -15,6 +16,7 @@ use pindb_runtime::HostConfig;
 pub(crate) use self::clients::inject_runtime_faults;
 pub(crate) use self::deletions::run_deletion_clients;
 pub(crate) use self::host::RuntimeHost;
+pub(crate) use self::messages::MessageClients;
 use crate::settings::choose;
 
 #[derive(Clone, Debug)]

@@ -100,6 +100,24 @@ fn each_broken_rule_of_the_runtime_is_caught_by_a_random_seed() {
 }
 
 #[test]
+fn each_broken_rule_of_messages_is_caught_by_a_random_seed() {
+    for (mutation, expected) in [
+        (Mutation::SendUnconfirmedMessages, "messages: "),
+        (Mutation::RepeatMessages, "has run twice"),
+        (Mutation::TrustUnknownSenders, "has run twice"),
+        (Mutation::ForgetQueuedSenders, "has run twice"),
+        (Mutation::ForgetArchivedMessages, "does not run"),
+    ] {
+        Mutation::set_active(Some(mutation));
+        let mut violations =
+            (0..40).filter_map(|seed| Some((seed, pindb_simulation::run_message_seed(seed).violation?)));
+        let violation = violations.find(|(_, violation)| violation.contains(expected));
+        println!("{mutation:?}: {violation:?}");
+        assert!(violation.is_some(), "no seed catches {mutation:?}");
+    }
+}
+
+#[test]
 fn a_deletion_that_loses_keys_or_keeps_results_is_caught_by_a_random_seed() {
     for (mutation, expected) in
         [(Mutation::ForgetDeletedKeys, "idempotency: "), (Mutation::KeepKeyStoreResults, "erasure: ")]

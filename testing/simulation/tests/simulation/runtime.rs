@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use pindb_simulation::{Operation, RuntimeSettings, Settings, run_deletion_seed, run_runtime_seed};
+use pindb_simulation::{
+    Operation, RuntimeSettings, Settings, run_deletion_seed, run_message_seed, run_runtime_seed,
+};
 
 use crate::support::*;
 
@@ -89,6 +91,22 @@ fn no_deletion_under_backpressure_and_faults_admits_a_retry_or_keeps_a_result() 
     for name in
         ["acknowledged_erasures", "erased_results", "deletions_refused_by_backlog", "deletions_without_owner"]
     {
+        assert!(counter_names.contains(name), "no seed has {name}");
+    }
+}
+
+#[test]
+fn each_message_runs_exactly_once_and_in_order_through_random_faults() {
+    let mut counter_names = BTreeSet::new();
+    for seed in 0..16 {
+        let report = run_message_seed(seed);
+        assert_eq!(
+            report.violation, None,
+            "replay with `pindb-simulation --messages --seed {seed} --trace info`"
+        );
+        counter_names.extend(report.counters.into_keys());
+    }
+    for name in ["deliveries", "message_queries", "failed_messages", "full_backlogs", "closed_logs"] {
         assert!(counter_names.contains(name), "no seed has {name}");
     }
 }
