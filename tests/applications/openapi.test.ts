@@ -214,6 +214,8 @@ test("cluster operations match the description", async () => {
   await checkOperation("checkConnectivity");
   await checkOperation("getRoutes");
   await checkOperation("listQuarantine");
+  for (const id of ["listDurableCalls", "listSenders", "listMessages", "retryMessages", "discardMessages"])
+    await checkOperation(id);
   await checkOperation("releaseEntity", {}, 404);
   await cluster.destroyNode(thirdNode);
   await waitUntil(

@@ -48,6 +48,7 @@ mod request_body;
 mod startup_wait;
 mod test_clock;
 mod tokens;
+mod unfinished_work;
 mod web_socket_handshake;
 mod web_sockets;
 
@@ -71,6 +72,7 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .merge(partition_routes::create_routes())
         .merge(placement::create_routes())
         .merge(quarantine::create_routes())
+        .merge(unfinished_work::create_routes())
         .merge(recoveries::create_routes())
         .merge(activity::create_routes(node))
         .merge(console::create_routes())
