@@ -948,6 +948,170 @@ paths:
         "200": { $ref: "#/components/responses/SharedChange" }
         default: { $ref: "#/components/responses/Error" }
 
+  /v1/durable-calls:
+    get:
+      operationId: listDurableCalls
+      summary: List the entities with unfinished durable calls
+      security: [{ token: [sql-read] }]
+      parameters:
+        - { name: class, in: query, schema: { type: string }, description: "Only this class." }
+        - { name: prefix, in: query, schema: { type: string }, description: "Only names with this prefix." }
+        - { name: cursor, in: query, schema: { type: string }, description: "The last page's next_cursor." }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }, description: "The most entities of a page." }
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entities, next_cursor]
+                properties:
+                  entities:
+                    type: array
+                    items:
+                      type: object
+                      required: [class, name]
+                      properties:
+                        class: { type: string }
+                        name: { type: string }
+                        durable_calls: { $ref: "#/components/schemas/DurableCalls" }
+                        error: { type: string, description: Why the entity could not be read within 2 s }
+                  next_cursor: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/messages:
+    get:
+      operationId: listSenders
+      summary: List the entities with messages that are due or have failed
+      security: [{ token: [sql-read] }]
+      parameters:
+        - { name: class, in: query, schema: { type: string }, description: "Only this class." }
+        - { name: prefix, in: query, schema: { type: string }, description: "Only names with this prefix." }
+        - { name: cursor, in: query, schema: { type: string }, description: "The last page's next_cursor." }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }, description: "The most entities of a page." }
+      responses:
+        "200":
+          description: One page
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [entities, next_cursor]
+                properties:
+                  entities:
+                    type: array
+                    items:
+                      type: object
+                      required: [class, name]
+                      properties:
+                        class: { type: string }
+                        name: { type: string }
+                        messages: { $ref: "#/components/schemas/Outbox" }
+                        error: { type: string, description: Why the entity could not be read within 2 s }
+                  next_cursor: { type: [string, "null"] }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/messages:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    get:
+      operationId: listMessages
+      summary: List the first undelivered messages of a sender, failed ones first
+      security: [{ token: [sql-read] }]
+      parameters:
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }, description: "The list also ends after 4 MiB." }
+      responses:
+        "200":
+          description: The messages
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, sequence]
+                properties:
+                  result:
+                    type: object
+                    required: [messages]
+                    properties:
+                      messages:
+                        type: array
+                        items:
+                          type: object
+                          properties:
+                            id: { type: string }
+                            state: { type: string, enum: [queued, stopped, postponed, delayed], description: A postponed message is a timer that has failed. }
+                            receiver_class: { type: string }
+                            receiver_name: { type: string }
+                            method: { type: string }
+                            arguments: { type: array }
+                            replacement_key: { type: [string, "null"] }
+                            send_time_ms: { type: integer }
+                            due_time_ms: { type: [integer, "null"] }
+                            attempt_count: { type: integer }
+                            error: { type: [string, "null"] }
+                  sequence: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/messages/retry:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: retryMessages
+      summary: Run a sender's failed messages again
+      security: [{ token: [sql] }]
+      parameters:
+        - { name: id, in: query, schema: { type: string }, description: "Only the message with this id." }
+        - { name: method, in: query, schema: { type: string }, description: "Only the messages to this method." }
+      responses:
+        "200":
+          description: The number of changed messages, at most 4,096, and of the selected ones that need another request
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, sequence]
+                properties:
+                  result:
+                    type: object
+                    required: [count, remaining_count]
+                    properties:
+                      count: { type: integer }
+                      remaining_count: { type: integer }
+                  sequence: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
+  /v1/entities/{class}/{name}/messages/discard:
+    parameters:
+      - $ref: "#/components/parameters/Class"
+      - $ref: "#/components/parameters/Name"
+    post:
+      operationId: discardMessages
+      summary: Delete a sender's failed messages, or any that id or method selects
+      security: [{ token: [sql] }]
+      parameters:
+        - { name: id, in: query, schema: { type: string }, description: "Only the message with this id." }
+        - { name: method, in: query, schema: { type: string }, description: "Only the messages to this method." }
+      responses:
+        "200":
+          description: The number of changed messages, at most 4,096, and of the selected ones that need another request
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [result, sequence]
+                properties:
+                  result:
+                    type: object
+                    required: [count, remaining_count]
+                    properties:
+                      count: { type: integer }
+                      remaining_count: { type: integer }
+                  sequence: { type: integer }
+        default: { $ref: "#/components/responses/Error" }
+
   /v1/quarantine:
     get:
       operationId: listQuarantine

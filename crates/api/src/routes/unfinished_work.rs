@@ -63,8 +63,11 @@ async fn describe_work(node: Arc<Node>, key: EntityKey, work: UnfinishedWork) ->
     let mut request = Request::new(key.clone(), Operation::Inspect);
     // At depth 0, an inspection would interrupt a long turn.
     (request.call_depth, request.timeout_ms) = (1, Some(INSPECTION_TIMEOUT_MS));
-    let response =
-        node.router.route_request(request, Forwarding::Enabled).await.map_err(|error| error.to_string());
+    let response = node
+        .router
+        .route_request(request, Forwarding::Enabled, None)
+        .await
+        .map_err(|error| error.to_string());
     let description = response.and_then(|response| {
         serde_json::from_slice::<EntityDescription>(&response.body).map_err(|error| error.to_string())
     });

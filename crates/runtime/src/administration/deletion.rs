@@ -126,7 +126,8 @@ impl EntityState {
     ) {
         let message_count = match scope {
             DeletionScope::Results => Some(0),
-            _ => self.count_messages_to_discard(slot, start_time, responder.deadline),
+            DeletionScope::Entity => self.count_messages_to_discard(slot, start_time, responder.deadline),
+            DeletionScope::DamagedEntity => self.count_messages_to_discard(slot, start_time, start_time),
         };
         let Some(message_count) = message_count else {
             let repeat = move |state: &mut Self, slot: &Arc<Slot>, responder| {

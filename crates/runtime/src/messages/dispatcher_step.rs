@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
+use futures::future::BoxFuture;
 use pindb_protocol::{EntityKey, Mutation};
 use pindb_storage::Session;
 
@@ -141,32 +142,31 @@ impl EntityState {
             state.ready_receivers.drain(..).for_each(|receiver| _ = state.streams.remove(&receiver));
             state.has_all_receivers = true;
         }
-        if !batches.is_empty() {
-            let (sender, dispatcher) = (slot.clone(), dispatcher.clone());
-            let spawn_deliveries = async move {
-                for batch in batches {
-                    let (host, dispatcher) = (sender.partition.host.clone(), dispatcher.clone());
-                    sender.partition.tasks.spawn(async move {
-                        let report = batch.deliver(&host).await;
-                        dispatcher.request_step(|state| {
-                            state.in_flight_count -= 1;
-                            state.reports.push(report);
-                        });
-                    });
-                }
-            };
-            if Mutation::SendUnconfirmedMessages.is_active() {
-                slot.partition.tasks.spawn(spawn_deliveries);
-            } else {
-                slot.send_output(
-                    self.get_stored().metadata.sequence,
-                    has_committed,
-                    Output::Task(spawn_deliveries.boxed()),
-                );
-            }
+        // The output gate releases a large fan-out in steps.
+        let mut deliveries = batches.into_iter().map(|batch| create_delivery_task(slot, dispatcher, batch));
+        if Mutation::SendUnconfirmedMessages.is_active() {
+            deliveries.for_each(|task| drop(slot.partition.tasks.spawn(task)));
+        } else if let Some(first) = deliveries.next() {
+            let (sequence, others) =
+                (self.get_stored().metadata.sequence, deliveries.map(Output::Task).collect());
+            slot.send_outputs(sequence, has_committed, Output::Task(first), others);
         }
         result.map(drop)
     }
+}
+
+fn create_delivery_task(slot: &Slot, dispatcher: &Arc<Dispatcher>, batch: Batch) -> BoxFuture<'static, ()> {
+    let (partition, dispatcher) = (slot.partition.clone(), dispatcher.clone());
+    let host = partition.host.clone();
+    let deliver = async move {
+        let report = batch.deliver(&host).await;
+        dispatcher.request_step(|state| {
+            state.in_flight_count -= 1;
+            state.reports.push(report);
+        });
+    };
+    // The next owner repeats a delivery that the end of the partition cancels.
+    async move { drop(partition.tasks.spawn(deliver)) }.boxed()
 }
 
 /// Follows the commit of `report`.
