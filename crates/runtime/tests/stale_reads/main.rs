@@ -1,5 +1,6 @@
-//! Reads with bounded staleness, on three hosts in virtual time.
+//! Reads with bounded staleness.
 
 mod cluster;
+mod concurrent_commits;
 mod random_histories;
 mod scenarios;

@@ -8,7 +8,8 @@ use crate::support::*;
 fn check_read(call: Call, max_staleness_ms: u64, min_sequence: u64) -> Vec<ViolationKind> {
     let appends = [create_append(1000..2000, &[7]), create_append(19_000..20_000, &[7, 8])];
     let read = StaleRead { call, max_staleness_ms, min_sequence, is_served_by_replica: true };
-    check_events(&appends, &[Event::StaleRead(read), Event::Snapshot(create_snapshot(&[7, 8]))])
+    let export = Snapshot { interval: create_interval(40_000..41_000), ..create_snapshot(&[7, 8]) };
+    check_events(&appends, &[Event::StaleRead(read), Event::Snapshot(export)])
 }
 
 #[test]
