@@ -85,6 +85,23 @@ async fn bench_verifies_holds_and_detects_lost_ones() {
     cluster.run_command(&["bench", "host-death"]).await.expect_failure("only with --local");
 }
 
+#[tokio::test]
+async fn bench_searches_from_every_site_and_detects_wrong_answers() {
+    let cluster = TestCluster::start(&["--nodes=4", "--sites=4"]).await;
+    let arguments = "bench search --entities=1 --hot-rate=40 --cold-rate=40 --searches-per-hold=10 --holds-only --warmup=0 --duration=2 --json";
+    let arguments = Vec::from_iter(arguments.split(' '));
+    let report: Report =
+        serde_json::from_str(&cluster.run_command(&arguments).await.expect_success()).unwrap();
+    for name in (1..=4).flat_map(|site| ["hot", "cold"].map(|kind| format!("{kind}_search:site-{site}"))) {
+        assert!(report.find_stream(&name).unwrap().latency.count_successes() > 0, "{name}");
+    }
+    let trigger = "CREATE TRIGGER miscount AFTER INSERT ON holds BEGIN UPDATE flight SET (seat_count, sold_count) = (seat_count + 1000, sold_count + 1000); END";
+    cluster.run_command(&["sql", "Flight", "bench-cold-0", trigger]).await.expect_success();
+    let output = cluster.run_command(&[&arguments[..], &["--max-staleness-ms=1"]].concat()).await;
+    assert!(output.stdout.contains("breaks L1"), "{}", output.stderr);
+    output.expect_failure("verification found");
+}
+
 async fn run_local_benchmark(arguments: &str) -> Report {
     let directory = tempfile::tempdir().unwrap();
     let arguments = format!("bench {arguments} --local --nodes=5 --warmup=0 --json");

@@ -21,7 +21,7 @@ from typing import Any
 import pytest
 import uvloop
 
-from pindb import AsyncClient, ChangeQuery, Client, PindbError, SqlValue
+from pindb import AsyncClient, ChangeQuery, Client, EntityQuery, PindbError, SqlValue
 
 BINARY = os.environ.get("PINDB_BINARY", str(Path(__file__).parents[3] / "target/debug/pindb"))
 REPORTS_SCRIPT = Path(__file__).parents[3] / "examples/marisol-fares/reports.py"
@@ -80,6 +80,22 @@ def test_sql_values_are_exact_and_a_failed_transaction_has_no_effect(cluster: Cl
             entity.read("addSeats", 1)
         [result] = entity.query_sql("SELECT value FROM items ORDER BY rowid")
     assert repr([value for [value] in result.rows]) == repr(values)
+
+
+def test_the_blocking_client_lists_queries_and_reads_its_own_writes(cluster: Cluster) -> None:
+    with Client(cluster.urls, cluster.token) as client:
+        for seat_count in (1, 2, 3):
+            flight = client.get_entity("Flight", f"query/{seat_count % 2}").with_max_staleness(3600)
+            flight.call("addSeats", seat_count)
+            assert flight.read("getAvailability")["seatCount"] == seat_count
+        with pytest.raises(PindbError, match="min_sequence"):
+            flight.with_min_sequence(1000).read("getAvailability")
+        assert [entity.name for entity in client.list_entities(prefix="query/")] == ["query/0", "query/1"]
+        sql = "SELECT seat_count, :blob AS blob FROM flight"
+        pages = list(client.query_entities(EntityQuery("Flight", sql, {"blob": b"\xff"}, prefix="query/")))
+    assert pages[-1].columns == ["entity_name", "seat_count", "blob"]
+    rows = sorted((row for page in pages for row in page.rows), key=str)
+    assert rows == [["query/0", 2, b"\xff"], ["query/1", 3, b"\xff"]]
 
 
 def test_the_examples_reports_follow_the_change_feed(cluster: Cluster, tmp_path: Path) -> None:

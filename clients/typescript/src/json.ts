@@ -79,7 +79,8 @@ function tagLongIntegers(text: string, tag: string): string {
 }
 
 export function decodeJson(text: string): unknown {
-  if (!/\d{16}|\$base64|\$float/.test(text)) return JSON.parse(text);
+  // Digits that follow a quote, a letter or a point are no integer, and are common in ids.
+  if (!/(?:^|[\s[,:-])\d{16}|\$base64|\$float/.test(text)) return JSON.parse(text);
   // The tag is random, so that no key in `text` equals it.
   const integerTag = generateUuid();
   return JSON.parse(tagLongIntegers(text, integerTag), (_key, value: unknown) => {
