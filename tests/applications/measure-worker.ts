@@ -2,14 +2,14 @@
 // Run it with `node --import tsx tests/applications/measure-worker.ts`. PINDB_BINARY selects the program.
 
 import assert from "node:assert/strict";
+import { fork } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { Agent, type IncomingMessage, request } from "node:http";
 import { connect } from "node:http2";
 import { text as readText } from "node:stream/consumers";
-import { isMainThread, parentPort, Worker, workerData } from "node:worker_threads";
 
-import { Cluster } from "./cluster.ts";
+import { Cluster, stopProcess } from "./cluster.ts";
 
 const HOLD_COUNT = 2000;
 const ROUND_COUNT = 3;
@@ -36,20 +36,29 @@ function readCpuMs(pid: number): number {
   return (userTicks + systemTicks) * 10;
 }
 
-/** Holds seats one after another. */
-async function measureHolds(label: string, url: string, token: string, pid: number): Promise<void> {
+/** Each of `clientCount` clients holds seats one after another. */
+async function measureHolds(
+  label: string,
+  url: string,
+  token: string,
+  pid: number,
+  clientCount: number,
+): Promise<void> {
   const [durations, startCpuMs] = [[] as number[], readCpuMs(pid)];
-  while (durations.length < HOLD_COUNT) {
-    const seat = seatCount++;
-    const headers = { Authorization: `Bearer ${token}`, "Idempotency-Key": `key-${seat}` };
-    const startTime = performance.now();
-    const call = request(url, { method: "POST", agent, headers }).end(
-      JSON.stringify([seat, `${seat}`, "Ada"]),
-    );
-    const text = await readText(((await once(call, "response")) as [IncomingMessage])[0]);
-    durations.push(performance.now() - startTime);
-    assert.match(text, /"held":true/);
-  }
+  const holdSeats = async (): Promise<void> => {
+    while (durations.length < HOLD_COUNT) {
+      const seat = ++seatCount;
+      const headers = { Authorization: `Bearer ${token}`, "Idempotency-Key": `key-${seat}` };
+      const startTime = performance.now();
+      const call = request(url, { method: "POST", agent, headers }).end(
+        JSON.stringify([seat, `${seat}`, "Ada"]),
+      );
+      const text = await readText(((await once(call, "response")) as [IncomingMessage])[0]);
+      durations.push(performance.now() - startTime);
+      assert.match(text, /"held":true/);
+    }
+  };
+  await Promise.all(Array.from({ length: clientCount }, holdSeats));
   durations.sort((left, right) => left - right);
   const [median, tail] = [0.5, 0.99].map((share) => durations[Math.floor(share * HOLD_COUNT)].toFixed(2));
   const cpuMs = ((readCpuMs(pid) - startCpuMs) / HOLD_COUNT).toFixed(2);
@@ -76,14 +85,16 @@ async function measureStream(
 }
 
 async function measureAll(cluster: Cluster): Promise<void> {
-  await cluster.callMethod("Flight/a", "addSeats", 5 * ROUND_COUNT * HOLD_COUNT);
+  await cluster.callMethod("Flight/a", "addSeats", 6 * ROUND_COUNT * HOLD_COUNT);
   const { owner } = await cluster.locateEntity("Flight/a");
   const apiUrl = `${owner.url}/v1/entities/Flight/a/call/holdSeat`;
-  const measure = (label: string, url: string): Promise<void> =>
-    measureHolds(label, url, cluster.getToken(), owner.pid);
+  const measure = (label: string, url: string, clientCount = 1): Promise<void> =>
+    measureHolds(`${label}, ${clientCount} at once`, url, cluster.getToken(), owner.pid, clientCount);
   for (let round = 0; round < ROUND_COUNT; round++) {
-    await measure("API", apiUrl);
-    await measure("Hono", `${owner.public_url}/flights/a/holds`);
+    for (const clientCount of [1, 32]) {
+      await measure("API", apiUrl, clientCount);
+      await measure("Hono", `${owner.public_url}/flights/a/holds`, clientCount);
+    }
   }
   const source = (await cluster.locateEntity("Source/a")).owner;
   const other = cluster.listLiveNodes().find((node) => node !== source) ?? assert.fail();
@@ -98,19 +109,19 @@ async function measureAll(cluster: Cluster): Promise<void> {
   }
   for (const iterationCount of [0, 100_000]) {
     const floodUrl = `${owner.public_url}/busy?iterations=${iterationCount}`;
-    const worker = new Worker(import.meta.filename, { workerData: floodUrl });
-    await once(worker, "message");
+    const child = fork(import.meta.filename, [floodUrl]);
+    await once(child, "message");
     await measure(`API during a flood of ${iterationCount} iterations`, apiUrl);
-    await worker.terminate();
+    await stopProcess(child, "SIGKILL");
   }
 }
 
-if (isMainThread) {
+if (process.send === undefined) {
   const options = ["--set=node.io_threads=3", "--set=host.worker_threads=2"];
   const cluster = await Cluster.start("tests/applications/programs/worker-benchmark", ...options);
   await measureAll(cluster).finally(() => cluster.stop());
   agent.destroy();
 } else {
-  flood(new URL(workerData as string));
-  parentPort?.postMessage("started");
+  flood(new URL(process.argv[2]));
+  process.send("started");
 }

@@ -97,7 +97,11 @@ fn read_manifest_file(path: &Path, input_paths: &mut Vec<PathBuf>) -> Result<Str
 impl Manifest {
     pub fn load(root: &Path, input_paths: &mut Vec<PathBuf>) -> Result<Self, BundleError> {
         let mut file_names = std::iter::once(MANIFEST_FILE_NAME).chain(wrangler::FILE_NAMES);
-        let file_name = file_names.find(|name| root.join(name).exists()).unwrap_or(MANIFEST_FILE_NAME);
+        let file_name = file_names.find(|name| root.join(name).exists()).ok_or_else(|| {
+            let message =
+                format!("found neither {MANIFEST_FILE_NAME} nor {}", wrangler::FILE_NAMES.join(", "));
+            BundleError::Manifest { path: root.to_owned(), message }
+        })?;
         let path = root.join(file_name);
         let reject = |message: String| BundleError::Manifest { path: path.clone(), message };
         let text = read_manifest_file(&path, input_paths)?;

@@ -58,7 +58,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         with_invocation(&ctx, |invocation| {
             let (socket_id, connection) = match operation_id {
                 Some(operation_id) => (None, invocation.take_entity_socket(OperationId(operation_id))?),
-                None => invocation.create_web_socket().map(|(id, connection)| (Some(id.0), connection))?,
+                None => invocation.create_client_socket().map(|(id, connection)| (Some(id.0), connection))?,
             };
             let (headers, body) = (convert_headers(headers), MessageBody::WebSocket(Box::new(connection)));
             invocation.send_response(WorkerResponse {

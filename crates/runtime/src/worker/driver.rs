@@ -1,7 +1,7 @@
 //! Runs the turns of one invocation on the scheduler, and decides when it ends.
 
 use std::sync::Arc;
-use std::task::{Poll, Wake, Waker};
+use std::task::{Context, Poll, Wake, Waker, ready};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -28,6 +28,7 @@ const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(30);
 const SCHEDULED_TIMEOUT: Duration = Duration::from_secs(15 * 60);
 /// See [`Entity::poll_reserve`].
 const RESERVATION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const GOING_AWAY_CLOSE_CODE: u16 = 1001;
 const INTERNAL_ERROR_CLOSE_CODE: u16 = 1011;
 
 type Responder = oneshot::Sender<Result<WorkerResponse, CallError>>;
@@ -103,8 +104,9 @@ impl Driver {
         }
         let Instance { entity, mut invocation } = *self.instance.take().expect("no turn is running");
         drop((entity, self));
+        let close_code = if result.is_ok() { GOING_AWAY_CLOSE_CODE } else { INTERNAL_ERROR_CLOSE_CODE };
         for socket_id in invocation.list_web_sockets(None) {
-            invocation.close_web_socket(socket_id, INTERNAL_ERROR_CLOSE_CODE, "");
+            invocation.close_web_socket(socket_id, close_code, "");
         }
         // A call that was not awaited still reaches its entity.
         let operations = invocation.operations.values();
@@ -152,6 +154,10 @@ impl Driver {
             let is_sending_body = self.body_end.is_some();
             let Instance { entity, invocation } = self.get_instance();
             let has_sockets = !invocation.web_sockets.is_empty();
+            let is_responding = is_sending_body
+                || invocation
+                    .client_socket_id
+                    .is_some_and(|id| invocation.web_sockets.check_open(id).is_ok());
             let has_work = !has_handler_ended || invocation.has_background_work;
             // Another invocation may settle a promise through a module-level variable.
             let can_continue =
@@ -159,10 +165,10 @@ impl Driver {
             if !can_continue && !has_handler_ended {
                 return Err(create_failure("the handler awaits a promise that nothing can settle"));
             }
-            if !can_continue || !(has_work || has_sockets || is_sending_body) {
+            if !can_continue || !(has_work || is_responding) {
                 return Ok(());
             }
-            if self.responder.is_none() && !is_sending_body && !has_sockets {
+            if self.responder.is_none() && !is_responding {
                 self.deadline.get_or_insert_with(|| Instant::now() + BACKGROUND_TIMEOUT);
             }
             let waiting_call_count = task.has_test_clock().then(|| self.count_waiting_calls()).flatten();
@@ -186,7 +192,7 @@ impl Driver {
         if let MessageBody::Stream(stream, length) = response.body {
             let (sender, receiver) = oneshot::channel();
             self.body_end = Some(receiver);
-            response.body = MessageBody::Stream(report_end(stream, sender), length);
+            response.body = MessageBody::Stream(report_end(stream, length, sender), length);
         }
         _ = responder.send(Ok(response));
     }
@@ -280,8 +286,19 @@ fn create_failure(message: &str) -> CallError {
     CallError::unknown(ErrorCode::ApplicationError, message)
 }
 
-/// Signals `sender` at the end of `stream`, and drops it if the stream is dropped before.
-fn report_end(stream: BodyStream, sender: oneshot::Sender<()>) -> BodyStream {
-    let end = futures::stream::once(async move { _ = sender.send(()) });
-    stream.chain(end.filter_map(|()| async { None })).boxed()
+/// Signals `sender` at the end of `stream`, and drops it if the stream is dropped before. HTTP reads no further than a
+/// known `length`.
+fn report_end(mut stream: BodyStream, mut length: Option<u64>, sender: oneshot::Sender<()>) -> BodyStream {
+    let mut sender = Some(sender);
+    let poll_chunk = move |context: &mut Context<'_>| {
+        let item = ready!(stream.poll_next_unpin(context));
+        if let (Some(Ok(chunk)), Some(length)) = (&item, &mut length) {
+            *length = length.saturating_sub(chunk.len() as u64);
+        }
+        if let Some(sender) = sender.take_if(|_| item.is_none() || length == Some(0)) {
+            _ = sender.send(());
+        }
+        Poll::Ready(item)
+    };
+    futures::stream::poll_fn(poll_chunk).boxed()
 }

@@ -45,6 +45,8 @@ pub struct Invocation {
     /// An aborted operation yields `None`.
     pub(super) futures: FuturesUnordered<BoxFuture<'static, Option<(OperationId, OperationOutput)>>>,
     pub(super) web_sockets: WebSockets,
+    /// The socket that is the response.
+    pub(super) client_socket_id: Option<WebSocketId>,
     entity_sockets: BTreeMap<OperationId, oneshot::Receiver<WebSocketConnection>>,
     socket_event_sender: mpsc::UnboundedSender<SocketEvent>,
     last_id: u64,
@@ -68,6 +70,7 @@ impl Invocation {
             operations: BTreeMap::new(),
             futures: FuturesUnordered::new(),
             web_sockets: WebSockets::default(),
+            client_socket_id: None,
             entity_sockets: BTreeMap::new(),
             socket_event_sender,
             last_id: HANDLER_CALL_ID.0,
@@ -94,8 +97,13 @@ impl Invocation {
         )
     }
 
+    /// Creates the socket that the instance shares with its client, and returns the end for the response.
+    pub fn create_client_socket(&mut self) -> Result<(WebSocketId, WebSocketConnection), EntityError> {
+        self.create_web_socket().inspect(|(socket_id, _)| self.client_socket_id = Some(*socket_id))
+    }
+
     /// Creates a socket whose events the instance receives, and returns its other end.
-    pub fn create_web_socket(&mut self) -> Result<(WebSocketId, WebSocketConnection), EntityError> {
+    fn create_web_socket(&mut self) -> Result<(WebSocketId, WebSocketConnection), EntityError> {
         let socket_id = WebSocketId(self.allocate_id());
         let (sender, output) = create_frame_channel(&self.host);
         self.web_sockets
