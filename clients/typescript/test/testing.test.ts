@@ -38,6 +38,24 @@ async function listEventNames(name: string): Promise<string[]> {
   return (await getRecorder(name).read("listEvents")).map((event) => event.name);
 }
 
+// It comes first, since the ticks must count from the cluster's start.
+test("each cron tick runs", async () => {
+  const start = new Date(cluster.getTimeMs() - 3 * HOUR_MS);
+  const ticks = [1, 2, 3].map((count) => Date.UTC(start.getUTCFullYear(), start.getUTCMonth() + count, 1, 3));
+  await cluster.advanceTime(ticks[2] + DAY_MS - cluster.getTimeMs());
+  const expected = ticks.map((timeMs) => new Date(timeMs).toISOString());
+  assert.deepEqual((await listEventNames("cron")).slice(-3), expected);
+});
+
+test("a public request follows the clock in the Worker and in an entity", async () => {
+  const response = cluster.fetch("/public", { method: "POST", body: JSON.stringify({ delayMs: HOUR_MS }) });
+  await cluster.advanceTime(1.5 * HOUR_MS);
+  assert.deepEqual(await listEventNames("/public"), ["begin"]);
+  await cluster.advanceTime(HOUR_MS);
+  assert.deepEqual(await listEventNames("/public"), ["begin", "end"]);
+  assert.equal(await (await response).text(), "done");
+});
+
 test("env replaces a variable", async () => {
   assert.equal(await getRecorder("label").read("getLabel"), "a=b");
 });
@@ -121,7 +139,7 @@ test("an alarm and a durable call survive each of several failed owners", async 
 
 test("bad input is refused with its cause", async () => {
   await assert.rejects(cluster.advanceTime(-1), /durationMs must be/);
-  await assert.rejects(cluster.advanceTime(1e15), /at most 1,000 years/);
+  await assert.rejects(cluster.advanceTime(1e15), /at most 100 years/);
   await assert.rejects(cluster.runAlarm({}), /result of this cluster's getEntity/);
   await assert.rejects(TestCluster.start({ binary, directory: root }), /pindb\.toml/);
   await assert.rejects(TestCluster.start({ binary: join(root, "missing"), directory }), /set PINDB_BINARY/);

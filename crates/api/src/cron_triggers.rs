@@ -4,10 +4,11 @@
 //! bucket after the tick's run, and a new leader continues from that record.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{BoxFuture, OptionFuture};
+use futures::future::{BoxFuture, OptionFuture, maybe_done};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pindb_cluster::Route;
@@ -34,7 +35,23 @@ struct TickRecord {
     finished_ticks: Ticks,
 }
 
+/// The latest tick of each expression that this node need not start. Only a test clock reads it.
+#[derive(Clone, Default)]
+pub(crate) struct CronProgress(Arc<parking_lot::Mutex<Ticks>>);
+
+impl CronProgress {
+    fn add_finished_ticks(&self, ticks: &Ticks) {
+        let progress = &mut *self.0.lock();
+        *progress = merge_ticks(progress, ticks);
+    }
+}
+
 trait CronHost: Send + Sync + 'static {
+    /// Returns when a test may have advanced the time.
+    fn wait_for_test_clock(&self) -> impl Future<Output = ()> + Send {
+        std::future::pending()
+    }
+
     /// Returns the latest tick of each deployed expression, or `None` unless this node is the leader.
     fn list_due_ticks(&self) -> Option<Ticks>;
 
@@ -84,6 +101,7 @@ async fn run_ticks(host: &impl CronHost) {
                 continue;
             }
             _ = polls.tick() => {}
+            () = host.wait_for_test_clock() => {}
         }
         let Some(due_ticks) = host.list_due_ticks() else {
             finished_ticks = None;
@@ -113,7 +131,27 @@ async fn run_ticks(host: &impl CronHost) {
     }
 }
 
+impl Node {
+    /// The time until the leader starts its next run. Other nodes return `None`.
+    pub(crate) fn get_cron_delay_ms(&self) -> Option<u64> {
+        // The time is read first, so that a tick between the two readings counts as due.
+        let now_ms = self.context.environment.get_application_time_ms();
+        let (due_ticks, progress) = (self.list_due_ticks()?, self.cron_progress.0.lock());
+        if due_ticks.iter().any(|(cron, time_ms)| progress.get(cron) < Some(time_ms)) {
+            return Some(0);
+        }
+        Some(self.runtime.as_ref()?.get_worker()?.find_next_tick(now_ms)? - now_ms)
+    }
+}
+
 impl CronHost for Node {
+    async fn wait_for_test_clock(&self) {
+        match self.context.environment.get_test_clock() {
+            Some(clock) => clock.wait_for_wakeup().await,
+            None => std::future::pending().await,
+        }
+    }
+
     fn list_due_ticks(&self) -> Option<Ticks> {
         let runtime = self.runtime.as_ref().filter(|runtime| runtime.has_application())?;
         let Some(worker) = runtime.get_worker() else { return Some(Ticks::new()) };
@@ -125,7 +163,9 @@ impl CronHost for Node {
     async fn read_ticks(&self) -> anyhow::Result<Ticks> {
         let record =
             tokio::time::timeout(STORE_TIMEOUT, self.archive.read_manifest::<TickRecord>(RECORD_PATH));
-        Ok(record.await??.unwrap_or_default().finished_ticks)
+        let ticks = record.await??.unwrap_or_default().finished_ticks;
+        self.cron_progress.add_finished_ticks(&ticks);
+        Ok(ticks)
     }
 
     async fn store_ticks(&self, ticks: &Ticks) -> anyhow::Result<()> {
@@ -141,7 +181,9 @@ impl CronHost for Node {
             self.archive.update_manifest(RECORD_PATH, merge_record).await?;
             Ok(())
         };
-        tokio::time::timeout(STORE_TIMEOUT, update).await?
+        let result = tokio::time::timeout(STORE_TIMEOUT, update).await?;
+        self.cron_progress.add_finished_ticks(ticks);
+        result
     }
 
     async fn run_tick(&self, cron: &str, time_ms: u64) -> bool {
@@ -151,8 +193,16 @@ impl CronHost for Node {
             return false;
         };
         // The first event loop, which runs this task, also serves replication.
-        let (runtime, cron) = (runtime.clone(), cron.to_owned());
-        let run = async move { runtime.run_scheduled_handler(&*worker, &cron, time_ms).await };
+        let (runtime, cron, progress) = (runtime.clone(), cron.to_owned(), self.cron_progress.clone());
+        let run = async move {
+            // From its first poll on, the invocation itself tells a test clock when it is due. No tick starts beside it.
+            let mut run = pin!(maybe_done(runtime.run_scheduled_handler(&*worker, &cron, time_ms)));
+            _ = futures::poll!(run.as_mut());
+            progress.0.lock().insert(cron.clone(), u64::MAX);
+            run.as_mut().await;
+            progress.0.lock().insert(cron.clone(), time_ms);
+            run.take_output().expect("the run has ended")
+        };
         let Ok(Some(result)) = self.context.tasks.select_call_scope().spawn(run).await else { return false };
         metrics::counter!("pindb_worker_cron_runs_total").increment(1);
         !result.is_err_and(|error| matches!(error.code, ErrorCode::Overloaded | ErrorCode::Unavailable))

@@ -15,7 +15,7 @@ use tokio::sync::Semaphore;
 
 use crate::archive_lag::{ClusterLagQuery, HostLagQuery};
 use crate::call_router::CallRouter;
-use crate::cron_triggers::run_cron_triggers;
+use crate::cron_triggers::{CronProgress, run_cron_triggers};
 use crate::deployments::{HoldClasses, follow_other_hosts};
 use crate::forwarded_transfers::ForwardedTransfers;
 use crate::http_server::ConnectionLimits;
@@ -74,6 +74,7 @@ pub struct Node {
     /// Bounds the restores and forks that replay history, each of which buffers several segments.
     pub(crate) history_read_permits: Semaphore,
     pub(crate) was_ready: AtomicBool,
+    pub(crate) cron_progress: CronProgress,
     pub is_shutting_down: AtomicBool,
 }
 
@@ -126,6 +127,7 @@ impl Node {
             reload_faults,
             history_read_permits: Semaphore::new(CONCURRENT_HISTORY_READS),
             was_ready: AtomicBool::new(false),
+            cron_progress: CronProgress::default(),
             is_shutting_down: AtomicBool::new(false),
         });
         let routes = routes::create_router(&node);

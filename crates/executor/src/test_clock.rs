@@ -61,6 +61,11 @@ impl TestClock {
         self.offset_applied.notify_waiters();
     }
 
+    /// Returns at the next [`Self::wake_timers`].
+    pub async fn wait_for_wakeup(&self) {
+        self.offset_applied.notified().await;
+    }
+
     /// A monotonic time that includes the offset.
     pub fn get_elapsed_time(&self) -> Duration {
         self.start_time.elapsed() + Duration::from_millis(self.get_offset_ms())

@@ -75,6 +75,12 @@ impl Worker for JavaScriptWorker {
         self.crons.iter().map(find_tick).collect()
     }
 
+    fn find_next_tick(&self, time_ms: u64) -> Option<u64> {
+        let time = chrono::DateTime::from_timestamp((time_ms / 1000) as i64, 0)?;
+        let ticks = self.crons.values().filter_map(|cron| cron.find_next_occurrence(&time, false).ok());
+        ticks.min()?.timestamp_millis().try_into().ok()
+    }
+
     fn create_instance(&self, key: &EntityKey) -> Box<dyn Entity> {
         Box::new(Instance::new(&self.pool, key))
     }

@@ -35,7 +35,8 @@ async fn send_offset(
     node: &NodeTarget,
     offset_ms: u64,
 ) -> Result<TestActivity, FaultError> {
-    let request = targets.http_client.put(format!("{}/simulation/clock", node.url)).timeout(NODE_TIMEOUT);
+    let request =
+        targets.pooled_http_client.put(format!("{}/simulation/clock", node.url)).timeout(NODE_TIMEOUT);
     let activity = match request.bearer_auth(&targets.token).json(&offset_ms).send().await {
         // A node that is down reads the file when it starts.
         Err(error) if error.is_connect() => Some(TestActivity::default()),

@@ -84,7 +84,9 @@ impl LocalCluster {
         let authority = ClusterAuthority::from_secret(&state.credentials.cluster_secret)
             .map_err(|error| LocalClusterError::Configuration(error.to_string()))?;
         let ca_certificate_pem = authority.get_certificate_pem();
-        let http_client = create_http_client(&ca_certificate_pem).map_err(LocalClusterError::HttpClient)?;
+        // Without a pool, a request never fails on a connection to a node's previous process.
+        let http_client = create_http_client(&ca_certificate_pem, 0)?;
+        let pooled_http_client = create_http_client(&ca_certificate_pem, 1)?;
         let scheme = if uses_tls { "https" } else { "http" };
 
         let (mut object_stores, mut store_processes) = (Vec::new(), Vec::new());
@@ -128,7 +130,8 @@ impl LocalCluster {
             });
             nodes.push(process);
         }
-        let fault_server = start_fault_server(&cluster_file, &directory, &ports, &http_client).await?;
+        let fault_server =
+            start_fault_server(&cluster_file, &directory, &ports, &http_client, pooled_http_client).await?;
 
         let cluster = Self {
             cluster_file,
@@ -255,10 +258,15 @@ impl LocalCluster {
     }
 }
 
-fn create_http_client(ca_certificate_pem: &str) -> reqwest::Result<reqwest::Client> {
-    let certificate = Certificate::from_pem(ca_certificate_pem.as_bytes())?;
-    // Without a pool, a request never fails on a connection to a node's previous process.
-    reqwest::Client::builder().no_proxy().pool_max_idle_per_host(0).tls_certs_only([certificate]).build()
+fn create_http_client(
+    ca_certificate_pem: &str,
+    pool_size: usize,
+) -> Result<reqwest::Client, LocalClusterError> {
+    let builder = reqwest::Client::builder().no_proxy().pool_max_idle_per_host(pool_size);
+    let certificate = Certificate::from_pem(ca_certificate_pem.as_bytes());
+    certificate
+        .and_then(|certificate| builder.tls_certs_only([certificate]).build())
+        .map_err(LocalClusterError::HttpClient)
 }
 
 /// Combines `options` with the state of the directory's previous run.
@@ -323,6 +331,7 @@ async fn start_fault_server(
     directory: &ClusterDirectory,
     ports: &PortRange,
     http_client: &reqwest::Client,
+    pooled_http_client: reqwest::Client,
 ) -> Result<AbortOnDropHandle<std::io::Result<()>>, LocalClusterError> {
     let build_target = |node: &NodeProcess| {
         (
@@ -333,6 +342,7 @@ async fn start_fault_server(
     let router = build_fault_router(FaultTargets {
         token: cluster_file.token.clone(),
         http_client: http_client.clone(),
+        pooled_http_client,
         object_store_urls: std::iter::once(&cluster_file.object_store)
             .chain(&cluster_file.other_object_stores)
             .map(|store| store.url.clone())

@@ -25,6 +25,8 @@ const RELOAD_TIMEOUT: Duration = Duration::from_secs(2);
 pub(crate) struct FaultTargets {
     pub token: String,
     pub http_client: reqwest::Client,
+    /// For the frequent requests of the test clock, which are repeated after a failure.
+    pub pooled_http_client: reqwest::Client,
     pub object_store_urls: Vec<String>,
     pub nodes: BTreeMap<String, NodeTarget>,
     pub clock_offset_ms: tokio::sync::Mutex<u64>,

@@ -37,6 +37,7 @@ interface EntityName {
 const CLUSTER_PARAMETERS = ["--nodes", "5", "--sites", "5"];
 const DEFAULT_SETTINGS = { "simulation.has_test_clock": true, "cluster.group_partitions_per_host": 1 };
 const DEFAULT_TIMEOUT_MS = 30_000;
+const MAX_DURATION_MS = 100 * 366 * 86_400_000;
 
 export class TestCluster {
   /** The base URLs of the HTTP API. */
@@ -114,8 +115,8 @@ export class TestCluster {
    * this starts has ended or waits for a later time. With 0, it only waits for the work that is due.
    */
   async advanceTime(durationMs: number): Promise<void> {
-    if (!Number.isFinite(durationMs) || durationMs < 0)
-      throw new RangeError(`durationMs must be a finite number of at least 0, but is ${durationMs}`);
+    if (!(durationMs >= 0 && durationMs <= MAX_DURATION_MS))
+      throw new RangeError(`durationMs must be at least 0 and at most 100 years, but is ${durationMs}`);
     let nextDelayMs = await this.#advanceUntilIdle(0);
     for (let remainingMs = Math.ceil(durationMs); remainingMs > 0;) {
       const stepMs = Math.min(remainingMs, nextDelayMs ?? Infinity);

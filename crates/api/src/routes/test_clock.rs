@@ -28,8 +28,10 @@ async fn set_offset(
         node.context.environment.get_test_clock().is_some_and(|clock| clock.raise_offset(offset_ms));
     // The alarms of a partition without an owner are unknown.
     let is_complete = node.cluster.count_unowned_partitions() == 0;
+    let cron_delay_ms = node.get_cron_delay_ms();
     let mut activity =
         node.runtime.as_ref().map(|runtime| runtime.describe_test_activity(!has_risen)).unwrap_or_default();
     activity.add_delay((!is_complete).then_some(0));
+    activity.add_delay(cron_delay_ms);
     Json(activity)
 }

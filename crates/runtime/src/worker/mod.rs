@@ -31,6 +31,9 @@ pub trait Worker: Send + Sync + 'static {
     /// For each cron expression, the time of its latest tick that is not after `time_ms`.
     fn list_previous_ticks(&self, time_ms: u64) -> BTreeMap<String, u64>;
 
+    /// The time of the first tick of any expression after `time_ms`.
+    fn find_next_tick(&self, time_ms: u64) -> Option<u64>;
+
     fn create_instance(&self, key: &pindb_protocol::EntityKey) -> Box<dyn Entity>;
 }
 

@@ -86,3 +86,17 @@ export class Recorder extends Entity<Env> {
     return this.env.Recorder.getByName(name).sleepDurably(delayMs);
   }
 }
+
+export default {
+  /** Sleeps for `delayMs` itself, and then as long on the entity that the path names. */
+  async fetch(request: Request, env: Env): Promise<Response> {
+    const { delayMs } = (await request.json()) as { delayMs: number };
+    await sleep(delayMs);
+    return new Response(await env.Recorder.getByName(new URL(request.url).pathname).sleepDurably(delayMs));
+  },
+
+  async scheduled({ scheduledTime }: { scheduledTime: number }, env: Env): Promise<void> {
+    await sleep(60_000);
+    await env.Recorder.getByName("cron").recordEvent(new Date(scheduledTime).toISOString());
+  },
+};
