@@ -73,6 +73,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [read-only-calls](read-only-calls.md) | Enforcing that a call without a key has no effect |
 | | [durable-methods](durable-methods.md) | How a new owner learns of an unfinished call |
 | | [migration-identity](migration-identity.md) | Refusing deployments and imports that would skip a migration |
+| | [safe-deploys](safe-deploys.md) | Compatible migrations, shares of the entities, and the dry run |
+| | [test-clock](test-clock.md) | Advancing an application's time in a real cluster |
 | | [field-snapshots](field-snapshots.md) | The earlier design: restoring the fields of an instance after a rollback |
 | | [rollbacks](rollbacks.md) | Ending an instance at a rollback, the cost of an instance per call, and what a node cannot know |
 | | [call-cost](call-cost.md) | The CPU time of a call by layer, direct calls, the order of functions, and the designs that were removed |
