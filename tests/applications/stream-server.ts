@@ -4,6 +4,7 @@ import { once } from "node:events";
 import type { IncomingMessage, ServerResponse } from "node:http";
 import { Readable } from "node:stream";
 import { text } from "node:stream/consumers";
+import { brotliCompressSync, gzipSync } from "node:zlib";
 
 import { waitUntil } from "./cluster.ts";
 
@@ -44,6 +45,13 @@ export async function handleStreamRequest(
         () => previousCount === (previousCount = getSentCount()),
       );
       return response.end(`${previousCount}`);
+    }
+    case "/compressed": {
+      const encoding = searchParams.get("encoding") as string;
+      const bytes = (encoding === "br" ? brotliCompressSync : gzipSync)("é".repeat(100_000));
+      response.setHeader("content-encoding", encoding);
+      if (searchParams.has("chunked")) response.flushHeaders();
+      return response.end(searchParams.has("truncated") ? bytes.subarray(0, -5) : bytes);
     }
     case "/echo":
       return text(request).then(

@@ -22,3 +22,10 @@ for (const name of await workerd.callMethod<string[]>("Scenario/list", "listScen
     assert.ok(expected.length > 0);
     assert.deepEqual(await pindb.callMethod(`Scenario/${name}`, "runScenario", name, origin), expected);
   });
+
+test("a failure of a response's stream fails the body, and rolls back an Entity's turn", async (context) => {
+  const cluster = await Cluster.start(join(import.meta.dirname, "programs/failing-streams"));
+  context.after(() => cluster.stop());
+  for (const [className, count] of Object.entries({ Shared: 1, PerCall: 1, Durable: 2 }))
+    assert.deepEqual(await cluster.callMethod("Reader/a", "read", className), ["fails", count], className);
+});

@@ -13,9 +13,9 @@ pub struct JavaScriptConfig {
     /// How long another entity's turn may hold an isolate before the busy instances that wait for it are reset. Keep it
     /// above `host.max_turn_cpu_ms`.
     pub max_isolate_wait_ms: u64,
-    /// The longest time from the start of a `fetch` to the end of its response.
+    /// The longest time until a `fetch` resolves, and then for each chunk of a streamed response to arrive and be read.
     pub fetch_timeout_ms: u64,
-    /// The largest response body of a `fetch`.
+    /// The largest response body of a `fetch` that is read whole, as by `text()`.
     pub max_fetch_response_mib: usize,
 }
 

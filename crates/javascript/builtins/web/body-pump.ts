@@ -8,7 +8,7 @@ import { copyChunk } from "./body-streams.ts";
 import type { ReadableStream } from "./streams.ts";
 
 /** While a write is in progress, the pump reads this much ahead, and then sends it as one chunk. */
-const MAX_QUEUED_BYTES = 64 << 10;
+const MAX_QUEUED_BYTES = 256 << 10;
 /** What a chunk counts toward that, beyond its bytes. It stops a stream of empty chunks too. */
 const CHUNK_OVERHEAD_BYTES = 16;
 

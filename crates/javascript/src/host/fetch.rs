@@ -4,14 +4,17 @@ use std::error::Error;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use futures::{Stream, StreamExt};
+use async_compression::tokio::bufread::{BrotliDecoder, GzipDecoder};
+use futures::{StreamExt, TryStreamExt};
 use pindb_executor::APPLICATION_RESOLVER;
-use pindb_runtime::{BodyError, BodySink, TransferMemory, create_body_pipe};
+use pindb_runtime::{BodyError, BodySink, BodyStream, TransferMemory, create_body_pipe};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
-use reqwest::header::{CONTENT_LENGTH, TRANSFER_ENCODING};
+use reqwest::header::{CONTENT_ENCODING, CONTENT_LENGTH, HeaderMap, TRANSFER_ENCODING};
 use reqwest::redirect::Policy;
 use rquickjs::{Array, Ctx, IntoJs, Object, Value};
+use tokio::io::AsyncRead;
 use tokio::time::timeout;
+use tokio_util::io::{ReaderStream, StreamReader};
 
 use super::body::{BodySource, HostBody};
 use super::scope::{count_outgoing_message, with_turn};
@@ -24,6 +27,7 @@ const MAX_REDIRECT_COUNT: usize = 20;
 const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
 /// A response that declares at most this length arrives with its body, so that reading the body ends no turn.
 const MAX_BUFFERED_BYTES: u64 = 1 << 20;
+const DECODED_CHUNK_BYTES: usize = 32 << 10;
 
 struct FetchRequest {
     method: String,
@@ -39,7 +43,7 @@ struct FetchRequest {
 struct FetchResponse {
     url: reqwest::Url,
     status: reqwest::StatusCode,
-    headers: reqwest::header::HeaderMap,
+    headers: HeaderMap,
     length: Option<u64>,
     body: ResponseBody,
 }
@@ -167,26 +171,45 @@ impl FetchClient {
         memory: TransferMemory,
     ) -> Result<FetchResponse, TaskError> {
         let (url, status, length) = (response.url().clone(), response.status(), response.content_length());
-        let headers = std::mem::take(response.headers_mut());
-        let chunks = response.bytes_stream().map(|chunk| chunk.map_err(describe_failure));
+        let mut headers = std::mem::take(response.headers_mut());
+        let mut chunks = response.bytes_stream().map(|chunk| chunk.map_err(describe_failure)).boxed();
+        if length != Some(0) && status != reqwest::StatusCode::PARTIAL_CONTENT {
+            chunks = decode_content(&mut headers, chunks);
+        }
         let limit = ("javascript.max_fetch_response_mib", self.max_response_mib);
         let body = if length.is_some_and(|length| length <= MAX_BUFFERED_BYTES) {
-            ResponseBody::Buffered(BodySource::read_to_end(chunks.boxed(), memory, limit).await?)
+            ResponseBody::Buffered(BodySource::read_to_end(chunks, memory, limit).await?)
         } else {
             let (sink, stream) = create_body_pipe();
             tokio::spawn(forward_chunks(chunks, sink, self.timeout));
             ResponseBody::Streamed(BodySource { stream, memory: Some(memory), limit: Some(limit) })
         };
+        let length = length.filter(|_| headers.contains_key(CONTENT_LENGTH));
         Ok(FetchResponse { url, status, headers, length, body })
     }
 }
 
+/// Decodes gzip and Brotli, and then removes the headers that describe the encoded body.
+fn decode_content(headers: &mut HeaderMap, chunks: BodyStream) -> BodyStream {
+    let create_reader = |chunks: BodyStream| StreamReader::new(chunks.map_err(std::io::Error::other));
+    let encoding = headers.get(CONTENT_ENCODING).map(|value| value.as_bytes().to_ascii_lowercase());
+    let decoder: Box<dyn AsyncRead + Send + Unpin> = match encoding.as_deref() {
+        Some(b"br") => Box::new(BrotliDecoder::new(create_reader(chunks))),
+        Some(b"gzip") => {
+            let mut decoder = GzipDecoder::new(create_reader(chunks));
+            decoder.multiple_members(true);
+            Box::new(decoder)
+        }
+        _ => return chunks,
+    };
+    headers.remove(CONTENT_ENCODING);
+    headers.remove(CONTENT_LENGTH);
+    let chunks = ReaderStream::with_capacity(decoder, DECODED_CHUNK_BYTES);
+    chunks.map_err(|error| BodyError::new(format!("cannot decode the response: {error}"))).boxed()
+}
+
 /// The timeout also closes the connection of a response that the application holds but does not read.
-async fn forward_chunks(
-    chunks: impl Stream<Item = Result<bytes::Bytes, BodyError>>,
-    sink: BodySink,
-    chunk_timeout: Duration,
-) {
+async fn forward_chunks(chunks: BodyStream, sink: BodySink, chunk_timeout: Duration) {
     let mut chunks = std::pin::pin!(chunks.take_until(sink.wait_until_closed()));
     let result = loop {
         let forward_chunk = async {

@@ -96,3 +96,18 @@ export async function cloneStreamedResponse(origin: string): Promise<unknown[]> 
   const copy = response.clone();
   return [(await response.bytes()).length, (await copy.blob()).size, copy.url === response.url];
 }
+
+export async function decodeResponses(origin: string): Promise<unknown[]> {
+  const queries = ["gzip", "br"].flatMap((encoding) =>
+    ["", "&chunked", "&truncated"].map((rest) => encoding + rest),
+  );
+  const countCharacters = (query: string, method: string): Promise<unknown> =>
+    fetchText(`${origin}/compressed?encoding=${query}`, { method }).then(
+      ({ length }) => length,
+      () => "fails",
+    );
+  return Promise.all([
+    ...queries.map((query) => countCharacters(query, "GET")),
+    countCharacters("gzip", "HEAD"),
+  ]);
+}
