@@ -1,9 +1,5 @@
 # Replacing one of three buckets
 
-**This design is not in the product.** It is commit 1bdec9c3, which a later commit removed. Its extra round trip for each upload made `failover_takes_under_six_round_trips_of_three_slow_buckets`
-fail: with a round trip of 8 s, the failover took 60.0 s instead of 43.6 s. The put and the marker's read together then probably exceed the request timeout of 10 s. It needs a way to order
-an upload against a replacement without that round trip.
-
 A cluster that had lost a bucket tolerated no further fault until it was stopped, backed up and forked, which also changed its tokens.
 [The manual](../docs/three-buckets.md#replace-a-bucket) has the command and rule Q6.
 
@@ -26,11 +22,34 @@ D needs no manifest: with its marker it is like a bucket that returns from an ou
 | D has a directory of its own | At C's location, a late put to C would create a cell in D, and a late deletion would remove a copy. |
 | D has a pending marker first | The final marker is conditional on it, so a command that was paused cannot give a vote to a bucket that was emptied since. A rerun finds its directory there. |
 | A generation is reserved on A and B before it is published | Otherwise a replacement of C that has reached only A, and a later replacement of A, could use the same generation. |
-| An immutable put reads the marker afterwards, not meanwhile | Otherwise a put to A can pass the check, arrive after the command's listing, and count together with C. It costs one more round trip for each upload to three buckets, which was not measured apart. |
 | Objects with one copy go to D, not to the other survivor | The third bucket would otherwise receive the whole archive, and the nearest none of it. |
 | The identity's location is the set's id | It was the first bucket's name. After a move of that bucket, `cluster backup` would have taken the cluster for a copy, and gone on without the hosts' confirmation. |
 
+## An upload that arrives late
+
+A put to A can pass its check of the marker, arrive after the command's listing, and count together with C.
+
+| Option | Failover at a round trip of 8 s | Verdict |
+|---|---|---|
+| Read the marker after the put (1bdec9c3) | 60.0 s instead of 43.6 s | Reverted. It failed `failover_takes_under_six_round_trips_of_three_slow_buckets`. |
+| Store every upload three times | Not built | A put still succeeds with two. |
+| **Let the manifest's round order the upload** | 44.5 s, with [reservations](claim-reservations.md) | Chosen. |
+
+Only a manifest makes an upload matter. A round of the old generation precedes the command's last round, so the command lists the uploads only after that. A process that enters the new
+generation first repeats the uploads that no read of the markers has followed. Those reads run in the background: two more GETs for each upload, and its bytes stay in memory for one more round trip.
+
+`UploadModel` has no counterexample in 23,235 states, and one for each of three flaws. The guess that the seeded test would catch the two new mutations was wrong: 200 seeds caught neither, since
+a process learns the new generation within a round trip. A scripted schedule catches both.
+
+## Conversion of a running cluster
+
+It is not built. Generations cannot refuse a node that is configured with one bucket, since that reads no marker: it can still create a manifest that the other two buckets already have.
+A conversion therefore needs a rolling restart into a mode that uses only the first bucket and reads its marker, and a refusal of every process without that mode. The first bucket's objects would also stay outside
+`replicated/`, where the marker has the path of the cluster's identity, and the identity's location would change under the running nodes.
+
 ## Checks
+
+The last three rows are of 1bdec9c3.
 
 | Check | Result |
 |---|---|

@@ -382,3 +382,11 @@ signature without a leading zero byte (32 of 5,000 signatures, exactly those tha
 | `host_that_missed_a_deployment_loads_it_for_a_migrated_entity` | It needs a host that refuses a migrated entity, and now gets one with `deploy --force` instead of `rollback --force`. Its assertions are unchanged. |
 | `only_the_entities_whose_code_changes_lose_their_instance` | Its first version had 200 entities, and failed at the 130th, whose instance the cache had not kept. It has 100. |
 | `date_reads_the_module_clock_outside_turns` | The clock is now an `Environment`. The expected value is the same. |
+
+## Bucket replacement
+
+The seeds of `--three-buckets` wiped a bucket after one outage in 12, and then injected no further bucket fault. They now wipe one after one outage in 6. Two thirds of those buckets are replaced,
+and the faults go on. No test had failed. `random_faults_break_no_promise_while_one_bucket_fails` also requires a replacement, and `failovers_go_on_while_any_one_bucket_fails` also runs with a wiped bucket.
+
+Two tests return from 1bdec9c3 with changes. `an_interrupted_replacement_keeps_its_copies_*` failed, because the separate pass of copies never yields in memory; its new bucket's puts now take 1 ms.
+`interrupted_and_competing_replacements_lose_no_put` now requires the uploads that a manifest records instead of all, as Q6 does, and its processes also crash. Not checked yet.

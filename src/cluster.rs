@@ -1,5 +1,6 @@
-//! `pindb cluster init`, `certificate`, `backup` and `fork`.
+//! `pindb cluster init`, `certificate`, `backup`, `fork` and `replace-bucket`.
 
+mod bucket_replacement;
 mod copies;
 mod files;
 mod other_buckets;
@@ -39,6 +40,11 @@ pub enum Command {
     /// The copy is changed in place. After an interruption, run the command again. The copy's credentials are read from
     /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN, and default to the original's.
     Fork(copies::ForkArguments),
+    /// Replace one of three buckets with an empty one
+    ///
+    /// The cluster may be running, and needs both other buckets until the command ends. After an interruption, run the
+    /// command again.
+    ReplaceBucket(bucket_replacement::ReplaceBucketArguments),
 }
 
 #[derive(clap::Args)]
@@ -76,6 +82,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Init(arguments) => initialize_cluster(arguments).await,
         Command::Backup(arguments) => copies::back_up_cluster(arguments).await,
         Command::Fork(arguments) => copies::fork_cluster(arguments).await,
+        Command::ReplaceBucket(arguments) => bucket_replacement::replace_bucket(arguments).await,
         Command::Certificate { config } => {
             let security = NodeConfig::load_unvalidated(Some(&config), &[])?.security;
             ensure!(

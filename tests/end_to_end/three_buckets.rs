@@ -1,7 +1,9 @@
-//! A local cluster on three buckets, of which one is down, hanging or emptied.
+//! A local cluster on three buckets, of which one is down, hanging, emptied or replaced.
 
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 
+use object_store::ObjectStoreExt;
 use pindb_test_support::{Signal, TestCluster, create_command, run_command, wait_until};
 use serde_json::json;
 
@@ -75,15 +77,39 @@ async fn check_operations(cluster: &TestCluster, event_count: &mut usize) {
             .then_some(())
     })
     .await;
-    wait_until("the change feed has every event", async || {
-        let changes = cluster.run_command(&["changes"]).await.stdout;
-        (changes.matches("added").count() == *event_count * COUNTER_COUNT).then_some(())
-    })
-    .await;
+    wait_for_archived_events(cluster, *event_count).await;
 }
 
 fn get_config_path(cluster: &TestCluster) -> PathBuf {
     cluster.get_data_directory().join("config/node-1.toml")
+}
+
+async fn wipe_bucket(cluster: &TestCluster, name: &str) {
+    cluster.stop_process(name, Signal::KILL).await;
+    std::fs::remove_dir_all(cluster.get_data_directory().join("data").join(name)).unwrap();
+    cluster.start_process(name);
+}
+
+/// Runs `operation` while events are added without a pause.
+async fn run_under_load(cluster: &TestCluster, event_count: &mut usize, operation: impl Future<Output = ()>) {
+    let has_ended = AtomicBool::new(false);
+    let add_load = async {
+        while !has_ended.load(Ordering::Relaxed) {
+            add_events(cluster, event_count).await;
+        }
+    };
+    tokio::join!(add_load, async {
+        operation.await;
+        has_ended.store(true, Ordering::Relaxed);
+    });
+}
+
+async fn wait_for_archived_events(cluster: &TestCluster, event_count: usize) {
+    wait_until("the change feed has every event", async || {
+        let changes = cluster.run_command(&["changes"]).await.stdout;
+        (changes.matches("added").count() == event_count * COUNTER_COUNT).then_some(())
+    })
+    .await;
 }
 
 async fn verify_archive(config_path: &std::path::Path) {
@@ -113,6 +139,88 @@ async fn everything_goes_on_while_any_one_bucket_is_down_or_hanging() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn an_emptied_bucket_is_replaced_under_load_without_a_restart() {
+    let (cluster, mut event_count) = (TestCluster::start_with_source(APPLICATION, &ARGUMENTS).await, 0);
+    let ([first, second, _], config_path) = (TestCluster::OBJECT_STORES, get_config_path(&cluster));
+    let create_replacement = |index| {
+        create_command(&[
+            "cluster",
+            "replace-bucket",
+            "--index",
+            index,
+            "--config",
+            config_path.to_str().unwrap(),
+        ])
+    };
+    // The first event's segments remain only on the second bucket, which is lost after the replacement.
+    cluster.set_bucket_faults(2, json!({ "error_fraction": 1.0 })).await;
+    add_events(&cluster, &mut event_count).await;
+    wait_for_archived_events(&cluster, event_count).await;
+    cluster.set_bucket_faults(2, json!({})).await;
+
+    run_under_load(&cluster, &mut event_count, async {
+        wipe_bucket(&cluster, first).await;
+        wait_for_failing_bucket(&cluster, 0).await;
+        run_command(&mut create_replacement("1"), "").await.expect_failure("bucket 0 has no marker");
+
+        // The first run is killed after it has written the new bucket's marker.
+        cluster.set_bucket_faults(2, json!({ "latency_ms": 200 })).await;
+        let mut interrupted_run = create_replacement("0").spawn().unwrap();
+        let store_config =
+            pindb_node::NodeConfig::load_unvalidated(Some(&config_path), &[]).unwrap().object_store;
+        let bucket = store_config.connect_with(store_config.create_builder().unwrap()).unwrap();
+        let marker_path = "identity".into();
+        wait_until("the bucket has a marker", async || bucket.head(&marker_path).await.ok()).await;
+        interrupted_run.kill().await.unwrap();
+        cluster.set_bucket_faults(2, json!({})).await;
+
+        run_command(&mut create_replacement("0"), "").await.expect_success();
+        let output = run_command(&mut create_replacement("0"), "").await.expect_success();
+        assert!(output.contains("already belongs to the set"), "{output}");
+        wait_until("no node reports a failing bucket", async || {
+            (sum_metric(&cluster, "pindb_bucket_failing{").await == 0.0).then_some(())
+        })
+        .await;
+        wipe_bucket(&cluster, second).await;
+    })
+    .await;
+    check_operations(&cluster, &mut event_count).await;
+    verify_archive(&config_path).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_bucket_moves_to_another_location_under_load() {
+    let (cluster, mut event_count) = (TestCluster::start_with_source(APPLICATION, &ARGUMENTS).await, 0);
+    let (directory, config_path) = (cluster.get_data_directory(), get_config_path(&cluster));
+    let replace_bucket = async || {
+        let arguments = ["cluster", "replace-bucket", "--index=0", "--config", config_path.to_str().unwrap()];
+        run_command(&mut create_command(&arguments), "").await
+    };
+    for node in &cluster.file.nodes {
+        let path = directory.join(format!("config/{}.toml", node.id));
+        let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        config["object_store"].as_table_mut().unwrap().insert("prefix".into(), "moved".into());
+        std::fs::write(path, config.to_string()).unwrap();
+    }
+    add_events(&cluster, &mut event_count).await;
+    run_under_load(&cluster, &mut event_count, async {
+        let output = replace_bucket().await.expect_success();
+        assert!(output.contains("Replaced bucket 0"), "{output}");
+        // The old bucket still answers, but the nodes exclude it.
+        wait_for_failing_bucket(&cluster, 0).await;
+        for node in &cluster.file.nodes {
+            cluster.stop_process(&node.id, Signal::TERM).await;
+            cluster.start_process(&node.id);
+            cluster.wait_until_ready(&node.id).await;
+        }
+        cluster.stop_process(TestCluster::OBJECT_STORES[1], Signal::KILL).await;
+    })
+    .await;
+    check_operations(&cluster, &mut event_count).await;
+    verify_archive(&config_path).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_emptied_bucket_is_excluded_and_a_fork_replaces_it() {
     let (cluster, mut event_count) = (TestCluster::start_with_source(APPLICATION, &ARGUMENTS).await, 0);
     let (directory, first) = (cluster.get_data_directory(), TestCluster::OBJECT_STORE);
@@ -125,9 +233,7 @@ async fn an_emptied_bucket_is_excluded_and_a_fork_replaces_it() {
     })
     .await;
     cluster.set_bucket_faults(2, json!({})).await;
-    cluster.stop_process(first, Signal::KILL).await;
-    std::fs::remove_dir_all(directory.join("data").join(first)).unwrap();
-    cluster.start_process(first);
+    wipe_bucket(&cluster, first).await;
     check_operations(&cluster, &mut event_count).await;
     wait_for_failing_bucket(&cluster, 0).await;
 

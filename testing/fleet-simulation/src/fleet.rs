@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use pindb_archive::{Archive, ArchiveConfig};
+use pindb_archive::{Archive, ArchiveConfig, ReplacementReport};
 use pindb_cluster::{
     Cluster, ClusterClock, ClusterConfig, ClusterOptions, NodeDescription, Role, Route,
     create_accepted_peers, record_boot,
@@ -234,6 +234,17 @@ impl Fleet {
     /// The first bucket answers no further request.
     pub fn hang_bucket(&self) {
         self.bucket.is_hanging.store(true, Ordering::Relaxed);
+    }
+
+    /// Empties bucket `index` of three, and replaces it in place (Q6).
+    pub fn replace_bucket(&self, index: usize) -> impl Future<Output = ReplacementReport> + use<> {
+        let buckets = self.bucket_set.clone().expect("the fleet has three buckets");
+        async move {
+            buckets[index].delete_all_objects().await;
+            let store = connect_bucket_set(&buckets, &Arc::default());
+            let result = store.replace_bucket(index, async { Ok(()) }, |_| {}).await;
+            result.expect("both other buckets work").expect("the bucket is empty")
+        }
     }
 
     /// Connects to the bucket as a command does, which repairs nothing.

@@ -48,6 +48,11 @@ impl Bucket {
         }
     }
 
+    pub async fn delete_all_objects(&self) {
+        let paths = self.objects.list(None).map_ok(|object| object.location).boxed();
+        self.objects.delete_stream(paths).try_for_each(async |_| Ok(())).await.expect("memory does not fail");
+    }
+
     fn sample_latency(&self) -> Duration {
         let sample_uniform = || (self.environment.generate_random() as f64 + 1.0) / u64::MAX as f64;
         let normal = (-2.0 * sample_uniform().ln()).sqrt() * (TAU * sample_uniform()).cos();

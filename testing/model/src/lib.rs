@@ -7,15 +7,18 @@
 //! | [`LogModel`] | A closed log holds every commit, and its writer has no lease (R1, R4 to R10). |
 //! | [`OwnershipModel`] | Claims, releases and splits leave one owner, which has every commit (R9, R10). |
 //!
-//! [`buckets`] shows that three buckets provide the conditional puts that these assume (Q1 to Q6).
+//! [`buckets`] shows that three buckets provide the conditional puts that these assume (Q1 to Q6), and [`UploadModel`] that
+//! the replacement of one loses no upload.
 
 pub mod buckets;
 mod log;
 mod manifest;
 mod ownership;
 mod relay_disk;
+mod upload;
 
 pub use log::{LogFlaw, LogModel, Role};
 pub use manifest::{ManifestFlaw, ManifestModel};
 pub use ownership::{OwnershipFlaw, OwnershipModel};
 pub use relay_disk::{RelayDiskFlaw, RelayDiskModel};
+pub use upload::{UploadFlaw, UploadModel};

@@ -181,3 +181,12 @@ fn one_sync_with_a_mirror_hides_no_damage_and_survives_a_power_loss() {
         assert!(has_counterexample(run_checker(RelayDiskModel { flaw: Some(flaw) })), "{flaw:?}");
     }
 }
+
+#[test]
+fn a_replacement_of_a_bucket_leaves_two_copies_of_a_recorded_upload() {
+    use UploadFlaw::*;
+    assert_correct("upload", run_checker(UploadModel { flaw: None }));
+    for flaw in [CopyBeforeRounds, RecordUnconfirmedUpload, ConfirmOneCopy] {
+        assert!(has_counterexample(run_checker(UploadModel { flaw: Some(flaw) })), "{flaw:?}");
+    }
+}

@@ -94,7 +94,21 @@ impl World {
     }
 }
 
-/// Each node always reaches two buckets. These faults recur until one bucket is wiped, so the liveness checks run under them too.
+/// Runs the replacement (Q6) until it completes, and interrupts it after ever longer times.
+async fn replace_bucket(world: &World, bucket_index: usize, random: &mut fastrand::Rng) {
+    for attempt_index in 1.. {
+        tokio::time::sleep(Duration::from_millis(random.u64(0..4000))).await;
+        let store = world.connect_buckets(world.settings.node_count);
+        let replacement = store.replace_bucket(bucket_index, async { Ok(()) }, |_| {});
+        let duration = Duration::from_millis(random.u64(0..3000 * attempt_index));
+        if let Ok(Ok(_)) = tokio::time::timeout(duration, replacement).await {
+            return world.simulator.increment_counter("replaced_buckets");
+        }
+    }
+}
+
+/// Each node always reaches two buckets. These faults recur, so the liveness checks run under them too. They end with the
+/// first wiped bucket that is not replaced.
 pub(crate) async fn inject_bucket_faults(world: Arc<World>) {
     let mut random = world.simulator.fork_random();
     loop {
@@ -108,12 +122,15 @@ pub(crate) async fn inject_bucket_faults(world: Arc<World>) {
             world.buckets.faults.lock().clear();
             tokio::time::sleep(Duration::from_millis(random.u64(1000..30_000))).await;
         }
-        if random.u8(0..12) == 0 {
+        if random.u8(0..6) == 0 {
             let bucket_index = random.usize(0..3);
             world.buckets.faults.lock().clear();
             world.buckets.wipe_bucket(bucket_index).await;
             world.simulator.increment_counter("fault_bucket_wipe");
-            return;
+            if random.u8(0..3) == 0 {
+                return;
+            }
+            replace_bucket(&world, bucket_index, &mut random).await;
         }
     }
 }

@@ -16,6 +16,7 @@ use object_store::{
     ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
+use pindb_archive::StoredCopy;
 use tokio::time::sleep;
 
 use crate::{BucketFault, Buckets, Simulator, Step};
@@ -63,7 +64,7 @@ fn create_error(message: &'static str) -> Error {
 
 /// The path that the archive has asked for, also on one of three buckets.
 fn get_logical_path(path: &Path) -> &str {
-    path.as_ref().strip_prefix("replicated/").unwrap_or(path.as_ref())
+    StoredCopy::get_logical_path(path.as_ref()).unwrap_or(path.as_ref())
 }
 
 fn is_epoch_raise(path: &Path, content: &[u8]) -> bool {

@@ -83,18 +83,26 @@ impl World {
         world
     }
 
-    pub(crate) fn connect_object_store(&self, node_index: usize) -> Arc<dyn ObjectStore> {
-        let connection = StoreConnection {
+    fn create_store_connection(&self, node_index: usize) -> StoreConnection {
+        StoreConnection {
             bucket: None,
             node_index,
             one_way_delay_ms: self.settings.object_store_delay_ms,
             simulator: self.simulator.clone(),
             contents: self.store_contents.clone(),
             faults: self.store_faults.clone(),
-        };
-        if !self.settings.has_three_buckets {
-            return Arc::new(connection);
         }
+    }
+
+    pub(crate) fn connect_object_store(&self, node_index: usize) -> Arc<dyn ObjectStore> {
+        match self.settings.has_three_buckets {
+            true => Arc::new(self.connect_buckets(node_index)),
+            false => Arc::new(self.create_store_connection(node_index)),
+        }
+    }
+
+    pub(crate) fn connect_buckets(&self, node_index: usize) -> ReplicatedStore {
+        let connection = self.create_store_connection(node_index);
         let connect_bucket = |bucket_index: usize| -> Arc<dyn ObjectStore> {
             Arc::new(StoreConnection {
                 bucket: Some((bucket_index, self.buckets.clone())),
@@ -104,7 +112,7 @@ impl World {
             })
         };
         let environment = Arc::new(SeededEnvironment::new(self.simulator.fork_random().u64(..)));
-        Arc::new(ReplicatedStore::new([0, 1, 2].map(connect_bucket), BUCKET_SET_ID, environment))
+        ReplicatedStore::new([0, 1, 2].map(connect_bucket), BUCKET_SET_ID, environment)
     }
 
     pub fn create_disk(&self) -> Arc<MemoryDisk> {

@@ -1,47 +1,32 @@
 //! Requests to one bucket, its health, and the proof that it belongs to the set (Q5).
 //!
 //! A bucket that was emptied would report objects as missing and forget promises. So each bucket has a marker with the
-//! set's id and its index, which only the set's creation writes. An answer that an empty bucket could also have given
+//! set's id and its index, which only the set's creation and a replacement write. An answer that an empty bucket could also have given
 //! counts only if the marker is read *after* it. Every cell repeats the marker as a tag, so it needs no such read,
 //! unless the bucket lets a put with `If-Match` create an object. A writer could then give an emptied bucket an old cell.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use object_store::path::Path;
 use object_store::prefix::PrefixStore;
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode, Result, UpdateVersion};
 use parking_lot::Mutex;
 use pindb_protocol::Mutation;
-use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::cell::Cell;
 use super::create_error;
+use super::marker::{MARKER_PATH, Marker, Membership, format_directory};
 use crate::store::hedging::{LatencyEstimate, REQUEST_TIMEOUT};
 
-/// The path of a single bucket's identity. A process that is configured with only this bucket reads it first, and refuses
-/// it for its format version. It sorts before `OBJECT_DIRECTORY`, so a deletion in key order removes it first.
-pub(super) const MARKER_PATH: &str = "identity";
-pub(super) const OBJECT_DIRECTORY: &str = "replicated";
-const MARKER_FORMAT_VERSION: u32 = 2;
 /// The hedge delay in median latencies, and the time after which a bucket is suspected in hedge delays.
 const DELAY_FACTOR: u32 = 3;
-
-#[derive(Clone, Serialize, Deserialize)]
-struct Marker {
-    format_version: u32,
-    bucket_set_id: String,
-    bucket_index: usize,
-    /// Whether a put with `If-Match` succeeds on a missing object, as on some versions of MinIO. S3 refuses it.
-    updates_missing_objects: bool,
-}
-
-pub(crate) fn is_marker(content: &[u8]) -> bool {
-    serde_json::from_slice::<Marker>(content).is_ok()
-}
 
 /// A cell, with the precondition of the put that replaces it.
 #[derive(Clone)]
@@ -69,36 +54,89 @@ struct Health {
     last_duration: Duration,
 }
 
+/// The state of one incarnation.
 struct BucketState {
-    marker: Marker,
+    directory: String,
     tag: u64,
     health: Mutex<Health>,
     latency: LatencyEstimate,
 }
 
+impl BucketState {
+    fn new(set_id: &str, index: usize, incarnation: u64) -> Arc<Self> {
+        Arc::new(Self {
+            directory: format_directory(incarnation),
+            tag: xxh3_64(format!("{index}/{set_id}").as_bytes()) ^ incarnation,
+            health: Mutex::default(),
+            latency: LatencyEstimate::default(),
+        })
+    }
+}
+
+/// The membership under which operations run. One operation never combines the answers of two generations (Q6).
+struct Generation {
+    set_id: String,
+    membership: Membership,
+    /// Cancelled once a marker or a ballot has shown a later generation.
+    outdated: CancellationToken,
+    later_membership: OnceLock<Membership>,
+}
+
+impl Generation {
+    fn new(set_id: &str, membership: Membership) -> Arc<Self> {
+        Arc::new(Self {
+            set_id: set_id.into(),
+            membership,
+            outdated: CancellationToken::new(),
+            later_membership: OnceLock::new(),
+        })
+    }
+
+    fn report_outdated(&self) -> Error {
+        self.outdated.cancel();
+        create_error(format!("a replacement of a bucket has ended generation {}", self.membership.generation))
+    }
+}
+
 #[derive(Clone)]
 pub(super) struct Bucket {
+    index: usize,
     root: Arc<dyn ObjectStore>,
     objects: Arc<dyn ObjectStore>,
     state: Arc<BucketState>,
+    generation: Arc<Generation>,
 }
 
 impl Bucket {
-    fn new(root: Arc<dyn ObjectStore>, state: Arc<BucketState>) -> Self {
-        Self { objects: Arc::new(PrefixStore::new(root.clone(), OBJECT_DIRECTORY)), root, state }
+    fn new(
+        index: usize,
+        root: Arc<dyn ObjectStore>,
+        state: Arc<BucketState>,
+        generation: Arc<Generation>,
+    ) -> Self {
+        let objects = Arc::new(PrefixStore::new(root.clone(), state.directory.as_str()));
+        Self { index, root, objects, state, generation }
     }
 
     pub fn get_index(&self) -> usize {
-        self.state.marker.bucket_index
+        self.index
     }
 
     pub fn get_root(&self) -> &Arc<dyn ObjectStore> {
         &self.root
     }
 
-    pub fn encode_marker(&self, updates_missing_objects: bool) -> Vec<u8> {
-        serde_json::to_vec(&Marker { updates_missing_objects, ..self.state.marker.clone() })
-            .expect("a marker is valid JSON")
+    /// The client for the objects, whether or not the bucket belongs to the set.
+    pub fn get_unconfirmed_objects(&self) -> &dyn ObjectStore {
+        &*self.objects
+    }
+
+    pub fn create_marker(&self, updates_missing_objects: bool) -> Marker {
+        Marker { updates_missing_objects, ..Marker::new(&self.generation.set_id, self.index) }
+    }
+
+    pub fn decode_marker(&self, content: &[u8]) -> Result<Marker, String> {
+        Marker::decode(content, &self.generation.set_id, self.index)
     }
 
     pub fn has_failed_put(&self) -> bool {
@@ -113,47 +151,46 @@ impl Bucket {
         Ok(&*self.objects)
     }
 
-    async fn read_marker(&self) -> Result<Bytes> {
-        self.send_small_request(async { self.root.get(&MARKER_PATH.into()).await?.bytes().await }).await
+    pub async fn read_marker(&self) -> Result<Option<(Bytes, UpdateVersion)>> {
+        let read_object = async {
+            let response = self.root.get(&MARKER_PATH.into()).await?;
+            let version = UpdateVersion { e_tag: response.meta.e_tag.clone(), version: None };
+            Ok((response.bytes().await?, version))
+        };
+        match self.send_small_request(read_object).await {
+            Err(Error::NotFound { .. }) => Ok(None),
+            response => response.map(Some),
+        }
     }
 
     /// The id of the set that the bucket belongs to, if any.
     pub async fn read_set_id(&self) -> Result<Option<String>> {
-        match self.read_marker().await {
-            Err(Error::NotFound { .. }) => Ok(None),
-            content => Ok(serde_json::from_slice(&content?).ok().map(|marker: Marker| marker.bucket_set_id)),
-        }
+        let marker = self.read_marker().await?.and_then(|(content, _)| serde_json::from_slice(&content).ok());
+        Ok(marker.map(|marker: Marker| marker.bucket_set_id))
     }
 
-    /// Returns why the bucket does not belong to the set, if it does not.
+    /// Returns why the bucket does not belong to the set, if it does not. Fails if its marker has a later generation.
     pub async fn find_marker_problem(&self) -> Result<Option<String>> {
-        let problem = match self.read_marker().await {
-            Err(Error::NotFound { .. }) => {
-                Some("has no marker: it is missing, was emptied or never belonged to the set".into())
+        let membership = &self.generation.membership;
+        let problem = match self.read_marker().await?.map(|(content, _)| self.decode_marker(&content)) {
+            None => Some("has no marker: it is missing, was emptied or never belonged to the set".into()),
+            Some(Err(problem)) => Some(problem),
+            Some(Ok(marker))
+                if !marker.is_pending && marker.membership.generation > membership.generation =>
+            {
+                self.generation.later_membership.get_or_init(|| marker.membership);
+                return Err(self.generation.report_outdated());
             }
-            content => match serde_json::from_slice::<Marker>(&content?) {
-                Ok(marker) if marker.format_version != MARKER_FORMAT_VERSION => {
-                    Some(format!("has a marker of format version {}; upgrade pindb", marker.format_version))
-                }
-                Ok(marker)
-                    if (&marker.bucket_set_id, marker.bucket_index)
-                        == (&self.state.marker.bucket_set_id, self.get_index()) =>
-                {
-                    self.state.health.lock().updates_missing_objects = marker.updates_missing_objects;
-                    None
-                }
-                Ok(Marker { bucket_set_id, bucket_index, .. }) => Some(format!(
-                    "has the marker of bucket {bucket_index} of the set {bucket_set_id:?}, but object_store.bucket_set_id is {:?}",
-                    self.state.marker.bucket_set_id
-                )),
-                Err(_) => Some("holds a cluster with one bucket, or a damaged marker".into()),
-            },
+            Some(Ok(marker)) => {
+                self.state.health.lock().updates_missing_objects = marker.updates_missing_objects;
+                marker.find_problem(membership).map(String::from)
+            }
         };
         self.state.health.lock().is_member = Some(problem.is_none());
-        Ok(problem.map(|problem| format!("bucket {} {problem}", self.get_index())))
+        Ok(problem.map(|problem| format!("bucket {} {problem}", self.index)))
     }
 
-    /// Shows that the bucket had lost no data when it gave its earlier responses.
+    /// Shows that the bucket had lost no data, and had no later generation, when it gave its earlier responses.
     pub async fn check_marker(&self) -> Result<()> {
         if Mutation::Q5TrustEmptiedBucket.is_active() {
             return Ok(());
@@ -179,6 +216,11 @@ impl Bucket {
         };
         match Cell::decode(content) {
             Some((tag, cell)) if tag == self.state.tag => {
+                if self.generation.membership.precedes_ballot(cell.promised)
+                    && !Mutation::Q6IgnoreLaterBallots.is_active()
+                {
+                    return Err(self.generation.report_outdated());
+                }
                 Ok(View { cell, precondition: PutMode::Update(UpdateVersion { e_tag, version: None }) })
             }
             _ => {
@@ -245,25 +287,70 @@ impl Bucket {
 pub(super) struct BucketSet([Bucket; 3]);
 
 impl BucketSet {
+    /// Starts with generation 0. The first read of a marker shows a later one.
     pub fn new(clients: [Arc<dyn ObjectStore>; 3], set_id: &str) -> Self {
-        Self(std::array::from_fn(|bucket_index| {
-            let state = BucketState {
-                marker: Marker {
-                    format_version: MARKER_FORMAT_VERSION,
-                    bucket_set_id: set_id.into(),
-                    bucket_index,
-                    updates_missing_objects: false,
-                },
-                tag: xxh3_64(format!("{bucket_index}/{set_id}").as_bytes()),
-                health: Mutex::default(),
-                latency: LatencyEstimate::default(),
-            };
-            Bucket::new(clients[bucket_index].clone(), Arc::new(state))
+        let generation = Generation::new(set_id, Membership::default());
+        Self(std::array::from_fn(|index| {
+            Bucket::new(index, clients[index].clone(), BucketState::new(set_id, index, 0), generation.clone())
         }))
     }
 
-    pub fn with_clients(&self, clients: [Arc<dyn ObjectStore>; 3]) -> Self {
-        Self(std::array::from_fn(|index| Bucket::new(clients[index].clone(), self.0[index].state.clone())))
+    pub fn with_clients(&self, clients: &[Arc<dyn ObjectStore>; 3]) -> Self {
+        Self(self.0.each_ref().map(|Bucket { index, state, generation, .. }| {
+            Bucket::new(*index, clients[*index].clone(), state.clone(), generation.clone())
+        }))
+    }
+
+    pub fn with_membership(&self, membership: Membership) -> Self {
+        let generation = Generation::new(&self.get_generation().set_id, membership);
+        Self(self.0.each_ref().map(|&Bucket { index, ref root, ref state, .. }| {
+            let state = match membership.incarnations[index] {
+                incarnation if incarnation == self.get_membership().incarnations[index] => state.clone(),
+                incarnation => BucketState::new(&generation.set_id, index, incarnation),
+            };
+            Bucket::new(index, root.clone(), state, generation.clone())
+        }))
+    }
+
+    fn get_generation(&self) -> &Generation {
+        &self.0[0].generation
+    }
+
+    pub fn get_membership(&self) -> Membership {
+        self.get_generation().membership
+    }
+
+    pub fn get_later_membership(&self) -> Option<Membership> {
+        self.get_generation().later_membership.get().copied()
+    }
+
+    /// Returns `None` if a later generation interrupts `operation`, or may have caused its error.
+    pub async fn run_until_outdated<T, E>(
+        &self,
+        operation: impl Future<Output = Result<T, E>>,
+    ) -> Option<Result<T, E>> {
+        let outdated = &self.get_generation().outdated;
+        outdated
+            .run_until_cancelled(operation)
+            .await
+            .filter(|result| result.is_ok() || !outdated.is_cancelled())
+    }
+
+    /// Reads markers until [`Self::get_later_membership`] has a value.
+    pub async fn find_later_membership(&self) -> Result<()> {
+        let mut reads = FuturesUnordered::from_iter(self.iter().map(Bucket::find_marker_problem));
+        while self.get_later_membership().is_none() {
+            if reads.next().await.is_none() {
+                return Err(create_error(
+                    "no reachable bucket has the marker of the latest replacement; run `pindb cluster replace-bucket` again",
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    pub fn get(&self, index: usize) -> &Bucket {
+        &self.0[index]
     }
 
     pub fn iter(&self) -> std::slice::Iter<'_, Bucket> {

@@ -25,7 +25,7 @@ pub(crate) fn is_immutable(path: &str) -> bool {
         && !path.starts_with(CAPABILITY_CHECK_PREFIX)
 }
 
-/// Returns the last of `count` successes of `request`. It asks a further bucket after each error, and after
+/// Returns `count` successes of `request`. It asks a further bucket after each error, and after
 /// `hedge_delay` without a response.
 ///
 /// `NotFound` needs that answer from two buckets, and also from the third unless one is suspected. A listing includes
@@ -35,18 +35,20 @@ async fn collect_responses<'a, T, F: Future<Output = Result<T>>>(
     count: usize,
     hedge_delay: Duration,
     request: impl Fn(&'a Bucket) -> F,
-) -> Result<T> {
+) -> Result<Vec<T>> {
     let mut unused_buckets = buckets.sort_by_preference().into_iter();
     let mut pending = FuturesUnordered::new();
     for bucket in unused_buckets.by_ref().take(count) {
         pending.push(request(bucket));
     }
-    let (mut success_count, mut absences, mut failures) = (0, Vec::new(), Vec::new());
+    let (mut responses, mut absences, mut failures) = (Vec::new(), Vec::new(), Vec::new());
     loop {
         match timeout(hedge_delay, pending.next()).await {
-            Ok(Some(Ok(response))) if success_count + 1 == count => return Ok(response),
-            Ok(Some(Ok(_))) => {
-                success_count += 1;
+            Ok(Some(Ok(response))) => {
+                responses.push(response);
+                if responses.len() == count {
+                    return Ok(responses);
+                }
                 continue;
             }
             Ok(Some(Err(error @ Error::NotFound { .. }))) => absences.push(error),
@@ -65,7 +67,12 @@ async fn collect_responses<'a, T, F: Future<Output = Result<T>>>(
     }
 }
 
-pub(super) async fn put_object(buckets: &BucketSet, path: &Path, payload: PutPayload) -> Result<PutResult> {
+/// Also returns the buckets whose copies count.
+pub(super) async fn put_object(
+    buckets: &BucketSet,
+    path: &Path,
+    payload: PutPayload,
+) -> Result<(PutResult, Vec<Bucket>)> {
     let transfer_time = Duration::from_millis(payload.content_length() as u64 / MIN_UPLOAD_BYTES_PER_MS);
     let payload = &payload;
     let put_copy = |bucket| async move {
@@ -74,10 +81,13 @@ pub(super) async fn put_object(buckets: &BucketSet, path: &Path, payload: PutPay
             objects.put(path, payload.clone()).await.map_err(|error| bucket.report_error(error, None))
         };
         // A put succeeds on any bucket, so only the marker shows that this copy is in the right one.
-        Ok(future::try_join(put, bucket.check_marker()).await?.0)
+        Ok((future::try_join(put, bucket.check_marker()).await?.0, bucket.clone()))
     };
     let copy_count = if Mutation::Q4StoreOneCopy.is_active() { 1 } else { 2 };
-    collect_responses(buckets, copy_count, buckets.get_hedge_delay() + transfer_time, put_copy).await
+    let responses =
+        collect_responses(buckets, copy_count, buckets.get_hedge_delay() + transfer_time, put_copy).await?;
+    let (mut results, copies): (Vec<_>, _) = responses.into_iter().unzip();
+    Ok((results.remove(0), copies))
 }
 
 pub(super) async fn get_object(buckets: &BucketSet, path: &Path, options: GetOptions) -> Result<GetResult> {
@@ -89,7 +99,7 @@ pub(super) async fn get_object(buckets: &BucketSet, path: &Path, options: GetOpt
             response => response,
         }
     };
-    collect_responses(buckets, 1, buckets.get_hedge_delay(), get_copy).await
+    Ok(collect_responses(buckets, 1, buckets.get_hedge_delay(), get_copy).await?.remove(0))
 }
 
 /// A copy that the third bucket keeps is like a late put (R11): a later listing finds it.

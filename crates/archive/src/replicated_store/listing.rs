@@ -16,7 +16,7 @@ use super::bucket::{Bucket, BucketSet};
 use super::cell::OVERHEAD_BYTES;
 use super::immutable_objects::is_immutable;
 use super::registers::Registers;
-use super::{create_error, create_quorum_error};
+use super::{ReplicatedStore, create_error, create_quorum_error};
 
 /// The size of S3's pages.
 const PAGE_LENGTH: usize = 1000;
@@ -29,12 +29,23 @@ pub(crate) fn has_single_copy(object: &ObjectMeta) -> bool {
     object.version.as_deref() == Some(SINGLE_COPY_VERSION)
 }
 
-async fn list_bucket_page(
+pub(super) async fn list_bucket_page(
     bucket: &Bucket,
     prefix: Option<&Path>,
     offset: Option<&Path>,
 ) -> Result<Vec<ObjectMeta>> {
-    let objects = bucket.open_objects().await?;
+    bucket.open_objects().await?;
+    let page = list_unconfirmed_page(bucket, prefix, offset).await?;
+    bucket.check_marker().await.map(|()| page)
+}
+
+/// Lists `bucket` whether or not it belongs to the set.
+pub(super) async fn list_unconfirmed_page(
+    bucket: &Bucket,
+    prefix: Option<&Path>,
+    offset: Option<&Path>,
+) -> Result<Vec<ObjectMeta>> {
+    let objects = bucket.get_unconfirmed_objects();
     let listing =
         offset.map_or_else(|| objects.list(prefix), |offset| objects.list_with_offset(prefix, offset));
     let page = listing.take(PAGE_LENGTH).boxed().try_collect::<Vec<_>>().await;
@@ -42,8 +53,12 @@ async fn list_bucket_page(
     if !page.is_sorted_by_key(|object| &object.location) {
         return Err(create_error(format!("bucket {} does not list in ascending order", bucket.get_index())));
     }
-    bucket.check_marker().await?;
     Ok(page)
+}
+
+/// The path up to which all `pages` are complete, or `None` if each is its bucket's last.
+pub(super) fn find_page_end(pages: &[Vec<ObjectMeta>]) -> Option<Path> {
+    pages.iter().filter_map(|page| page.get(PAGE_LENGTH - 1)).map(|last| last.location.clone()).min()
 }
 
 async fn collect_pages(
@@ -79,8 +94,7 @@ async fn list_page(
     offset: Option<&Path>,
 ) -> Result<(Vec<ObjectMeta>, Option<Path>)> {
     let pages = collect_pages(buckets, prefix, offset).await?;
-    let end =
-        pages.iter().filter_map(|page| page.get(PAGE_LENGTH - 1)).map(|last| last.location.clone()).min();
+    let end = find_page_end(&pages);
     // Each object, with the number of buckets on which it has a value.
     let mut objects = BTreeMap::<Path, (ObjectMeta, usize)>::new();
     for mut object in pages.into_iter().flatten() {
@@ -111,16 +125,19 @@ async fn list_page(
 }
 
 pub(super) fn list_objects(
-    buckets: BucketSet,
-    registers: Arc<Registers>,
+    store: ReplicatedStore,
     prefix: Option<Path>,
     offset: Option<Path>,
 ) -> BoxStream<'static, Result<ObjectMeta>> {
     let pages = stream::try_unfold(Some(offset), move |next_offset| {
-        let (buckets, registers, prefix) = (buckets.clone(), registers.clone(), prefix.clone());
+        let (store, prefix) = (store.clone(), prefix.clone());
         async move {
             let Some(offset) = next_offset else { return Result::<_>::Ok(None) };
-            let (objects, end) = list_page(&buckets, &registers, prefix.as_ref(), offset.as_ref()).await?;
+            let (prefix, offset) = (prefix.as_ref(), offset.as_ref());
+            let read_page = |buckets, registers: Arc<Registers>| async move {
+                list_page(&buckets, &registers, prefix, offset).await
+            };
+            let (objects, end) = store.run_operation(read_page).await?;
             Ok(Some((stream::iter(objects).map(Ok), end.map(Some))))
         }
     });

@@ -1,4 +1,4 @@
-//! One linearizable object store on three buckets, of which any one may be down, slow or lost (Q1 to Q5).
+//! One linearizable object store on three buckets, of which any one may be down, slow or lost (Q1 to Q6).
 //!
 //! | Module | Job |
 //! |---|---|
@@ -6,14 +6,18 @@
 //! | `cell` | The stored format of a mutable object |
 //! | `registers` | Reads and conditional puts of mutable objects (Q1 to Q3) |
 //! | `immutable_objects`, `listing` | Q4 |
+//! | `marker`, `setup`, `replacement`, `unconfirmed_uploads` | Which buckets the set has (Q5, Q6) |
 
 mod bucket;
 mod cell;
 mod immutable_objects;
 mod listing;
+mod marker;
 mod registers;
+mod replacement;
 mod round;
 mod setup;
+mod unconfirmed_uploads;
 
 use std::fmt;
 use std::sync::Arc;
@@ -27,23 +31,29 @@ use object_store::{
     CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
     ObjectStore, PutMode, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
+use parking_lot::Mutex;
 use pindb_executor::Environment;
 use xxhash_rust::xxh3::xxh3_128;
 
-pub(crate) use self::bucket::is_marker;
-use self::bucket::{BucketSet, OBJECT_DIRECTORY};
+use self::bucket::BucketSet;
 use self::cell::Cell;
 pub(crate) use self::immutable_objects::is_immutable;
 pub(crate) use self::listing::has_single_copy;
+pub(crate) use self::marker::is_marker;
 use self::registers::Registers;
+pub use self::replacement::ReplacementReport;
+use self::unconfirmed_uploads::UnconfirmedUploads;
 
 /// S3 deletes this many objects with one request.
 const MAX_PATHS_PER_DELETE: usize = 1000;
 
 #[derive(Clone)]
 pub struct ReplicatedStore {
-    buckets: BucketSet,
-    registers: Arc<Registers>,
+    clients: [Arc<dyn ObjectStore>; 3],
+    /// The latest generation that this process knows, and what it has seen of the cells in that generation.
+    current_set: Arc<Mutex<(BucketSet, Arc<Registers>)>>,
+    unconfirmed_uploads: Arc<UnconfirmedUploads>,
+    environment: Arc<dyn Environment>,
 }
 
 /// What an object in one of the buckets means, for a checker that watches them.
@@ -56,9 +66,14 @@ pub struct StoredCopy<'a> {
 }
 
 impl<'a> StoredCopy<'a> {
+    /// Returns `None` unless `bucket_path` is in a directory of objects.
+    pub fn get_logical_path(bucket_path: &str) -> Option<&str> {
+        Some(marker::split_directory(bucket_path)?.1)
+    }
+
     /// Returns `None` for a bucket's marker and for a damaged cell.
     pub fn decode(bucket_path: &'a str, content: Bytes) -> Option<Self> {
-        let path = bucket_path.strip_prefix(OBJECT_DIRECTORY)?.strip_prefix('/')?;
+        let path = Self::get_logical_path(bucket_path)?;
         if is_immutable(path) {
             return Some(Self { path, ballot: None, value: Some(content) });
         }
@@ -70,23 +85,56 @@ impl<'a> StoredCopy<'a> {
 impl ReplicatedStore {
     /// `set_id` and the order of `clients` must be those with which [`Self::initialize_buckets`] ran.
     pub fn new(clients: [Arc<dyn ObjectStore>; 3], set_id: &str, environment: Arc<dyn Environment>) -> Self {
-        Self { buckets: BucketSet::new(clients, set_id), registers: Arc::new(Registers::new(environment)) }
+        let set = (BucketSet::new(clients.clone(), set_id), Arc::new(Registers::new(environment.clone())));
+        Self {
+            clients,
+            current_set: Arc::new(Mutex::new(set)),
+            unconfirmed_uploads: Arc::default(),
+            environment,
+        }
     }
 
     /// The same store through other connections. The two never run competing rounds.
     pub fn with_clients(&self, clients: [Arc<dyn ObjectStore>; 3]) -> Self {
-        Self { buckets: self.buckets.with_clients(clients), registers: self.registers.clone() }
+        Self { clients, ..self.clone() }
+    }
+
+    fn get_current_set(&self) -> (BucketSet, Arc<Registers>) {
+        let mut set = self.current_set.lock();
+        if let Some(membership) = set.0.get_later_membership() {
+            *set = (set.0.with_membership(membership), Arc::new(Registers::new(self.environment.clone())));
+        }
+        (set.0.with_clients(&self.clients), set.1.clone())
+    }
+
+    /// Runs `operation` within one generation, and repeats it in the next if a replacement ends that one (Q6).
+    async fn run_operation<T, E: From<Error>, F: Future<Output = Result<T, E>>>(
+        &self,
+        operation: impl Fn(BucketSet, Arc<Registers>) -> F,
+    ) -> Result<T, E> {
+        loop {
+            let (buckets, registers) = self.get_current_set();
+            if let Some(result) = buckets.run_until_outdated(operation(buckets.clone(), registers)).await {
+                return result;
+            }
+            buckets.find_later_membership().await?;
+        }
     }
 
     async fn delete_objects(self, paths: Vec<Result<Path>>) -> Result<Vec<Path>> {
         let paths = paths.into_iter().collect::<Result<Vec<_>>>()?;
         let (immutable_paths, mutable_paths): (Vec<_>, Vec<_>) =
             paths.iter().cloned().partition(|path| is_immutable(path.as_ref()));
-        let deletions = mutable_paths.iter().map(|path| self.registers.delete_value(&self.buckets, path));
-        future::try_join_all(deletions).await?;
-        if !immutable_paths.is_empty() {
-            immutable_objects::delete_objects(&self.buckets, immutable_paths).await?;
-        }
+        let (immutable_paths, mutable_paths) = (&immutable_paths, &mutable_paths);
+        self.run_operation(|buckets, registers| async move {
+            let deletions = mutable_paths.iter().map(|path| registers.delete_value(&buckets, path));
+            future::try_join_all(deletions).await?;
+            if immutable_paths.is_empty() {
+                return Ok(());
+            }
+            immutable_objects::delete_objects(&buckets, immutable_paths.clone()).await
+        })
+        .await?;
         Ok(paths)
     }
 }
@@ -118,17 +166,27 @@ impl ObjectStore for ReplicatedStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         if is_immutable(path.as_ref()) {
             // The path has only one possible content, so no precondition has anything to protect.
-            return immutable_objects::put_object(&self.buckets, path, payload).await;
+            let payload = &payload;
+            let put = |buckets, _| async move {
+                let (result, copies) = immutable_objects::put_object(&buckets, path, payload.clone()).await?;
+                self.start_confirmation(&buckets, copies, path.clone(), payload.clone());
+                Ok(result)
+            };
+            return self.run_operation(put).await;
         }
-        let content = Bytes::from(payload);
+        let content = &Bytes::from(payload);
         let is_base = |current: Option<&Bytes>| match (&options.mode, current) {
             (PutMode::Overwrite, _) | (PutMode::Create, None) => true,
             (PutMode::Update(version), Some(current)) => version.e_tag == compute_etag(current),
             _ => false,
         };
-        if self.registers.replace_value(&self.buckets, path, is_base, Some(content.clone())).await? {
+        let put = |buckets, registers: Arc<Registers>| async move {
+            self.unconfirmed_uploads.wait_for_earlier_generations(&buckets).await;
+            registers.replace_value(&buckets, path, is_base, Some(content.clone())).await
+        };
+        if self.run_operation(put).await? {
             return Ok(PutResult {
-                e_tag: compute_etag(&content),
+                e_tag: compute_etag(content),
                 version: None,
                 extensions: Default::default(),
             });
@@ -142,9 +200,15 @@ impl ObjectStore for ReplicatedStore {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         if is_immutable(path.as_ref()) {
-            return immutable_objects::get_object(&self.buckets, path, options).await;
+            let options = &options;
+            let get = |buckets, _| async move {
+                immutable_objects::get_object(&buckets, path, options.clone()).await
+            };
+            return self.run_operation(get).await;
         }
-        let value = self.registers.read_value(&self.buckets, path).await?;
+        let read =
+            |buckets, registers: Arc<Registers>| async move { registers.read_value(&buckets, path).await };
+        let value = self.run_operation(read).await?;
         let value = value.ok_or_else(|| create_not_found_error(path))?;
         let (size, e_tag) = (value.len() as u64, compute_etag(&value));
         let meta = ObjectMeta {
@@ -175,7 +239,7 @@ impl ObjectStore for ReplicatedStore {
     }
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
-        listing::list_objects(self.buckets.clone(), self.registers.clone(), prefix.cloned(), None)
+        listing::list_objects(self.clone(), prefix.cloned(), None)
     }
 
     fn list_with_offset(
@@ -183,12 +247,7 @@ impl ObjectStore for ReplicatedStore {
         prefix: Option<&Path>,
         offset: &Path,
     ) -> BoxStream<'static, Result<ObjectMeta>> {
-        listing::list_objects(
-            self.buckets.clone(),
-            self.registers.clone(),
-            prefix.cloned(),
-            Some(offset.clone()),
-        )
+        listing::list_objects(self.clone(), prefix.cloned(), Some(offset.clone()))
     }
 
     async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {

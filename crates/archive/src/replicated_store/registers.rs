@@ -63,6 +63,10 @@ async fn read_agreed_cell(buckets: &BucketSet, path: &Path, views: &Arc<Views>) 
     Err(create_quorum_error(&failures))
 }
 
+fn create_preemption_error(path: &Path) -> object_store::Error {
+    create_error(format!("other processes preempted {MAX_ATTEMPTS} rounds on {path}"))
+}
+
 impl Registers {
     pub fn new(environment: Arc<dyn Environment>) -> Self {
         Self { registers: Mutex::default(), environment }
@@ -108,6 +112,23 @@ impl Registers {
         self.change_value(buckets, path, |current| current.is_some(), None).await.map(drop)
     }
 
+    /// Returns once two buckets have accepted a ballot of the current generation (Q6).
+    pub async fn rewrite_value(&self, buckets: &BucketSet, path: &Path) -> Result<()> {
+        let (views, first_ballot) = (Arc::default(), buckets.get_membership().get_first_ballot());
+        for attempt_index in 0..MAX_ATTEMPTS {
+            let cell = read_agreed_cell(buckets, path, &views).await?;
+            if cell.is_some_and(|cell| cell.accepted >= first_ballot) {
+                return Ok(());
+            }
+            let nonce = self.environment.generate_random();
+            match run_round(buckets, path, &views, nonce, |adopted| adopted.cloned()).await? {
+                RoundOutcome::Completed { .. } => return Ok(()),
+                RoundOutcome::Preempted => self.wait_for_backoff(buckets, attempt_index).await,
+            }
+        }
+        Err(create_preemption_error(path))
+    }
+
     /// Like [`Self::replace_value`], but returns the value that was current.
     async fn change_value(
         &self,
@@ -136,6 +157,6 @@ impl Registers {
                 RoundOutcome::Preempted => self.wait_for_backoff(buckets, attempt_index).await,
             }
         }
-        Err(create_error(format!("other processes preempted {MAX_ATTEMPTS} rounds on {path}")))
+        Err(create_preemption_error(path))
     }
 }

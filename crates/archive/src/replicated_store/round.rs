@@ -109,7 +109,8 @@ pub(super) async fn run_round(
     derive_value: impl Fn(Option<&Bytes>) -> Option<Bytes>,
 ) -> Result<RoundOutcome> {
     let known_views = views.0.lock().clone();
-    let ballot = known_views.iter().flatten().map(|view| view.cell.promised).max().unwrap_or(0) + 1;
+    let first_ballot = buckets.get_membership().get_first_ballot();
+    let ballot = known_views.iter().flatten().map(|view| view.cell.promised + 1).fold(first_ballot, u64::max);
     // A watch channel would wake the tasks in a random order, which the simulation could not replay.
     let ((sender, mut events), mut proposal_senders) = (mpsc::unbounded_channel(), Vec::new());
     for (bucket, view) in buckets.iter().zip(known_views) {
@@ -126,7 +127,7 @@ pub(super) async fn run_round(
         tokio::spawn(async move {
             let view = match view {
                 Some(view) => Ok(view),
-                None if ballot == 1 => Ok(View::default()),
+                None if ballot == first_ballot => Ok(View::default()),
                 None => task.bucket.read_cell(&task.path).await,
             };
             let event = async { task.run(view?, proposal).await }.await;

@@ -9,7 +9,8 @@ use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
 use pindb_executor::{SystemEnvironment, TaskScope};
 
 use super::ReplicatedStore;
-use super::bucket::{Bucket, MARKER_PATH};
+use super::bucket::{Bucket, BucketSet};
+use super::marker::MARKER_PATH;
 use crate::error::{ArchiveError, Result};
 use crate::store::hedging::apply_timeout;
 use crate::{Archive, ArchiveConfig};
@@ -27,7 +28,7 @@ async fn has_data(bucket: &Bucket) -> Result<bool> {
 }
 
 /// Whether the bucket applies a put with `If-Match` to an object that does not exist.
-async fn updates_missing_objects(bucket: &Bucket) -> Result<bool> {
+pub(super) async fn updates_missing_objects(bucket: &Bucket) -> Result<bool> {
     let (root, path) = (bucket.get_root(), "checks/missing".into());
     let delete_probe = async || match bucket.send_small_request(root.delete(&path)).await {
         Err(Error::NotFound { .. }) => Ok(()),
@@ -45,14 +46,10 @@ async fn updates_missing_objects(bucket: &Bucket) -> Result<bool> {
     }
 }
 
-fn name_bucket(bucket: &Bucket, error: ArchiveError) -> ArchiveError {
+fn name_bucket(index: usize, error: ArchiveError) -> ArchiveError {
     match error {
-        ArchiveError::Invalid(message) => {
-            ArchiveError::Invalid(format!("bucket {}: {message}", bucket.get_index()))
-        }
-        ArchiveError::Unavailable(message) => {
-            ArchiveError::Unavailable(format!("bucket {}: {message}", bucket.get_index()))
-        }
+        ArchiveError::Invalid(message) => ArchiveError::Invalid(format!("bucket {index}: {message}")),
+        ArchiveError::Unavailable(message) => ArchiveError::Unavailable(format!("bucket {index}: {message}")),
         error => error,
     }
 }
@@ -61,8 +58,9 @@ impl ReplicatedStore {
     /// Checks each bucket's capabilities and writes the markers. It needs all three buckets, and can be repeated. Once
     /// any bucket holds data it writes nothing, so an emptied bucket never gets its marker back.
     pub async fn initialize_buckets(&self) -> Result<()> {
-        for bucket in self.buckets.iter() {
-            if has_data(bucket).await.map_err(|error| name_bucket(bucket, error))? {
+        let (buckets, _) = self.get_current_set();
+        for bucket in buckets.iter() {
+            if has_data(bucket).await.map_err(|error| name_bucket(bucket.get_index(), error))? {
                 return self.check_quorum().await.map_err(|error| match error {
                     ArchiveError::Invalid(message) => ArchiveError::Invalid(format!(
                         "bucket {} is not empty, and {message}",
@@ -72,22 +70,21 @@ impl ReplicatedStore {
                 });
             }
         }
-        let environment = Arc::new(SystemEnvironment::default());
-        for bucket in self.buckets.iter() {
-            let archive = Archive::new(
-                bucket.get_root().clone(),
-                ArchiveConfig::default(),
-                environment.clone(),
-                TaskScope::new(),
-            );
-            archive.check_object_store().await.map_err(|error| name_bucket(bucket, error))?;
+        for index in 0..3 {
+            self.check_capabilities(index).await?;
         }
         self.write_markers().await
     }
 
+    pub(crate) async fn check_capabilities(&self, index: usize) -> Result<()> {
+        let (client, environment) = (self.clients[index].clone(), Arc::new(SystemEnvironment::default()));
+        let archive = Archive::new(client, ArchiveConfig::default(), environment, TaskScope::new());
+        archive.check_object_store().await.map_err(|error| name_bucket(index, error))
+    }
+
     /// The id that most markers have. Without any marker, all three buckets must answer.
     pub(crate) async fn read_set_id(&self) -> Result<Option<String>> {
-        let results = future::join_all(self.buckets.iter().map(Bucket::read_set_id)).await;
+        let results = future::join_all(self.get_current_set().0.iter().map(Bucket::read_set_id)).await;
         let set_ids: Vec<_> = results.iter().flatten().flatten().cloned().collect();
         match set_ids.iter().max_by_key(|&set_id| set_ids.iter().filter(|&other| other == set_id).count()) {
             Some(set_id) => Ok(Some(set_id.clone())),
@@ -97,9 +94,10 @@ impl ReplicatedStore {
 
     /// The last step of [`Self::initialize_buckets`], for buckets that are known to be new.
     pub async fn write_markers(&self) -> Result<()> {
-        for bucket in self.buckets.iter() {
+        let (buckets, _) = self.get_current_set();
+        for bucket in buckets.iter() {
             let (path, marker) =
-                (MARKER_PATH.into(), bucket.encode_marker(updates_missing_objects(bucket).await?));
+                (MARKER_PATH.into(), bucket.create_marker(updates_missing_objects(bucket).await?).encode());
             let put = bucket.get_root().put_opts(&path, marker.into(), PutMode::Create.into());
             match bucket.send_small_request(put).await {
                 Ok(_) | Err(Error::AlreadyExists { .. }) => {}
@@ -114,8 +112,12 @@ impl ReplicatedStore {
 
     /// Succeeds once two buckets have shown their markers. Fails with `Invalid` if two do not belong to the set.
     pub async fn check_quorum(&self) -> Result<()> {
+        self.run_operation(|buckets, _| Self::check_markers(buckets)).await
+    }
+
+    async fn check_markers(buckets: BucketSet) -> Result<()> {
         let mut reads = FuturesUnordered::new();
-        for bucket in self.buckets.iter() {
+        for bucket in buckets.iter() {
             reads.push(bucket.find_marker_problem());
         }
         let (mut member_count, mut problems, mut failures) = (0, Vec::new(), Vec::new());
@@ -137,15 +139,19 @@ impl ReplicatedStore {
 
     /// Probes each bucket for as long as it runs, and reports a failing one in a metric and in the log.
     pub async fn monitor_buckets(self) {
-        future::join_all(self.buckets.iter().map(monitor_bucket)).await;
+        future::join_all((0..3).map(|index| monitor_bucket(&self, index))).await;
     }
 }
 
-async fn monitor_bucket(bucket: &Bucket) {
-    let (index, mut was_failing) = (bucket.get_index(), false);
+async fn monitor_bucket(store: &ReplicatedStore, index: usize) {
+    let mut was_failing = false;
     loop {
-        let problem = bucket.find_marker_problem().await.unwrap_or_else(|error| Some(error.to_string()));
-        let problem = problem.or_else(|| bucket.has_failed_put().then(|| "the latest put failed".into()));
+        let probe = store.run_operation(|buckets, _| async move {
+            let (bucket, failed_put) = (buckets.get(index), || "the latest put failed".into());
+            let problem = bucket.find_marker_problem().await?;
+            Ok(problem.or_else(|| bucket.has_failed_put().then(failed_put)))
+        });
+        let problem = probe.await.unwrap_or_else(|error: Error| Some(error.to_string()));
         metrics::gauge!("pindb_bucket_failing", "bucket" => index.to_string())
             .set(f64::from(problem.is_some()));
         match &problem {

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::credentials::{CredentialSource, RetainingProvider};
 use super::listing_check::ListingCheckConnector;
-use crate::ReplicatedStore;
 use crate::error::{ArchiveError, Result};
+use crate::{ReplacementReport, ReplicatedStore};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -106,9 +106,13 @@ impl ObjectStoreConfig {
         parts.into_iter().filter(|part| !part.is_empty()).flat_map(|part| [part, "/"]).collect()
     }
 
-    /// The bucket and prefix, which unlike the endpoint are the same for every client.
+    /// The bucket and prefix, which unlike the endpoint are the same for every client. For three buckets it is the set's
+    /// id, which a replacement keeps.
     pub fn format_location(&self) -> String {
-        format!("{}/{}", self.bucket.trim_matches('/'), self.prefix.trim_matches('/'))
+        match &self.bucket_set_id {
+            Some(set_id) => format!("bucket set {set_id}"),
+            None => format!("{}/{}", self.bucket.trim_matches('/'), self.prefix.trim_matches('/')),
+        }
     }
 
     /// This section's own bucket, followed by the other two if there are three.
@@ -177,6 +181,20 @@ impl ObjectStoreConfig {
             Some(store) => store.initialize_buckets().await,
             None => Ok(()),
         }
+    }
+
+    /// Runs [`ReplicatedStore::replace_bucket`].
+    pub async fn replace_bucket(
+        &self,
+        index: usize,
+        report_progress: impl Fn(&ReplacementReport) + Sync,
+    ) -> Result<Option<ReplacementReport>> {
+        let store = self.connect_replicated_store()?.ok_or_else(|| {
+            ArchiveError::Invalid(
+                "object_store.bucket_set_id is not set; only one of three buckets can be replaced".into(),
+            )
+        })?;
+        store.replace_bucket(index, store.check_capabilities(index), report_progress).await
     }
 
     /// Returns `None` for a single bucket.

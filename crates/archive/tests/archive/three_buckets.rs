@@ -5,8 +5,9 @@ use std::sync::Arc;
 use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::path::Path;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
-use pindb_archive::{Archive, ArchiveConfig, ArchiveError, ReplicatedStore};
+use pindb_archive::{Archive, ArchiveConfig, ArchiveError, ReplacementReport, ReplicatedStore};
 use pindb_executor::{SeededEnvironment, TaskScope};
 
 type Buckets = [Arc<dyn ObjectStore>; 3];
@@ -189,6 +190,63 @@ async fn a_listing_merges_the_pages_of_buckets_with_different_objects() {
         assert!(objects.iter().map(|object| object.location.as_ref()).eq(&expected[100..]));
         assert!(objects.iter().all(|object| object.size == 5));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_replacement_refuses_a_wrong_bucket_and_writes_nothing() {
+    let (buckets, foreign_buckets, used_bucket) =
+        (create_buckets("set").await, create_buckets("foreign").await, create_bucket());
+    used_bucket.put(&"photos/a".into(), "data".into()).await.unwrap();
+    let marker = read_text(&*buckets[2], "identity").await.unwrap();
+    for (first, second, expected) in [
+        (used_bucket, buckets[1].clone(), "bucket 0 is not empty"),
+        (foreign_buckets[0].clone(), buckets[1].clone(), "of the set \"foreign\""),
+        (buckets[1].clone(), buckets[1].clone(), "bucket 0 has the marker of bucket 1"),
+        (create_bucket(), create_bucket(), "bucket 1 has no marker"),
+    ] {
+        let paths = list_paths(&*first).await.unwrap();
+        let store = open_store(&[first.clone(), second, buckets[2].clone()], "set");
+        let error = store.replace_bucket(0, async { Ok(()) }, |_| {}).await.unwrap_err();
+        assert!(matches!(&error, ArchiveError::Invalid(message) if message.contains(expected)), "{error}");
+        assert_eq!(list_paths(&*first).await.unwrap(), paths);
+        assert_eq!(read_text(&*buckets[2], "identity").await.unwrap(), marker);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_interrupted_replacement_keeps_its_copies_and_covers_every_page() {
+    let buckets = create_buckets("set").await;
+    let old_store = open_store(&replace_bucket(&buckets, 2, create_bucket()), "set");
+    let mut expected = Vec::new();
+    for path in ["logs", "segments"]
+        .into_iter()
+        .flat_map(|name| (0..1200).map(move |index| format!("{name}/{index:04}")))
+    {
+        old_store.put(&path.as_str().into(), "value".into()).await.unwrap();
+        expected.push(path);
+    }
+    // Without a delay the copies would not yield to the interruption.
+    let delays =
+        ThrottleConfig { wait_put_per_call: std::time::Duration::from_millis(1), ..Default::default() };
+    let buckets = replace_bucket(&buckets, 0, Arc::new(ThrottledStore::new(create_bucket(), delays)));
+    let (store, interruption) = (open_store(&buckets, "set"), tokio::sync::Notify::new());
+    let report_progress = |report: &ReplacementReport| {
+        if report.copied_object_count == 100 {
+            interruption.notify_one();
+        }
+    };
+    tokio::select! {
+        biased;
+        () = interruption.notified() => {}
+        result = store.replace_bucket(0, async { Ok(()) }, report_progress) => panic!("{result:?}"),
+    }
+    let error = store.replace_bucket(1, async { Ok(()) }, |_| {}).await.unwrap_err();
+    assert!(error.to_string().contains("has not completed"), "{error}");
+    let report = store.replace_bucket(0, async { Ok(()) }, |_| {}).await.unwrap().unwrap();
+    assert_eq!(report.manifest_count, 1200);
+    assert!(report.copied_object_count <= 1100, "{report:?}");
+    wipe_bucket(&*buckets[1]).await;
+    assert_eq!(list_paths(&open_store(&buckets, "set")).await.unwrap(), expected);
 }
 
 #[tokio::test(start_paused = true)]

@@ -68,6 +68,8 @@ pub struct Transition<V> {
     pub result: Option<V>,
     /// Whether the step is the arrival of a put, which can follow the end of its process.
     pub is_put_arrival: bool,
+    /// The bucket whose cell the step reads.
+    pub read_bucket: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -177,13 +179,19 @@ impl Layer {
         if kind == Kind::Idle {
             return;
         }
-        let unchanged = Transition { cells: *cells, attempt: *attempt, result: None, is_put_arrival: false };
+        let unchanged = Transition {
+            cells: *cells,
+            attempt: *attempt,
+            result: None,
+            is_put_arrival: false,
+            read_bucket: None,
+        };
         let needs_reads = !self.has_atomic_promises || kind == Kind::Read && ballot == 0;
         for bucket in 0..BUCKET_COUNT {
             let (name, cell, mut next) = (BUCKET_NAMES[bucket], cells[bucket], unchanged);
             match attempt.views[bucket] {
                 View::Unread if needs_reads => {
-                    next.attempt.views[bucket] = View::Read(cell);
+                    (next.attempt.views[bucket], next.read_bucket) = (View::Read(cell), Some(bucket));
                     if kind == Kind::Read && ballot == 0 {
                         next.result = self.evaluate_read(&next.attempt);
                     }

@@ -46,6 +46,9 @@ pub(crate) enum Mutation {
     SkipCopy,
     CopyBeforeRestarts,
     CopyWithoutRound,
+    KeepBallots,
+    IgnoreLaterBallots,
+    IgnoreLaterMarkers,
     // R5 and R7
     SkipJointQuorum,
     TrustRestartedRelays,
@@ -74,6 +77,8 @@ fn list_checks() -> Vec<(String, Check)> {
         ("register/add-buckets-3-attempts", Change::AddBuckets, 3, false),
         ("register/replace-bucket-2-attempts", Change::ReplaceBucket, 2, false),
         ("register/replace-bucket-3-attempts-atomic-promises", Change::ReplaceBucket, 3, true),
+        ("register/replace-in-place-2-attempts", Change::ReplaceBucketInPlace, 2, false),
+        ("register/replace-in-place-3-attempts-atomic-promises", Change::ReplaceBucketInPlace, 3, true),
     ] {
         checks.push((name.into(), build_register_check(None, change, attempt_count, has_atomic_promises)));
     }
@@ -129,6 +134,9 @@ fn list_checks() -> Vec<(String, Check)> {
         (SkipCopy, Change::AddBuckets, 2, false),
         (CopyBeforeRestarts, Change::AddBuckets, 2, false),
         (CopyWithoutRound, Change::AddBuckets, 3, true),
+        (KeepBallots, Change::ReplaceBucketInPlace, 2, true),
+        (IgnoreLaterBallots, Change::ReplaceBucketInPlace, 2, true),
+        (IgnoreLaterMarkers, Change::ReplaceBucketInPlace, 2, true),
     ] {
         let check = build_register_check(mutation, change, attempt_count, has_atomic_promises);
         checks.push((format!("mutation/register/{mutation:?}"), check));

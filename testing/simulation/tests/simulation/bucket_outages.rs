@@ -6,19 +6,25 @@ use pindb_simulation::{BucketFault, Settings, run_bucket_seed, run_scenario};
 
 use crate::support::*;
 
+#[derive(Clone, Copy, Debug)]
+enum Fault {
+    Outage(BucketFault),
+    Wipe,
+}
+
 /// Returns the durations of two consecutive failovers, and the run's numbers of puts and gets.
-fn run_failovers(
-    seed: u64,
-    has_three_buckets: bool,
-    fault: Option<BucketFault>,
-) -> ([Duration; 2], [u64; 2]) {
+fn run_failovers(seed: u64, has_three_buckets: bool, fault: Option<Fault>) -> ([Duration; 2], [u64; 2]) {
     let mut durations = [Duration::ZERO; 2];
     let settings = Settings { node_count: 7, has_three_buckets, ..Settings::default() };
     let report = run_scenario(seed, settings, async |world| {
         world.wait_until_ready().await;
         world.wait_until_available().await;
         sleep_ms(8000).await;
-        fault.inspect(|&fault| world.fail_bucket(fault, || seed as usize % 3));
+        match fault {
+            Some(Fault::Outage(fault)) => world.fail_bucket(fault, || seed as usize % 3),
+            Some(Fault::Wipe) => world.buckets.wipe_bucket(seed as usize % 3).await,
+            None => {}
+        }
         for duration in &mut durations {
             sleep_ms(15_000 + seed * 137).await;
             world.destroy_node(Target::find(world).owner.node_index);
@@ -29,8 +35,13 @@ fn run_failovers(
     (durations, ["bucket_puts", "bucket_gets"].map(|name| report.counters[name]))
 }
 
-const FAULTS: [Option<BucketFault>; 4] =
-    [None, Some(BucketFault::Errors), Some(BucketFault::Hang), Some(BucketFault::Slow)];
+const FAULTS: [Option<Fault>; 5] = [
+    None,
+    Some(Fault::Outage(BucketFault::Errors)),
+    Some(Fault::Outage(BucketFault::Hang)),
+    Some(Fault::Outage(BucketFault::Slow)),
+    Some(Fault::Wipe),
+];
 
 #[test]
 fn failovers_go_on_while_any_one_bucket_fails() {
@@ -63,6 +74,7 @@ fn measure_failovers_and_requests() {
 fn random_faults_break_no_promise_while_one_bucket_fails() {
     let mut missing_names = vec![
         "fault_bucket_wipe",
+        "replaced_buckets",
         "preempted_rounds",
         "closed_logs",
         "splits",

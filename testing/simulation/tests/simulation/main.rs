@@ -4,6 +4,7 @@
 mod backpressure;
 mod bucket_copies;
 mod bucket_outages;
+mod bucket_replacements;
 mod clocks;
 mod dormancy;
 mod failovers;
