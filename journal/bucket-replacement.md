@@ -49,7 +49,8 @@ A conversion therefore needs a rolling restart into a mode that uses only the fi
 
 ## Checks
 
-The last three rows are of 1bdec9c3.
+The table is of 1bdec9c3. The present version passes 150 further seeds of `--three-buckets` with 37 replacements, a site's loss during a replacement in the fleet simulation,
+and two replacements under load on a local cluster. It has not run on MinIO.
 
 | Check | Result |
 |---|---|
