@@ -123,13 +123,15 @@ impl PendingPull {
         }
         let (snapshot, fresh_time) = owner.get_current_snapshot().filter(|_| budget.total_bytes > 0)?;
         let (metadata, held_pages) = (snapshot.metadata, &entity.held_pages);
-        let records = (entity.base_id)
-            .and_then(|base_id| owner.slot.commit_feed.lock().list_deltas(base_id, (&metadata).into()))
-            .or_else(|| Mutation::L1KeepPagesWithoutHistory.is_active().then(Vec::new));
-        let held_deltas = records.and_then(|records| {
+        let merge_deltas = |base_id| {
+            let records = owner.slot.commit_feed.lock().list_deltas(base_id, (&metadata).into());
+            let records =
+                records.or_else(|| Mutation::L1KeepPagesWithoutHistory.is_active().then(Vec::new))?;
             let records = records.iter().map(|deltas| &deltas[..]);
             merge_selected_deltas(records, |page_index| held_pages.contains_page(page_index)).ok()
-        });
+        };
+        let held_deltas = (entity.base_id)
+            .and_then(|base_id| snapshot.merge_deltas_once(base_id, held_pages, || merge_deltas(base_id)));
         budget.total_bytes =
             budget.total_bytes.saturating_sub(held_deltas.as_ref().map_or(0, Bytes::len) as u64);
         let mut pages = self.pull.list_new_pages(entity, &metadata);

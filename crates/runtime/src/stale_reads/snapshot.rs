@@ -10,6 +10,7 @@ use pindb_protocol::page_delta::Page;
 use pindb_protocol::{EntityMetadata, PageSource, RestoreError};
 use pindb_storage::PageVersion;
 
+use super::commit_feed::CommitId;
 use super::page_set::PageSet;
 use super::readers::Readers;
 use super::replica_pages::ReplicaPages;
@@ -17,6 +18,8 @@ use crate::Request;
 use crate::host::Host;
 use crate::partition::Partition;
 use crate::responder::CallResult;
+
+const MAX_MERGED_DELTAS: usize = 4;
 
 pub(super) enum SnapshotPages {
     Owned(Arc<PageVersion>, Arc<Partition>),
@@ -68,11 +71,18 @@ pub(super) struct Snapshot {
     pub metadata: EntityMetadata,
     pub pages: Arc<SnapshotPages>,
     readers: ArcSwapOption<Readers>,
+    /// The results of [`Self::merge_deltas_once`], with their arguments.
+    merged_deltas: Mutex<Vec<(CommitId, PageSet, Bytes)>>,
 }
 
 impl Snapshot {
     pub fn new(metadata: EntityMetadata, pages: SnapshotPages) -> Arc<Self> {
-        Arc::new(Self { metadata, pages: Arc::new(pages), readers: ArcSwapOption::empty() })
+        Arc::new(Self {
+            metadata,
+            pages: Arc::new(pages),
+            readers: ArcSwapOption::empty(),
+            merged_deltas: Mutex::default(),
+        })
     }
 
     pub fn is_valid(&self) -> bool {
@@ -97,6 +107,25 @@ impl Snapshot {
             Arc::new(SnapshotSource { pages: self.pages.clone(), read_pages: Some(Mutex::default()) });
         let result = Readers::new(host, self.metadata, source.clone()).run_read(request).await;
         (result, source.read_pages.as_ref().map(|pages| pages.lock().clone()).unwrap_or_default())
+    }
+
+    /// Returns the deltas of `pages` since `base_id`. The replicas of a hot entity mostly have the same pages and one of a
+    /// few bases, so they share the result of `merge_deltas`.
+    pub fn merge_deltas_once(
+        &self,
+        base_id: CommitId,
+        pages: &PageSet,
+        merge_deltas: impl FnOnce() -> Option<Bytes>,
+    ) -> Option<Bytes> {
+        let mut results = self.merged_deltas.lock();
+        if let Some((.., deltas)) = results.iter().find(|result| (result.0, &result.1) == (base_id, pages)) {
+            return Some(deltas.clone());
+        }
+        let deltas = merge_deltas()?;
+        if results.len() < MAX_MERGED_DELTAS {
+            results.push((base_id, pages.clone(), deltas.clone()));
+        }
+        Some(deltas)
     }
 
     /// Frees the readers once their running reads have ended. The next read creates new ones.
