@@ -43,6 +43,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |
 | | [group-commit](group-commit.md) | Calls that share a page comparison and a record, and the rest of a busy entity's serial path |
+| | [stale-reads](stale-reads.md) | Snapshots on the owner, and replicas that pull pages |
 | | [leaf-splits](leaf-splits.md) | Why SQLite is patched to split a full leaf, and what else would shrink the log |
 | | [memory-budget](memory-budget.md) | A host in 1 GiB: the allocator, bulk commits and idle entities |
 | | [growth-with-age](growth-with-age.md) | Collecting bundles, and why logs, boot ids and removed nodes stay |
