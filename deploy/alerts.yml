@@ -67,6 +67,14 @@ groups:
           summary: "{{ $value }} entities have each crashed two nodes, and refuse calls until they are released."
           runbook: docs/runbooks.md#pindbentityquarantined
 
+      - alert: PindbMessagesFailing
+        expr: sum by (job) (pindb_host_failed_messages) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} messages between entities have failed, and later ones may be waiting for them."
+          runbook: docs/runbooks.md#pindbmessagesfailing
+
       - alert: PindbNodeDown
         expr: up{job="pindb"} == 0
         for: 2m

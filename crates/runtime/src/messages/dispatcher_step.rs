@@ -142,6 +142,10 @@ impl EntityState {
             state.ready_receivers.drain(..).for_each(|receiver| _ = state.streams.remove(&receiver));
             state.has_all_receivers = true;
         }
+        // Only a receiver's sequence claims that the read is recent. Without one, a superseded owner's delivery is harmless,
+        // so it waits for the commits that it has read, and for no quorum round.
+        let needs_no_round =
+            has_committed || batches.iter().all(|batch| batch.origin.receiver_sequence.0 == 0);
         // The output gate releases a large fan-out in steps.
         let mut deliveries = batches.into_iter().map(|batch| create_delivery_task(slot, dispatcher, batch));
         if Mutation::SendUnconfirmedMessages.is_active() {
@@ -149,7 +153,7 @@ impl EntityState {
         } else if let Some(first) = deliveries.next() {
             let (sequence, others) =
                 (self.get_stored().metadata.sequence, deliveries.map(Output::Task).collect());
-            slot.send_outputs(sequence, has_committed, Output::Task(first), others);
+            slot.send_outputs(sequence, needs_no_round, Output::Task(first), others);
         }
         result.map(drop)
     }

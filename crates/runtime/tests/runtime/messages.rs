@@ -114,8 +114,7 @@ async fn a_message_of_a_lost_or_refused_commit_does_not_run() {
     let request =
         spawn_request(&host, create_call_request("Mailbox", "a", "send", &json!(["b", [2], 0, null])));
     run_until_idle().await;
-    // The commit, and the quorum round of the dispatcher's read.
-    assert_eq!(host.log.get_unconfirmed_count(), 2);
+    assert_eq!(host.log.get_unconfirmed_count(), 1);
     host.fail_over();
     request.await.unwrap().unwrap_err();
     send_values(&host, &[3], 0, None).await.unwrap();

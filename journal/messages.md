@@ -1,0 +1,74 @@
+# Messages between entities
+
+`ctx.send` must deliver exactly once through any failure, wake a sender that no request reaches, keep a bounded state on receivers, and cost a hold
+little. The alternatives below were rejected by argument, and only the chosen design was built.
+
+## Where a message waits
+
+It is a row of the sender's database, so it commits, rolls back and is erased as any row is. Delivering from the change feed would need no table, but would wait for
+the archive, and could not replace a message.
+
+A new owner learns of it from `message_time_ms` in the commit's metadata. Sharing the alarm's time, as durable calls do, would have put timers into the alarm's
+backoff and its listings. A dormant layer indexes an entity by one time, so an entity with both an alarm and a timer stays active. Indexing the earlier time would
+lose the later one when its range is loaded.
+
+## Deduplication
+
+| Option | Why not |
+|---|---|
+| An idempotency key for each message | A sender that is down for longer than a key lives repeats it. |
+| One position for each sender, kept for ever | A view to which each booking sends once grows without bound. |
+| The same, with a release from the sender | It doubles the requests of a cold sender, and a crash leaks the row unless the release is durable too. |
+| The same, with an expiry by the messages' times | A message that is old and undelivered needs a new time, and commit times can fall after a clock error. |
+| **The same, and the receiver asks its oldest senders** | Chosen. It costs nothing below 4,096 senders. |
+
+Asking is not enough, since a copy of an old delivery can arrive after the row is gone. So the inbox records the sequence of its latest removal, and an unknown sender must
+name a later one, which proves that its read is newer. A receiver that has never removed a row accepts 0, so most first messages take one round trip.
+
+A position starts with the sender's epoch. With the sequence alone, a sender from a backup could reuse positions that its receiver has passed, and those messages would vanish.
+
+A deletion drops the inbox. Keeping it in the key store would have tied it to key expiry. So a message whose receipt was lost runs again in the new entity.
+
+## Failures
+
+Setting a message aside after a few attempts keeps a sender going, but a bad deploy of a minute would then reorder every stream. Waiting costs only time, and a deploy repairs it.
+Timers have no order, so a failed one steps aside, after the receiver has recorded that its old position can no longer run.
+
+A full backlog refuses the commit. An exception from `send` would let a `DurableObject` keep the write and lose the message.
+
+## Throughput
+
+One request for each message would wait for a quorum round trip each. A delivery is one request of up to 4,096 messages, whose turns share log records, and only its last response
+passes the output gate. If each message went to the end of the receiver's queue, a flight with 1,000 waiting holds would run one of its own timers for each 1,000 holds. So a delivery
+runs ahead for as long as it has waited, up to 20 ms.
+
+## Measurements
+
+A development build (`opt-level = 1`), six nodes on one machine, sites 10 ms apart, and a four-statement hold with an idempotency key through `/v1/batch`. Other builds kept the
+32 cores at a load of 25 to 240, so compare only within a row. CPU time is in µs for each hold, and a range covers three alternating runs.
+
+| | No message | Plain | Replacement key | Timer |
+|---|---|---|---|---|
+| One flight, 12,000/s: the sender's host | 67 to 68 | 80 | 73 to 82 | 75 to 81 |
+| The same: all nodes | 101 | 125 to 132 | 104 to 118 | 108 to 114 |
+| 2,000 flights, 500/s: all nodes | 1,200 to 1,316 | | 2,104 to 2,328 | |
+
+| Time from a hold's turn to the view's, in ms | Load | Plain: p50, p99 | Replacement key |
+|---|---|---|---|
+| 3,000/s | 30 to 36 | 36, 57 and 45, 80 | 23, 31 in both runs |
+| 12,000/s | 25 | 47, 80 | 18, 23 |
+| 12,000/s | 176 to 224 | 61, 113 to 123, 701 | 24, 34 to 26, 46 |
+| 3,000/s, sites 80 ms apart | 245 | 285, 434 | 131, 311 |
+
+With a key, the time is that of the messages that ran. The view can be older by the interval between them, which was about 40 ms at a load of 36. 30,000 holds/s were not reached with messages in this build.
+
+- A cold hold with a message costs 1.8 times as much, because it takes three commits: the hold, the view's, and the receipt.
+- One delivery is in flight for each receiver, so a message can wait for a whole round. That is most of the time at 80 ms.
+- I expected the outbox's insert to dominate. A profile gave JavaScript 40% of the added time. Checking and encoding plain arguments in Rust took a send with a key
+  from 6.9 to 4.7 µs in a loop. A structured clone takes 9.9 µs.
+- A delivery that names no sequence of its receiver needs no quorum round. Dropping that round changed the cold figure by less than the noise (2,196 and 2,588 before).
+
+## Checks
+
+`pindb-simulation --messages` found no violation in seeds 0 to 599. Its first backlog limits, 16 to 200, were never reached in 16 seeds, so they are now 12 to 40. One of the first six
+seeds catches each of five mutations. A runtime test found that the first inbox cleanup ignored the senders that arrived during its pause.
