@@ -72,6 +72,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [background-purge](background-purge.md) | Erasing full-text terms and other remnants in later commits, and what updates gain |
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
 | | [read-only-calls](read-only-calls.md) | Enforcing that a call without a key has no effect |
+| | [messages](messages.md) | `ctx.send`: waking a sender, a bounded inbox without a clock, and failed messages |
 | | [durable-methods](durable-methods.md) | How a new owner learns of an unfinished call |
 | | [migration-identity](migration-identity.md) | Refusing deployments and imports that would skip a migration |
 | | [safe-deploys](safe-deploys.md) | Compatible migrations, shares of the entities, and the dry run |
