@@ -390,3 +390,8 @@ and the faults go on. No test had failed. `random_faults_break_no_promise_while_
 
 Two tests return from 1bdec9c3 with changes. `an_interrupted_replacement_keeps_its_copies_*` failed, because the separate pass of copies never yields in memory; its new bucket's puts now take 1 ms.
 `interrupted_and_competing_replacements_lose_no_put` now requires the uploads that a manifest records instead of all, as Q6 does, and its processes also crash. Not checked yet.
+
+## Absent objects read as undefined
+
+api-surface.test.ts accepted an absent object only if reading it threw. A feature test must not throw, so it now requires `undefined` for exactly `ctx.facets` and the
+exports `cache` and `tracing` of "cloudflare:workers". It was changed with the design, before any failure. Not checked yet.
