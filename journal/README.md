@@ -94,6 +94,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [statelessness](statelessness.md) | Finding the classes that get an instance per call, and `storage` at module level |
 | | [decorators](decorators.md) | Compiling decorators, and where oxc and esbuild are wrong |
 | | [crypto-and-node-modules](crypto-and-node-modules.md) | AWS-LC's C API, bounds on long operations, and stores that do not leak |
+| | [web-streams](web-streams.md) | Streamed bodies, the output gate, when `fetch` resolves, and loading on use |
 | | [date-libraries](date-libraries.md) | What date libraries need from `Intl`, and why refusing it was unsafe |
 | | [workerd-compatibility](workerd-compatibility.md) | Comparing the API with workerd by reflection, locale data, and how exceptions travel |
 | | [call-order](call-order.md) | Delivering the calls between two entities in order |
