@@ -395,3 +395,8 @@ Two tests return from 1bdec9c3 with changes. `an_interrupted_replacement_keeps_i
 
 api-surface.test.ts accepted an absent object only if reading it threw. A feature test must not throw, so it now requires `undefined` for exactly `ctx.facets` and the
 exports `cache` and `tracing` of "cloudflare:workers". It was changed with the design, before any failure. Not checked yet.
+
+## The export in the checker's stale reads
+
+Both tests of testing/history-checker/tests/checker/stale_reads.rs failed when first run. Their export was dated before the appends that it holds, so the checker rightly
+also reported `NotLinearizable`. The export now follows the appends, and the expected violations are the same. Not checked yet.
