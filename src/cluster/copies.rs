@@ -12,8 +12,9 @@ use super::open_archive;
 use crate::archive::{SourceArguments, WaitArguments, wait_for_acknowledged_writes};
 
 const MAX_PRINTED_PROBLEMS: usize = 50;
-/// The settings of the original cluster that would give the fork its machines' names or its credentials.
-const OMITTED_SETTINGS: [(&str, &[&str]); 2] = [
+/// The settings of the original cluster that would give the fork its machines' names, its credentials or a public API.
+const OMITTED_SETTINGS: [(&str, &[&str]); 3] = [
+    ("http", &["public_listen"]),
     ("node", &["id", "site", "data_directory", "advertise_host", "advertise_url", "peer_advertise_address"]),
     ("security", &["secondary_cluster_secret", "admin_token", "certificate_file", "private_key_file"]),
 ];

@@ -323,10 +323,17 @@ fn bind_listener(address: SocketAddr, config_key: &str) -> anyhow::Result<TcpLis
 }
 
 fn bind_public_listener(config: &NodeConfig) -> anyhow::Result<Option<TcpListener>> {
+    let is_address_taken = |error: &anyhow::Error| {
+        error
+            .downcast_ref::<std::io::Error>()
+            .is_some_and(|error| error.kind() == std::io::ErrorKind::AddrInUse)
+    };
     match config.http.public_listen.map(|address| bind_listener(address, "http.public_listen")).transpose() {
         // `pindb dev` has chosen the port, and a copy of one of its files may run beside the original node.
-        Err(error) if config.simulation.is_some() => {
-            tracing::warn!("this node will not serve the default export: {error:#}");
+        Err(error) if config.simulation.is_some() && is_address_taken(&error) => {
+            tracing::warn!(
+                "this node will not serve the default export, since another process has http.public_listen"
+            );
             Ok(None)
         }
         result => result,
