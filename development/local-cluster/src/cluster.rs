@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use pindb_client::{ClusterFile, NodeProcess, ObjectStoreProcess};
+use pindb_protocol::ProtocolVersion;
 use pindb_transport::ClusterAuthority;
 use reqwest::{Certificate, Method};
 use serde::{Deserialize, Serialize};
@@ -23,6 +24,8 @@ use crate::{LocalApplication, LocalClusterError, Topology};
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
 const START_TIMEOUT: Duration = Duration::from_secs(300);
+const UPGRADE_TIMEOUT: Duration = Duration::from_secs(60);
+const UPGRADE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const DEPLOY_TIMEOUT: Duration = Duration::from_secs(120);
 const STOP_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -143,7 +146,11 @@ impl LocalCluster {
             _ports: ports,
         };
         cluster.wait_for_nodes("healthz", |_| true).await?;
-        if let Some(application) = application {
+        if let Some(application) = application
+            && cluster.deploy(application).await.is_err()
+        {
+            // On an earlier release's data, new features are refused until the nodes have found each other upgraded.
+            _ = tokio::time::timeout(UPGRADE_TIMEOUT, cluster.wait_for_current_version()).await;
             cluster.deploy(application).await?;
         }
         cluster.wait_for_nodes("readyz", |node| node.has_role("host")).await?;
@@ -241,6 +248,17 @@ impl LocalCluster {
         }
         futures::future::join_all(self.nodes.into_iter().map(|node| node.stop(STOP_TIMEOUT))).await;
         futures::future::join_all(self.object_stores.into_iter().map(|store| store.stop(STOP_TIMEOUT))).await;
+    }
+
+    async fn wait_for_current_version(&self) {
+        let expected_line = format!("pindb_cluster_protocol_version {}", ProtocolVersion::CURRENT.0);
+        for url in self.cluster_file.list_host_urls() {
+            let read_metrics =
+                async || self.http_client.get(format!("{url}/metrics")).send().await?.text().await;
+            while read_metrics().await.is_ok_and(|text| !text.lines().any(|line| line == expected_line)) {
+                tokio::time::sleep(UPGRADE_POLL_INTERVAL).await;
+            }
+        }
     }
 
     async fn wait_for_nodes(
