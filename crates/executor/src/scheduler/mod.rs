@@ -84,6 +84,11 @@ struct State {
     removed_threads: Vec<(Arc<ThreadHandle>, bool)>,
     last_slice_id: u64,
     starting_thread_count: usize,
+    /// When a backlog last got another processor.
+    last_sharing_time: Option<Instant>,
+    /// Whether a worker was woken for a lasting backlog, and has not looked at `queue` yet. Until then the loops leave it
+    /// the busy tasks, which would otherwise pass from loop to loop, and wait whenever their last one serves its sockets.
+    is_worker_waking: bool,
     is_watchdog_parked: bool,
     is_stopped: bool,
 }
@@ -124,6 +129,8 @@ impl Scheduler {
             removed_threads: Vec::new(),
             last_slice_id: 0,
             starting_thread_count: 0,
+            last_sharing_time: None,
+            is_worker_waking: false,
             is_watchdog_parked: false,
             is_stopped: false,
         };
@@ -250,6 +257,13 @@ impl Scheduler {
         if !state.processors.assign_spare_thread(processor_index) {
             self.watchdog_wakeup.notify_one();
         }
+    }
+
+    /// Whether a busy task should stay on one worker, whose caches have its data, because the loops keep up with the
+    /// short ones.
+    fn can_dedicate_worker(&self, state: &State) -> bool {
+        state.queue.has_startable_tasks(Group::Busy)
+            && state.queue.count_tasks(Group::Short) <= self.config.loop_count
     }
 }
 

@@ -55,6 +55,11 @@ impl Processors {
         self.processors.iter().position(|processor| matches!(processor.holder, Holder::None))
     }
 
+    /// Whether a worker is idle, and a thread for it exists.
+    pub fn can_wake_worker(&self) -> bool {
+        !self.spare_threads.is_empty() && self.find_idle_worker().is_some()
+    }
+
     pub fn list_requested(&self) -> impl Iterator<Item = usize> {
         (0..self.processors.len()).filter(|index| matches!(self.processors[*index].holder, Holder::Requested))
     }

@@ -105,6 +105,10 @@ impl<T, S> RunQueue<T, S> {
         self.levels[index.0 - TASK_GROUP_COUNT].insert(slice_id, slice);
     }
 
+    pub fn has_startable_tasks(&self, group: Group) -> bool {
+        self.has_startable_task(&self.tasks[group as usize])
+    }
+
     pub fn count_tasks(&self, group: Group) -> usize {
         self.tasks[group as usize].count_tasks()
     }
@@ -120,10 +124,21 @@ impl<T, S> RunQueue<T, S> {
 
     /// Returns the non-empty queue that is furthest behind its share.
     pub fn select_queue(&mut self, includes_tasks: bool, includes_levels: bool) -> Option<QueueIndex> {
+        self.select_other_queue(None, includes_tasks, includes_levels)
+    }
+
+    /// Like `select_queue`, but it leaves `excluded_group` to other processors.
+    pub fn select_other_queue(
+        &mut self,
+        excluded_group: Option<Group>,
+        includes_tasks: bool,
+        includes_levels: bool,
+    ) -> Option<QueueIndex> {
+        let excluded_index = excluded_group.map(|group| group as usize);
         let groups = self.tasks.iter().map(|tasks| includes_tasks && self.has_startable_task(tasks));
         let levels = self.levels.iter().map(|level| includes_levels && !level.is_empty());
         let (index, _) = (groups.chain(levels).enumerate())
-            .filter(|(_, is_eligible)| *is_eligible)
+            .filter(|(index, is_eligible)| *is_eligible && Some(*index) != excluded_index)
             .min_by_key(|(index, _)| self.virtual_times[*index])?;
         self.current_virtual_time = self.current_virtual_time.max(self.virtual_times[index]);
         self.virtual_times[index] = self.current_virtual_time;

@@ -123,3 +123,50 @@ fn every_task_finishes_with_any_number_of_processors() {
         assert!(!scheduler.state.lock().queue.has_tasks());
     }
 }
+
+/// Has work until it has run `STEADY_SLICE_COUNT` consecutive slices outside the event loops.
+struct BusyTask {
+    loop_thread_ids: Vec<std::thread::ThreadId>,
+    consecutive_count: AtomicUsize,
+    finished: std::sync::mpsc::Sender<()>,
+}
+
+const STEADY_SLICE_COUNT: usize = 200;
+
+impl Task for BusyTask {
+    fn run_slice(self: Arc<Self>, start_time: Instant) -> bool {
+        while start_time.elapsed() < SLICE_DURATION {}
+        if self.loop_thread_ids.contains(&std::thread::current().id()) {
+            self.consecutive_count.store(0, Ordering::Relaxed);
+        }
+        let has_work = self.consecutive_count.fetch_add(1, Ordering::Relaxed) < STEADY_SLICE_COUNT;
+        if !has_work {
+            self.finished.send(()).unwrap();
+        }
+        has_work
+    }
+}
+
+#[test]
+fn a_busy_task_settles_on_a_worker_while_the_loops_run_short_ones() {
+    let config = SchedulerConfig { loop_count: 2, worker_count: 1, max_waiting_slices: 8 };
+    let (scheduler, is_finished) = (Scheduler::start(config).unwrap(), Arc::new(AtomicBool::new(false)));
+    let (id_sender, id_receiver) = channel();
+    for event_loop in scheduler.list_event_loops() {
+        let (scheduler, is_finished, id_sender) = (scheduler.clone(), is_finished.clone(), id_sender.clone());
+        event_loop.spawn(async move {
+            id_sender.send(std::thread::current().id()).unwrap();
+            while !is_finished.load(Ordering::Relaxed) {
+                let (sender, receiver) = tokio::sync::oneshot::channel();
+                scheduler.submit_closure(Group::Short, move || _ = sender.send(()));
+                receiver.await.unwrap();
+            }
+        });
+    }
+    let loop_thread_ids = vec![receive_value(&id_receiver), receive_value(&id_receiver)];
+    let (finished, receiver) = channel();
+    scheduler
+        .submit(Group::Short, Arc::new(BusyTask { loop_thread_ids, consecutive_count: 0.into(), finished }));
+    receive_value(&receiver);
+    is_finished.store(true, Ordering::Relaxed);
+}

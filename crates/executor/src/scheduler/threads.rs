@@ -12,6 +12,8 @@ use super::processors::ThreadHandle;
 use super::run_queue::QueueIndex;
 use super::{Group, LONG_SLICE_DURATION, SLICE_DURATION, Scheduler, State, preemption};
 
+/// A backlog that gets another processor twice within this time is a lasting one.
+const MAX_SHARING_GAP: Duration = LONG_SLICE_DURATION.saturating_mul(4);
 const SPARE_THREAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 thread_local! {
@@ -74,7 +76,12 @@ impl Scheduler {
             let end_time = now + std::mem::replace(&mut quantum, SLICE_DURATION);
             while now < end_time {
                 let can_start_slice = self.can_start_slice(state);
-                let Some(queue_index) = state.queue.select_queue(can_start_slice, false) else { break };
+                let excluded_group = state.is_worker_waking.then_some(Group::Busy);
+                let Some(queue_index) =
+                    state.queue.select_other_queue(excluded_group, can_start_slice, false)
+                else {
+                    break;
+                };
                 now = self.run_slice(state, thread, index, queue_index, now, &mut backlog_time);
                 if state.processors.find_processor(thread) != Some(index) {
                     return;
@@ -105,9 +112,11 @@ impl Scheduler {
     fn run_worker(&self, state: &mut MutexGuard<'_, State>, thread: &Arc<ThreadHandle>, index: usize) {
         let mut now = Instant::now();
         let mut backlog_time = now;
+        state.is_worker_waking = false;
         while state.processors.find_processor(thread) == Some(index) {
             let can_start_slice = self.can_start_slice(state);
-            match state.queue.select_queue(can_start_slice, true) {
+            let excluded_group = self.can_dedicate_worker(state).then_some(Group::Short);
+            match state.queue.select_other_queue(excluded_group, can_start_slice, true) {
                 None => state.processors.set_idle(index),
                 Some(level) if level.is_level() => {
                     let suspended_thread = state.queue.pop_suspended(level);
@@ -125,6 +134,11 @@ impl Scheduler {
     fn share_backlog(&self, state: &mut State, now: Instant, backlog_time: &mut Instant) {
         if now - *backlog_time >= LONG_SLICE_DURATION && state.queue.has_tasks() {
             *backlog_time = now;
+            // A single burst ends sooner on its loop than on a worker that must wake first.
+            let previous_time = state.last_sharing_time.replace(now);
+            state.is_worker_waking |= previous_time.is_some_and(|time| now - time < MAX_SHARING_GAP)
+                && self.can_dedicate_worker(state)
+                && state.processors.can_wake_worker();
             self.add_processor(state);
         }
     }
