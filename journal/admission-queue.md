@@ -143,6 +143,22 @@ Admission does not seem to refuse too much: in one loaded run, the fastest hold 
 ran for 56% of the time, and took about twice the CPU time per hold. At saturation one thread ran them for 98% of it. In an experiment, loops left the busy tasks to the workers that were awake. The third and fourth seconds then had 0 to 20% more timely holds in four pairs.
 It was not kept, for lack of a test that a long turn on that worker cannot delay them. On the idle machine 15 generator threads, the loops and five other nodes also share 32 virtual cores, which was not separated from this.
 
+### One worker for a busy entity
+
+A worker that was woken for the flight usually found no task, because some loop had taken it meanwhile, and went back to sleep. Now the loops leave busy tasks alone until that worker has looked, and a worker leaves the
+short tasks to the loops while they keep up. Only an idle worker is waited for, so a long turn cannot delay the flight. Three alternating runs on an idle 32-core machine, median and range:
+
+| | Before | After |
+|---|---|---|
+| Timely holds in a storm of 90,000/s for 5 s, thousands | 47 (46 to 54) | 76 (70 to 80) |
+| The same at 50,000/s | 73 (64 to 73) | 86 (83 to 87) |
+| One flight at saturation, holds/s | 34,461 (33,240 to 36,904) | 39,110 (37,176 to 39,598) |
+| 25,000 holds/s beside the rest of peak: p50; p99, ms | 122; 2,185 | 22; 161 |
+| Cached cold flights at saturation, holds/s | 90,710 (87,841 to 91,280) | 83,304 (76,098 to 87,294) |
+| Peak with 2,000 small flights: p99 above the floor, ms | 1.05 (1.03 to 1.12) | 1.30 (1.22 to 31) |
+
+That version handed over after any backlog of 1 ms. The last two rows were worse, so the loops now wait for a worker only if the backlog lasts and few short tasks wait.
+
 ### The number of loops
 
 `cold-saturation` took 167 and 170 µs per hold with 16 loops for calls, 181 and 152 with eight, and 167 and 175 with four. On the idle machine it took 289 µs with 16 and 291 with four. It has four connections, so further loops read nothing. The limit stays at 16.

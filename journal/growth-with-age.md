@@ -62,3 +62,16 @@ The run is too short for the script's verdict, and it does not show that memory 
 | Log manifests | 12 | 23 | 33 |
 
 The databases had 124 MiB at the end, against 93 MiB after a run of two minutes. The disk caches were 83% of the data directories. The rise in memory was not attributed.
+
+## The rise was in glibc's arenas
+
+A soak of a release build rose by 0.3 MiB a minute in its second half hour. We had looked for a leak in jemalloc's heap. But by `/proc/PID/smaps`, glibc's arenas had 2 MiB in a node that was
+40 s old, 12 MiB at 5 minutes and 53 MiB at an hour, while jemalloc's share stayed at 90 to 110 MiB. `malloc_stats` in the oldest node showed 101 arenas with 68 MB, of which 9 MB were in use.
+Blocking threads come and go, each new one takes another arena, and a zstd context that is freed there stays resident.
+
+| Option | Result |
+|---|---|
+| `malloc_trim` with each purge | It returned 6 MiB, since it does not shrink the top of an arena other than the first. |
+| A fixed `M_MMAP_THRESHOLD` | Not built. Each context beyond the pool's would cost a mapping, its page faults and a TLB shootdown. |
+| Replace `malloc` by jemalloc for C code too | Not built. It would also bind programs that embed a node. |
+| **At most four arenas** | Chosen. Small allocations still come from each thread's cache. |

@@ -34,6 +34,8 @@ const OTHER_MEMORY_MIB: u64 = 384;
 const MIN_GROWTH_MIB: u64 = 32;
 /// A node that uses less than this share of one core for `IDLE_WINDOW` loses nothing by a purge.
 const IDLE_CPU_FRACTION: f64 = 0.05;
+#[cfg(target_env = "gnu")]
+const MAX_SYSTEM_ARENA_COUNT: libc::c_int = 4;
 const IDLE_WINDOW: Duration = Duration::from_secs(2);
 
 /// Applies to the whole process. In a virtual machine, the first touch of a transparent huge page can stall a thread
@@ -41,6 +43,16 @@ const IDLE_WINDOW: Duration = Duration::from_secs(2);
 pub fn disable_huge_pages() {
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "cannot disable transparent huge pages");
+    }
+}
+
+/// zstd and aws-lc use glibc's allocator. By default it gives new threads up to eight arenas for each core, each of which
+/// keeps the memory of the contexts that were once freed in it (journal/growth-with-age.md).
+pub(crate) fn limit_system_arenas() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: mallopt(3) has no preconditions.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, MAX_SYSTEM_ARENA_COUNT);
     }
 }
 
@@ -80,5 +92,41 @@ fn run_purges(target_mib: u64) {
         }
         // Page faults add about two MiB per millisecond at most.
         std::thread::sleep(Duration::from_millis((headroom_mib / 2).clamp(20, 500)));
+    }
+}
+
+#[cfg(all(test, target_env = "gnu"))]
+mod tests {
+    use std::collections::BTreeSet;
+    use std::sync::Barrier;
+
+    use super::*;
+
+    /// The limit applies to the whole process, so the test runs in one of its own.
+    #[test]
+    fn concurrent_threads_share_a_few_system_arenas() {
+        const THREAD_COUNT: usize = 24;
+        /// Each arena but the first is a mapping with this alignment.
+        const ARENA_BYTES: usize = 64 << 20;
+        if std::env::var_os("PINDB_IS_TEST_CHILD").is_none() {
+            let mut command = std::process::Command::new(std::env::current_exe().unwrap());
+            command.arg("concurrent_threads_share_a_few_system_arenas").env("PINDB_IS_TEST_CHILD", "1");
+            let output = command.output().unwrap();
+            return assert!(String::from_utf8_lossy(&output.stdout).contains("1 passed"), "{output:?}");
+        }
+        limit_system_arenas();
+        let barrier = Barrier::new(THREAD_COUNT);
+        let find_arena = || {
+            // SAFETY: malloc(3) has no preconditions, and the memory is never used.
+            let address = std::hint::black_box(unsafe { libc::malloc(4096) }).addr();
+            barrier.wait();
+            address / ARENA_BYTES
+        };
+        let arenas: BTreeSet<_> = std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..THREAD_COUNT).map(|_| scope.spawn(find_arena)));
+            threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+        });
+        // The first arena can cross a boundary.
+        assert!(arenas.len() <= MAX_SYSTEM_ARENA_COUNT as usize + 1, "{arenas:?}");
     }
 }

@@ -29,6 +29,7 @@ pub fn run_node(config: NodeConfig, native_application: Option<Arc<dyn Applicati
     let _lock = lock_data_directory(&config.node.data_directory)?;
     abort_on_panic();
     crate::disable_huge_pages();
+    crate::allocator::limit_system_arenas();
     let loop_count = match (config.node.io_threads, count_cores()) {
         (0, ..=2) => 1,
         (0, core_count) => 1 + (core_count / 2).min(MAX_DEFAULT_CALL_LOOPS),
