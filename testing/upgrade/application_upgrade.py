@@ -25,15 +25,16 @@ export class Seat extends Entity {
 PLAIN_STEP_SOURCE = SOURCE.replace("FIELD", "value = 1").replace("RECEIVER", "this.ctx")
 GET_CALL_SOURCE = SOURCE.replace("FIELD", "value = 3").replace("RECEIVER", "this.ctx.getCall()")
 DECORATOR_SOURCE = SOURCE.replace("FIELD", "@double value = 1").replace("RECEIVER", "({ step: (_, run) => run() })")
+MIGRATION_OBJECT_SOURCE = DECORATOR_SOURCE + 'Ledger.migrations.push({ sql: "SELECT 1", compatible: true });'
 
 
-def deploy_source(cluster: Cluster, binary: Path, source: str) -> str:
+def deploy_source(cluster: Cluster, binary: Path, source: str, *options: str) -> str:
     """Return the command's output, also if it fails. The first node handles the request."""
     (cluster.directory / "source").mkdir(exist_ok=True)
     (cluster.directory / "source/pindb.toml").write_text('main = "index.js"')
     (cluster.directory / "source/index.js").write_text(source)
     try:
-        return cluster.run_command(binary, "deploy", "source")
+        return cluster.run_command(binary, "deploy", "source", *options)
     except CheckError as error:
         return str(error)
 
@@ -56,6 +57,10 @@ def check_deployments(cluster: Cluster, previous: Path, current: Path) -> None:
     cluster.restart_node(cluster.nodes[0], current)
     check_deploy(cluster, current, GET_CALL_SOURCE, "uses getCall (index.js:10:18), which the cluster's oldest", 1)
     check_deploy(cluster, current, DECORATOR_SOURCE, "is live", 2)
+    check_deploy(cluster, current, MIGRATION_OBJECT_SOURCE, "uses an object as Ledger.migrations[1]", 2)
+    for option in ("--dry-run", "--percent=10"):
+        output = deploy_source(cluster, current, DECORATOR_SOURCE, option)
+        require_condition("upgraded" in output, f"expected {option} to be refused, got {output}")
     cluster.run_command(current, "rollback")
     for node in cluster.nodes[1:]:
         cluster.restart_node(node, current)

@@ -64,3 +64,30 @@ impl DeploymentManifest {
         self.get_full_deployment().into_iter().chain(self.get_partial_deployment())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stored_partial_deployment_keeps_its_share_and_its_compatible_migrations() {
+        let stored = serde_json::json!({
+            "version": 2,
+            "deployments": [
+                {"id": 1, "time_ms": 5, "bundle_hash": "a", "classes": {"Flight": 1}, "rollback_to": null},
+                {"id": 2, "time_ms": 6, "bundle_hash": "b", "classes": {"Flight": 2}, "rollback_to": null, "percent": 10},
+            ],
+            "secrets": {},
+            "migration_history": {"Flight": {"hashes": [7, 8], "replaced_hashes": [], "compatible_indexes": [1]}},
+        });
+        let manifest: DeploymentManifest = serde_json::from_value(stored.clone()).unwrap();
+        assert_eq!(serde_json::to_value(&manifest).unwrap(), stored);
+        let running =
+            manifest.list_running_deployments().map(|deployment| (deployment.id, deployment.percent));
+        assert_eq!(Vec::from_iter(running), [(1, None), (2, Some(10))]);
+        assert_eq!(
+            manifest.migration_history.unwrap().get_edits("Flight").compatible_hashes,
+            [(1, 8)].into()
+        );
+    }
+}
