@@ -19,6 +19,8 @@ sum smaller than the test's own pending requests. Two such reports in a row, wit
 
 An offset reaches all nodes before any timer reads it. Otherwise an alarm on the first node would call an entity that still had the old time.
 
+A step costs at least three requests to every node. 1,000 alarms took 18.3 s at a load average of 100, and 18.1 s with pooled connections at one of 150. Neither run shows what the pool gains on an idle machine.
+
 ## Wrong guesses
 
 - An instance orders its timers by `performance.now()`. With only `Date` advanced, a short timer that was set after a jump would overtake a long one that was due first.
