@@ -67,6 +67,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [bucket-replacement](bucket-replacement.md) | Replacing one of three buckets without a restart: generations in markers and ballots |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
+| | [queries-across-entities](queries-across-entities.md) | Scans by hash range, private copies, and what resumes a query |
+| | [example-views](example-views.md) | The example's views, and the clients' stale reads |
 | | [change-feed](change-feed.md) | Where events are stored, and what a cursor holds |
 | | [erasure](erasure.md) | Erasing deleted rows from exports and the bucket, and its cost in log bytes |
 | | [background-purge](background-purge.md) | Erasing full-text terms and other remnants in later commits, and what updates gain |
