@@ -70,5 +70,5 @@ With a key, the time is that of the messages that ran. The view can be older by 
 
 ## Checks
 
-`pindb-simulation --messages` found no violation in seeds 0 to 599. Its first backlog limits, 16 to 200, were never reached in 16 seeds, so they are now 12 to 40. One of the first six
+`pindb-simulation --messages` found no violation in seeds 0 to 599. Its first backlog limits, 16 to 200, were never reached in 16 seeds, so they are now 12 to 40. One of the first twelve
 seeds catches each of five mutations. A runtime test found that the first inbox cleanup ignored the senders that arrived during its pause.
