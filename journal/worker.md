@@ -28,7 +28,7 @@ The first design kept a request alive while it had any socket. One that accepted
 | **The reader pulls batches from the node that has the stream** | One mechanism serves both directions and WebSockets. The entity's writes into it are gated tasks. |
 
 A batch has an index, because a call that starts again after a reset carries the same handle, and would otherwise read a body without its beginning. The seeded test
-`each_reader_gets_the_whole_body_or_a_prefix_and_an_error` covers that. A batch has up to 1 MiB, so a stream between sites 50 ms apart cannot exceed 20 MiB/s.
+`each_reader_gets_the_whole_body_or_a_prefix_and_an_error` fails at seed 35 if the index 0 is always accepted. A batch has up to 1 MiB, so a stream between sites 50 ms apart cannot exceed 20 MiB/s.
 
 ## Cron ticks
 
@@ -37,3 +37,30 @@ A batch has an index, because a call that starts again after a reset carries the
 | At most once, from memory | A failover at 03:00 would silently skip a nightly job. |
 | A built-in entity with an alarm | Its class would have to be hidden from listings, migrations and deploy checks, and something would have to create it. |
 | **The owner of one partition, with a record in the bucket** | At least once. It costs a put for each tick. While the bucket is down, ticks still run unless the leader changes too. |
+
+`each_tick_finishes_although_nodes_fail_during_its_run` fails at seed 0 if a tick is recorded when it starts.
+
+## Measurements
+
+`node --import tsx tests/applications/measure-worker.ts`, with the development build (`opt-level = 1`) and 7 local nodes, on 32 cores with a load average of 100 to 140. The three
+rounds alternate. **The target, under 1 ms added to a hold, is not shown by these figures.** A release build on an idle machine has not been measured.
+
+| 2,000 holds with keys, on the owner | API | Hono route |
+|---|---|---|
+| One at a time, p50 | 2.28, 1.85, 1.61 ms | 3.45, 3.07, 2.63 ms |
+| One at a time, the owner's CPU time | 0.97, 0.82, 0.71 ms | 1.99, 1.89, 1.61 ms |
+| 32 at once, the owner's CPU time | 0.21, 0.20, 0.16 ms | 1.26, 1.15, 1.00 ms |
+
+In a run at a load average of 160, the route added up to 2.8 ms to the p50. With 32 at once, about two thirds of the owner's samples are in QuickJS. In a tight loop, Hono with its `Request` and `Response` takes
+45 µs, and the two clones of a call take 20 µs. A first guess blamed the difference on requests that rotate among isolates, but 1,500 sequential requests all ran in one. 32 at once do use 24 isolates, and
+sharing fewer is untried: it would let one long request delay more of the others.
+
+| 1,600 public requests at once, on the owner's two loops for calls | A hold through the API, p50 and p99 |
+|---|---|
+| None | 1.6 to 2.3 ms, 8 to 10 ms |
+| Each runs 100,000 iterations | 1.8 ms, 4 ms |
+| Each returns at once | 6.5 ms, 26 ms |
+
+No hold was refused. The scheduler's share covers only turns, so the HTTP work of cheap requests still competes with holds on the event loops.
+
+An entity's stream of 64 KiB chunks reached 145 MB/s through its owner and 118 MB/s through another node. Chunks of 100 bytes reached 68,000 a second on both paths.
