@@ -1175,7 +1175,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [urls, partitions, site_hosts]
+                required: [urls, partitions]
                 properties:
                   site_hosts: { type: array, items: { type: integer }, description: "The indexes in `urls` of the active hosts in the answering node's site." }
                   urls: { type: array, items: { type: string } }

@@ -32,6 +32,7 @@ struct RoutesResponse<'a> {
     /// The first hash, and the indexes in `urls` of the owner and the standby.
     partitions: Vec<(String, Option<usize>, Option<usize>)>,
     /// The indexes in `urls` of the active hosts in this node's site, which answer reads with bounded staleness.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     site_hosts: Vec<usize>,
 }
 
@@ -61,7 +62,8 @@ impl TableCache {
         let cluster = node.cluster.clone();
         let encode_group = move || {
             let routes = cluster.list_client_routes(group);
-            (encode_table(&routes, &cluster.list_site_host_urls()), routes.len() as u32)
+            let site_host_urls = if routes.is_empty() { Vec::new() } else { cluster.list_site_host_urls() };
+            (encode_table(&routes, &site_host_urls), routes.len() as u32)
         };
         let (table, partition_count) = node.context.tasks.run_blocking(encode_group).await;
         if partition_count > 0 {
