@@ -3,7 +3,7 @@
 One entry per design decision: the problem, the options with their numbers, what failed, and the choice. An entry's
 figures are those of its time; [Performance](../docs/performance.md) has the current ones. Models wrote the code, the
 entries and the reviews that they mention. P1 to P5 are the [promises](../docs/guarantees.md#promises), R1 to R12 the
-[rules](../docs/protocol.md#rules), T1 to T10 the [targets](../docs/performance.md), and the *floor* is a [bare quorum write](../docs/benchmarks.md#the-workload).
+[rules](../docs/internals/protocol.md#rules), T1 to T10 the [targets](../docs/performance.md), and the *floor* is a [bare quorum write](../docs/internals/benchmarks.md#the-workload).
 
 | Area | Entry | Subject |
 |---|---|---|

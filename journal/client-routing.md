@@ -1,7 +1,7 @@
 # Client routing
 
 **The problem.** The clients cached owners per entity, so with 72 million entities nearly every call was forwarded. They noticed
-a dead host after 3 s. The benchmark hid both, because it had a client of its own. The [algorithm](../docs/clients.md#the-client-algorithm)
+a dead host after 3 s. The benchmark hid both, because it had a client of its own. The [algorithm](../docs/internals/client-algorithm.md#the-client-algorithm)
 that replaced this is in the manual; this entry has its reasons, and the measurements of the Rust client.
 
 ## Routes

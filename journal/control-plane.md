@@ -88,7 +88,7 @@ two segments, gave 8.7 messages. The GETs stay. Reading only merged segments wou
 At 2,400 hosts those GETs are most of a limit of 5,500 a second. A run with that limit collapsed after its cold start, and claimed partitions could not be opened for
 30 s. 24 hosts with the same limit per host reproduced it after 70 s of throttling. A standby that is not ready is updated every second, and each attempt read all
 segments that it had missed. The requests grew from 2,500 to 8,000 a second in 160 s. With a backoff of 4 to 64 s they stayed between 40 and 430, but the standbys did
-not all become ready at that limit. The run of 2,400 hosts was repeated only with 11,000 GETs a second; [Placement](../docs/placement.md#simulated-fleet) has it. It was
+not all become ready at that limit. The run of 2,400 hosts was repeated only with 11,000 GETs a second; [Placement](../docs/internals/placement.md#simulated-fleet) has it. It was
 stopped after the host's loss.
 
 ## Replacing a coordinator

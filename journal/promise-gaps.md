@@ -2,7 +2,7 @@
 
 A model that had not written pindb listed what the brief and the manual of 0.3.0 promise, and found 15 places where two statements
 disagree. Each was settled for 0.4.0 by a fix where a small one exists. Otherwise the pages now state the same condition, and the
-gap is a [known issue](../README.md#known-issues) with the case named here. Only where an entry says so is the stronger promise impossible.
+gap is a [known issue](../docs/known-issues.md) with the case named here. Only where an entry says so is the stronger promise impossible.
 
 ## Kept by a fix
 
@@ -31,17 +31,17 @@ gap is a [known issue](../README.md#known-issues) with the case named here. Only
   limit. A result can hold deleted rows, so returning it after a deletion contradicts erasure. The same holds for an import.
   After a restore, a result [would report an undone write](bugs/restore_keeps_undone_result.md) (`retry_does_not_get_first_result`).
 - **GP10, calls finish in moves and deploys.** Moves, deploys and shutdowns now also wait for WebSocket handlers and `waitUntil`. The waits
-  stay at 5 s and 20 s, which docs/placement.md and docs/deployment.md now name. A shutdown needs a bound, since its supervisor kills the process.
+  stay at 5 s and 20 s, which docs/internals/placement.md and docs/deployment.md now name. A shutdown needs a bound, since its supervisor kills the process.
   Any other move [is postponed](bugs/planned_move_ends_long_call.md) for its running calls. A deploy is not, since the calls that it holds back would time out instead.
 - **GP13, erasure.** [`deleteAll()` erases all stored results](bugs/known_stored_results_outlast_delete_all.md).
-  [Full-text terms](bugs/known_deleted_fts_terms_stay_in_bucket.md) and the other remnants in docs/archive.md stay
+  [Full-text terms](bugs/known_deleted_fts_terms_stay_in_bucket.md) and the other remnants in docs/internals/archive.md stay
   (`large_fts4_index_keeps_deleted_terms`). [R-tree cells are erased](bugs/rtree_keeps_deleted_entry.md). Patching SQLite to overwrite the copies that
   a rebalance leaves was not tried.
 
 ## Not fixed, because the stronger promise is impossible
 
 - **GP4, archive lag.** A write is acknowledged before it is archived, and the store can fail between the two for any time, so no age can be
-  guaranteed (`archive_lag_exceeds_age_limit`). Later writes are refused at a size or an age. P5, docs/change-feed.md and docs/archive.md now
+  guaranteed (`archive_lag_exceeds_age_limit`). Later writes are refused at a size or an age. P5, docs/change-feed.md and docs/internals/archive.md now
   say that. [A backup waits for acknowledged commits](bugs/known_backup_complete_despite_archive_lag.md), or [fails](bugs/backup_omits_writes_of_silent_nodes.md).
 - **GP9, `call_interrupted` for a durable call.** A deletion or replacement ends an unfinished call, so it has no final result to return.
   Since keys outlast both, a retry gets that code and does not run again. Finished calls are as in GP8, and share its case.

@@ -4,7 +4,7 @@ This is what version 0.2.0 reported against the targets of its time. The runs la
 its own client. [Performance](../docs/performance.md) has today's targets, method and figures.
 
 All figures are from an otherwise idle 32-core AMD EPYC virtual machine. Nine nodes 10 ms apart, the object store and the
-load generator share its cores and its one disk. [benchmarks.md](../docs/benchmarks.md) describes the workload and the timing, and
+load generator share its cores and its one disk. [benchmarks.md](../docs/internals/benchmarks.md) describes the workload and the timing, and
 [Fleet measurements](fleet-measurements.md#results-on-separate-machines) has the figures for many machines.
 
 The *floor* is the p99, in the same run, of a bare message to five relays, an fdatasync on each and the third reply. "+2"

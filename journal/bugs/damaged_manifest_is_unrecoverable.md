@@ -3,7 +3,7 @@
 - **Found by:** a model that compared the promises and had not written pindb ([GP6](../promise-gaps.md)).
 - **Symptom:** A partition's manifest was overwritten while its owner was down. Its entities got 503 until a version from the bucket or a backup was put back.
 - **Cause:** The bucket had one copy of each manifest.
-- **Fix:** Each version of a partition's, log's or group's manifest gets a [replica](../../docs/archive.md#manifest-replicas) before its conditional put.
+- **Fix:** Each version of a partition's, log's or group's manifest gets a [replica](../../docs/internals/archive.md#damaged-manifests) before its conditional put.
   The replica with the highest version is therefore the last applied put, or a pending one on top of it, which R11 lets apply at any time. A node puts it
   back with the damaged object's ETag as the precondition. It refuses if two such replicas reach the record, or if one is unreadable.
   The flag `is_replicated` in the manifest obliges every later writer, also one that has not yet seen protocol version 3.

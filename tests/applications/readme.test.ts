@@ -10,9 +10,10 @@ import { after, test } from "node:test";
 import { BINARY_PATH, REPOSITORY_ROOT, stopProcess, waitUntil } from "./cluster.ts";
 
 const readme = readFileSync(join(REPOSITORY_ROOT, "README.md"), "utf8");
-const pagePaths = readdirSync(join(REPOSITORY_ROOT, "docs")).flatMap((name) =>
-  name.endsWith(".md") ? [`docs/${name}`] : [],
-);
+const listPages = (pageDirectory: string) =>
+  readdirSync(join(REPOSITORY_ROOT, pageDirectory)).filter((name) => name.endsWith(".md"));
+const pagePaths = listPages("docs").map((name) => `docs/${name}`);
+const internalPageNames = listPages("docs/internals");
 
 const directory = mkdtempSync(join(tmpdir(), "pindb-readme-"));
 after(() => rmSync(directory, { recursive: true }));
@@ -49,11 +50,38 @@ test("the README links to every page under docs/", () => {
   );
 });
 
-test("every relative link names a file that exists", () => {
-  const brokenLinks = ["README.md", "CHANGELOG.md", ...pagePaths].flatMap((path) => {
-    const links = readFileSync(join(REPOSITORY_ROOT, path), "utf8").match(/(?<=\]\()[\w./-]+(?=[)#])/g) ?? [];
+test("the index of the internals links to each of their pages", () => {
+  const index = readFileSync(join(REPOSITORY_ROOT, "docs/internals/README.md"), "utf8");
+  assert.deepEqual(
+    internalPageNames.filter((name) => name !== "README.md" && !index.includes(`](${name})`)),
+    [],
+  );
+});
+
+/** Returns the anchors that GitHub generates for the headings of the page at `path`. */
+function listAnchors(path: string): string[] {
+  const headings = readFileSync(path, "utf8").match(/(?<=^#+ ).*$/gm) ?? [];
+  return headings.map((heading) =>
+    heading
+      .toLowerCase()
+      .replace(/[^\w -]/g, "")
+      .replaceAll(" ", "-"),
+  );
+}
+
+test("every relative link names a file and a heading that exist", () => {
+  const internalPagePaths = internalPageNames.map((name) => `docs/internals/${name}`);
+  const brokenLinks = ["README.md", "CHANGELOG.md", ...pagePaths, ...internalPagePaths].flatMap((path) => {
+    const links = readFileSync(join(REPOSITORY_ROOT, path), "utf8").match(/(?<=\]\()[\w./#-]+(?=\))/g) ?? [];
     return links
-      .filter((link) => !existsSync(join(REPOSITORY_ROOT, dirname(path), link)))
+      .filter((link) => {
+        const [file, anchor] = link.split("#");
+        const targetPath = join(REPOSITORY_ROOT, file ? join(dirname(path), file) : path);
+        if (!existsSync(targetPath)) return true;
+        return (
+          anchor !== undefined && targetPath.endsWith(".md") && !listAnchors(targetPath).includes(anchor)
+        );
+      })
       .map((link) => `${path}: ${link}`);
   });
   assert.deepEqual(brokenLinks, []);

@@ -1,6 +1,6 @@
 //! Delivers one request: its first attempt, copies for when a node is silent, and retries after failures.
 //!
-//! docs/clients.md specifies the algorithm.
+//! docs/internals/client-algorithm.md specifies the algorithm.
 
 use std::future::poll_fn;
 use std::pin::{Pin, pin};

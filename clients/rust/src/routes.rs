@@ -149,6 +149,6 @@ mod tests {
         }
         let documented_row =
             format!("| `Flight` | `MF101` | `{:016x}` |", RouteKey::new("Flight", "MF101").hash);
-        assert!(include_str!("../../../docs/clients.md").contains(&documented_row));
+        assert!(include_str!("../../../docs/internals/client-algorithm.md").contains(&documented_row));
     }
 }

@@ -1,5 +1,5 @@
 // Delivers one request: its first attempt, copies for when a node is silent, and retries after failures.
-// docs/clients.md specifies the algorithm.
+// docs/internals/client-algorithm.md specifies the algorithm.
 import { PindbError } from "./error.ts";
 import { Attempt } from "./exchange.ts";
 import type { Node } from "./node.ts";

@@ -1,6 +1,6 @@
 """Delivers requests: first attempts, copies for when a node is silent, and retries after failures.
 
-docs/clients.md specifies the algorithm. All of it runs in the callbacks of one event loop.
+docs/internals/client-algorithm.md specifies the algorithm. All of it runs in the callbacks of one event loop.
 """
 
 import asyncio

@@ -1,4 +1,5 @@
-//! Finds nodes that are alive but much slower than their peers. See docs/placement.md and journal/slow-nodes.md.
+//! Finds nodes that are alive but much slower than their peers.
+//! See docs/internals/placement.md and journal/slow-nodes.md.
 //!
 //! The results only choose relays and start moves or recoveries, so a wrong one costs time and never an answer.
 

@@ -1,4 +1,5 @@
-//! Runs the purges that remove the remnants of deleted rows from entities' databases (docs/storage.md, "Purges").
+//! Runs the purges that remove the remnants of deleted rows from entities' databases.
+//! See "Purges" in docs/internals/storage.md.
 //!
 //! The only durable state is `CommitFlags::PURGE` in an entity's latest commit, which the archive's index has without a
 //! restore. So an owner finds every entity that needs a purge, whether or not it is called.

@@ -55,7 +55,7 @@ fn failovers_go_on_while_any_one_bucket_fails() {
 }
 
 #[test]
-#[ignore = "prints the figures of docs/three-buckets.md"]
+#[ignore = "prints the figures of docs/internals/three-buckets.md"]
 fn measure_failovers_and_requests() {
     for (has_three_buckets, fault) in [(false, None)].into_iter().chain(FAULTS.map(|fault| (true, fault))) {
         let runs: Vec<_> = (0..21).map(|seed| run_failovers(seed, has_three_buckets, fault)).collect();

@@ -1,4 +1,5 @@
-//! The conditions under which similar systems lost data or stalled. docs/guarantees.md lists them by number.
+//! The conditions under which similar systems lost data or stalled.
+//! docs/internals/verification.md lists them by number.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
