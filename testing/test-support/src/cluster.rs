@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use pindb_client::{Client, ClusterFile, Entity, NodeProcess};
 use reqwest::{Method, RequestBuilder};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
-use rustix::fd::OwnedFd;
+use rustix::fd::{AsRawFd, OwnedFd};
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -119,7 +119,11 @@ impl TestCluster {
 
     /// `name` is a node id or [`Self::OBJECT_STORE`].
     pub fn send_signal(&self, name: &str, signal: Signal) {
-        pidfd_send_signal(&self.processes.descriptors.lock()[name], signal).expect("the process has exited");
+        let descriptor = &self.processes.descriptors.lock()[name];
+        pidfd_send_signal(descriptor, signal).expect("the process has exited");
+        if signal == Signal::STOP {
+            wait_until_stopped(descriptor);
+        }
     }
 
     pub fn has_exited(&self, name: &str) -> bool {
@@ -236,6 +240,20 @@ impl ProcessSet {
         for descriptor in descriptors.values() {
             wait_for_exit(descriptor, TEST_TIMEOUT);
         }
+    }
+}
+
+/// A process's other threads go on after SIGSTOP until the thread that got the signal is scheduled.
+fn wait_until_stopped(descriptor: &OwnedFd) {
+    let description =
+        std::fs::read_to_string(format!("/proc/self/fdinfo/{}", descriptor.as_raw_fd())).unwrap();
+    let pid = description.lines().find_map(|line| line.strip_prefix("Pid:")).unwrap().trim();
+    let is_running = |task: std::fs::DirEntry| {
+        let status = std::fs::read_to_string(task.path().join("status")).unwrap_or_default();
+        status.contains("State:\tR") || status.contains("State:\tS")
+    };
+    while std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten().any(is_running) {
+        std::thread::sleep(Duration::from_millis(1));
     }
 }
 
