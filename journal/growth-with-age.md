@@ -2,7 +2,7 @@
 
 A review listed everything that is kept per deployment, log, start or node id. Bundles were the only large item: 38 KB for the example
 application, and megabytes with libraries, for each deployment for ever. They are now collected. The others stay, and
-[Limits](../docs/limits.md#growth-with-a-clusters-age) has their sizes.
+[Limits](../docs/internals/limits.md#growth-with-a-clusters-age) has their sizes.
 
 ## Bundles
 

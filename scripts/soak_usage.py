@@ -16,7 +16,7 @@ Sample = dict[str, float]
 
 # By the first word of a series' name: the relative and the absolute rise that still count as level.
 TOLERANCES = {"memory": (0.02, 1), "threads": (0, 2), "disk": (0.1, 4), "bucket": (0.1, 4), "objects": (0.1, 5)}
-# These directories gain an object with each log or start, and never lose one (docs/limits.md).
+# These directories gain an object with each log or start, and never lose one (docs/internals/limits.md).
 PERMANENT_SERIES = {"objects logs", "objects epochs/logs", "objects cluster/boots"}
 NESTED_DIRECTORIES = ("application/bundles/", "cluster/boots/", "cluster/nodes/", "epochs/logs/")
 
