@@ -18,6 +18,23 @@ import {
 const BATCH_LINE = "POST /v1/batch";
 
 testScenario(
+  "a call carries its traceparent, alone or in a batch",
+  BOTH_PROTOCOLS,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(echoArguments);
+    const driver = startDriver(node);
+    const [first, second] = ["1", "2"].map((digit) => `00-${digit.repeat(32)}-${digit.repeat(16)}-01`);
+    await driver.runOperations([{ traceparent: first }]);
+    await driver.runOperations([{ name: "b", traceparent: second }, { name: "c" }]);
+    assert.equal(node.countRequests(BATCH_LINE), 1);
+    assert.deepEqual(
+      node.calls.map((call) => call.traceparent),
+      [first, second, undefined],
+    );
+  },
+);
+
+testScenario(
   "one iteration's calls share a request, and keep their own options",
   BOTH_PROTOCOLS,
   async ({ startNode, startDriver }) => {

@@ -33,6 +33,7 @@ export interface Operation {
   idempotency_key?: string;
   read_only?: boolean;
   quorum_read?: boolean;
+  traceparent?: string;
   timeout_ms?: number;
 }
 

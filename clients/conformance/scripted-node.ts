@@ -31,6 +31,7 @@ interface CallFields {
   timeout_ms?: number;
   read_only?: boolean;
   quorum_read?: boolean;
+  traceparent?: string;
   max_staleness_ms?: number;
   min_sequence?: number;
 }
@@ -204,6 +205,7 @@ export class ScriptedNode {
       timeout_ms: Number(headers["pindb-timeout-ms"]),
       read_only: headers["pindb-read-only"] === "true",
       quorum_read: headers["pindb-read"] === "quorum",
+      traceparent: headers.traceparent as string | undefined,
       max_staleness_ms: parseNumber(headers["pindb-max-staleness-ms"]),
       min_sequence: parseNumber(headers["pindb-min-sequence"]),
     };

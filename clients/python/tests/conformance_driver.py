@@ -33,6 +33,7 @@ async def run_operation(client: AsyncClient, operation: dict[str, Any]) -> objec
     options = RequestOptions(
         idempotency_key=operation.get("idempotency_key"),
         is_read_only=operation.get("read_only", False),
+        traceparent=operation.get("traceparent"),
         is_quorum_read=operation.get("quorum_read", False),
         timeout_seconds=operation["timeout_ms"] / 1000 if "timeout_ms" in operation else None,
     )

@@ -32,6 +32,7 @@ struct Operation {
     idempotency_key: Option<String>,
     read_only: bool,
     quorum_read: bool,
+    traceparent: String,
     timeout_ms: Option<u64>,
     max_staleness_ms: u64,
     min_sequence: u64,
@@ -94,7 +95,8 @@ async fn run_operation(client: Client, operation: Operation) -> Result<Value, Er
     let entity = client
         .get_entity("Flight", &operation.name)?
         .with_max_staleness(Duration::from_millis(operation.max_staleness_ms))
-        .with_min_sequence(operation.min_sequence);
+        .with_min_sequence(operation.min_sequence)
+        .with_traceparent(operation.traceparent);
     Ok(match operation.sql {
         Some(sql) => {
             json!(entity.execute_sql_with_options(&[Statement::new(sql)], &options).await?.results[0].rows)

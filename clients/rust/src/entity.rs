@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::non_finite_floats::encode_json;
-use crate::request::{Request, Staleness, encode_batch_prefix};
+use crate::request::{Request, Staleness, encode_batch_prefix, encode_unique_value};
 use crate::reserved_keys::Checked;
 use crate::routes::RouteKey;
 use crate::{Client, Error, Idempotency, Outcome, RequestOptions, SqlResponse, Statement, StatementResult};
@@ -87,6 +87,8 @@ pub struct Entity {
     /// 0 if reads are linearizable.
     max_staleness_ms: u64,
     min_sequence: u64,
+    /// Empty if there is none.
+    traceparent: String,
 }
 
 impl Entity {
@@ -100,6 +102,7 @@ impl Entity {
             key,
             max_staleness_ms: 0,
             min_sequence: 0,
+            traceparent: String::new(),
         })
     }
 
@@ -114,6 +117,12 @@ impl Entity {
     #[must_use]
     pub fn with_min_sequence(&self, min_sequence: u64) -> Self {
         Self { min_sequence, ..self.clone() }
+    }
+
+    /// Returns a handle whose requests carry the W3C trace context of the caller's span, or none if it is empty.
+    #[must_use]
+    pub fn with_traceparent(&self, traceparent: impl Into<String>) -> Self {
+        Self { traceparent: traceparent.into(), ..self.clone() }
     }
 
     fn record_sequence(&self, sequence: u64) {
@@ -212,6 +221,9 @@ impl Entity {
         // Only calls and SQL have a body, and only they can be restricted.
         request.is_read_only = body.is_some() && options.idempotency == Idempotency::ReadOnly;
         request.is_quorum_read = options.is_quorum_read;
+        if !self.traceparent.is_empty() {
+            request.traceparent = Some(encode_unique_value("traceparent", self.traceparent.trim().into())?);
+        }
         if self.max_staleness_ms > 0 && request.is_read_only && !request.is_quorum_read {
             let min_sequence =
                 self.client.shared.sequences.get_sequence(self.key.hash).max(self.min_sequence);

@@ -24,6 +24,7 @@ const OUTCOME_HEADER: HeaderName = HeaderName::from_static("pindb-outcome");
 const READ_HEADER: HeaderName = HeaderName::from_static("pindb-read");
 const MAX_STALENESS_HEADER: HeaderName = HeaderName::from_static("pindb-max-staleness-ms");
 const MIN_SEQUENCE_HEADER: HeaderName = HeaderName::from_static("pindb-min-sequence");
+const TRACEPARENT_HEADER: HeaderName = HeaderName::from_static("traceparent");
 const ENCODED_SLASH_HEADER: HeaderName = HeaderName::from_static("pindb-encoded-slash");
 /// The response header in which a node that does not own the entity names its owner.
 const OWNER_URL_HEADER: HeaderName = HeaderName::from_static("pindb-owner-url");
@@ -60,6 +61,7 @@ pub(crate) struct Request {
     pub is_read_only: bool,
     pub is_quorum_read: bool,
     pub staleness: Option<Staleness>,
+    pub traceparent: Option<HeaderValue>,
 }
 
 fn compute_timeout_ms(remaining_time: Duration) -> u64 {
@@ -76,9 +78,13 @@ pub(crate) fn create_path_header(path: &str) -> Option<(HeaderName, HeaderValue)
 }
 
 fn encode_idempotency_key(key: String) -> Result<HeaderValue, Error> {
-    let mut value = HeaderValue::from_maybe_shared(Bytes::from(key))
-        .map_err(|_| Error::invalid_request("the idempotency key contains a control character"))?;
-    // A key is used once, so it must not evict useful entries from HPACK's table.
+    encode_unique_value("idempotency key", key)
+}
+
+pub(crate) fn encode_unique_value(name: &str, text: String) -> Result<HeaderValue, Error> {
+    let mut value = HeaderValue::from_maybe_shared(Bytes::from(text))
+        .map_err(|_| Error::invalid_request(format!("the {name} contains a control character")))?;
+    // The value is used once, so it must not evict useful entries from HPACK's table.
     value.set_sensitive(true);
     Ok(value)
 }
@@ -106,6 +112,7 @@ impl Request {
             is_read_only: false,
             is_quorum_read: false,
             staleness: None,
+            traceparent: None,
         })
     }
 
@@ -126,16 +133,22 @@ impl Request {
     /// Returns the size of the request in a batch, if it is a call.
     pub fn get_batch_bytes(&self) -> Option<usize> {
         let key_bytes = self.idempotency_key.as_ref().map_or(0, HeaderValue::len);
-        Some(self.batch_prefix.as_ref()?.len() + self.body.len() + key_bytes + MAX_OPTION_BYTES)
+        let trace_bytes =
+            self.traceparent.as_ref().map_or(0, |value| r#","traceparent":"""#.len() + value.len());
+        Some(self.batch_prefix.as_ref()?.len() + self.body.len() + key_bytes + trace_bytes + MAX_OPTION_BYTES)
     }
 
     /// `timeout_ms` is `None` if it equals that of the batch.
     fn write_batch_entry(&self, body: &mut Vec<u8>, timeout_ms: Option<u64>) -> std::io::Result<()> {
         body.extend_from_slice(self.batch_prefix.as_deref().unwrap_or_default());
         body.extend_from_slice(&self.body);
-        if let Some(key) = &self.idempotency_key {
-            body.extend_from_slice(br#","idempotency_key":"#);
-            serde_json::to_writer(&mut *body, &String::from_utf8_lossy(key.as_bytes()))?;
+        for (prefix, value) in
+            [(r#","idempotency_key":"#, &self.idempotency_key), (r#","traceparent":"#, &self.traceparent)]
+        {
+            if let Some(value) = value {
+                body.extend_from_slice(prefix.as_bytes());
+                serde_json::to_writer(&mut *body, &String::from_utf8_lossy(value.as_bytes()))?;
+            }
         }
         if let Some(timeout_ms) = timeout_ms {
             write!(body, r#","timeout_ms":{timeout_ms}"#)?;
@@ -176,6 +189,9 @@ impl Request {
         if let Some(Staleness { max_ms, min_sequence }) = self.staleness {
             headers.insert(MAX_STALENESS_HEADER, max_ms.into());
             headers.insert(MIN_SEQUENCE_HEADER, min_sequence.into());
+        }
+        if let Some(traceparent) = &self.traceparent {
+            headers.insert(TRACEPARENT_HEADER, traceparent.clone());
         }
         headers.extend(create_path_header(&self.path));
         Ok(request)

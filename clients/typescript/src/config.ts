@@ -29,5 +29,7 @@ export interface RequestOptions {
   isReadOnly?: boolean;
   /** Confirms a read with the relays, as by default, even if `host.quorum_reads` is off. */
   isQuorumRead?: boolean;
+  /** The W3C trace context of the caller's span, which becomes the parent of the cluster's spans. */
+  traceparent?: string;
   timeoutMs?: number;
 }

@@ -39,6 +39,7 @@ export interface Request {
   hasCallerKey?: boolean;
   isReadOnly?: boolean;
   isQuorumRead?: boolean;
+  traceparent?: string;
   /** The bounds of a read that need not be linearizable. */
   staleness?: { maxMs: number; minSequence: number };
   body?: string;
@@ -103,6 +104,7 @@ export class RequestFactory {
       hasCallerKey: options.idempotencyKey != null && !isReadOnly,
       isReadOnly,
       isQuorumRead,
+      traceparent: options.traceparent ? checkHeaderValue("traceparent", options.traceparent) : undefined,
       body: body && encodeJson(body),
       startTime,
       // A longer delay overflows in setTimeout.
@@ -132,6 +134,7 @@ export function buildHttpRequest(request: Request, now: number): HttpRequest {
   if (request.isReadOnly) headers["pindb-read-only"] = "true";
   else if (!request.hasCallerKey) headers["pindb-outcome"] = "request";
   if (request.isQuorumRead) headers["pindb-read"] = "quorum";
+  if (request.traceparent) headers.traceparent = request.traceparent;
   if (request.staleness) {
     headers["pindb-max-staleness-ms"] = String(request.staleness.maxMs);
     headers["pindb-min-sequence"] = String(request.staleness.minSequence);
@@ -145,16 +148,26 @@ export function isUpload({ body = "" }: Request): boolean {
   return body.length > MAX_BATCH_BYTES;
 }
 
+function formatTraceField(traceparent: string | undefined): string {
+  return traceparent ? `,"traceparent":${JSON.stringify(traceparent)}` : "";
+}
+
 /** Returns the size of a call in a batch, with a byte for each character. It is infinite for any other request. */
-export function countBatchBytes({ batchPrefix, body = "", idempotencyKey = "" }: Request): number {
-  return (batchPrefix?.length ?? Infinity) + body.length + idempotencyKey.length + MAX_OPTION_BYTES;
+export function countBatchBytes({
+  batchPrefix,
+  body = "",
+  idempotencyKey = "",
+  traceparent,
+}: Request): number {
+  const optionBytes = idempotencyKey.length + formatTraceField(traceparent).length + MAX_OPTION_BYTES;
+  return (batchPrefix?.length ?? Infinity) + body.length + optionBytes;
 }
 
 /** The outcome of a call with a caller's key is always `unknown`, so all calls can share `Pindb-Outcome: request`. */
 export function buildBatch(requests: Request[], now: number): HttpRequest {
   const batchTimeoutMs = computeTimeoutMs(Math.max(...requests.map((request) => request.deadline)) - now);
   const entries = requests.map(
-    ({ batchPrefix, body, idempotencyKey, deadline, isReadOnly, isQuorumRead, staleness }) => {
+    ({ batchPrefix, body, idempotencyKey, deadline, isReadOnly, isQuorumRead, staleness, traceparent }) => {
       const timeoutMs = computeTimeoutMs(deadline - now);
       let entry = `${batchPrefix}${body}`;
       if (idempotencyKey) entry += `,"idempotency_key":${JSON.stringify(idempotencyKey)}`;
@@ -163,7 +176,7 @@ export function buildBatch(requests: Request[], now: number): HttpRequest {
       if (isQuorumRead) entry += ',"quorum_read":true';
       if (staleness)
         entry += `,"max_staleness_ms":${staleness.maxMs},"min_sequence":${staleness.minSequence}`;
-      return `${entry}}`;
+      return `${entry}${formatTraceField(traceparent)}}`;
     },
   );
   const headers = { ...createHeaders(requests[0].authorization, batchTimeoutMs), "pindb-outcome": "request" };

@@ -43,6 +43,7 @@ async function runOperation(operation: Operation): Promise<unknown> {
   const options = {
     idempotencyKey: operation.idempotency_key,
     isReadOnly: operation.read_only,
+    traceparent: operation.traceparent,
     isQuorumRead: operation.quorum_read,
     timeoutMs: operation.timeout_ms,
   };

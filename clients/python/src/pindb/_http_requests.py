@@ -19,12 +19,17 @@ def is_upload(request: Request[Any]) -> bool:
     return len(request.body or b"") > MAX_BATCH_BYTES
 
 
+def _format_trace_field(request: Request[Any]) -> str:
+    traceparent = request.options.traceparent
+    return f',"traceparent":{json.dumps(traceparent)}' if traceparent else ""
+
+
 def count_batch_bytes(request: Request[Any]) -> float:
     """Return the size of a call in a batch. It is infinite for any other request."""
     if not (request.batch_prefix and request.body):
         return math.inf
-    key_bytes = len(request.idempotency_key or "")
-    return len(request.batch_prefix) + len(request.body) + key_bytes + _MAX_OPTION_BYTES
+    option_bytes = len(request.idempotency_key or "") + len(_format_trace_field(request)) + _MAX_OPTION_BYTES
+    return len(request.batch_prefix) + len(request.body) + option_bytes
 
 
 def _compute_timeout_ms(remaining_seconds: float) -> int:
@@ -56,6 +61,8 @@ def build_http_request(request: Request[Any], remaining_seconds: float, authoriz
     if request.max_staleness_ms:
         headers.append(("pindb-max-staleness-ms", str(request.max_staleness_ms)))
         headers.append(("pindb-min-sequence", str(request.min_sequence)))
+    if request.options.traceparent:
+        headers.append(("traceparent", request.options.traceparent))
     if "%2F" in request.path.partition("?")[0]:
         headers.append(("pindb-encoded-slash", "true"))
     return HttpRequest(request.path, headers, request.body)
@@ -66,7 +73,7 @@ def build_batch(calls: Sequence[tuple[Request[Any], float]], authorization: str)
     batch_timeout_ms = _compute_timeout_ms(max(remaining_seconds for _, remaining_seconds in calls))
     entries = []
     for request, remaining_seconds in calls:
-        options = ""
+        options = _format_trace_field(request)
         if request.idempotency_key:
             options += f',"idempotency_key":{json.dumps(request.idempotency_key)}'
         if (timeout_ms := _compute_timeout_ms(remaining_seconds)) != batch_timeout_ms:

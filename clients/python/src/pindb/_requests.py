@@ -30,14 +30,18 @@ class RequestOptions:
         is_read_only: Makes the server refuse any effect. The request then needs no key and no commit.
         is_quorum_read: Confirms a read with the relays, as by default, even if ``host.quorum_reads`` is off.
         timeout_seconds: Overrides the client's.
+        traceparent: The W3C trace context of the caller's span, the parent of the cluster's spans.
     """
 
     idempotency_key: str | None = None
     is_read_only: bool = False
     is_quorum_read: bool = False
     timeout_seconds: float | None = None
+    traceparent: str | None = None
 
     def __post_init__(self) -> None:
+        if self.traceparent:
+            check_header_value("traceparent", self.traceparent)
         if self.timeout_seconds is not None and math.isnan(self.timeout_seconds):
             raise create_invalid_request_error("timeout_seconds must not be NaN")
 
