@@ -42,7 +42,9 @@ fn catalog_has_exactly_the_recorded_metrics() {
     let sources = read_crate_sources().concat();
     let recorded: BTreeSet<_> =
         macro_call.captures_iter(&sources).map(|call| format!("{} {}", &call[1], &call[2])).collect();
-    let metrics = METRIC_CATALOG.iter().filter(|metric| metric.name.starts_with("pindb_"));
+    // The `process_*` and `pindb_method_*` metrics bypass the recorder.
+    let is_in_recorder = |name: &str| name.starts_with("pindb_") && !name.starts_with("pindb_method_");
+    let metrics = METRIC_CATALOG.iter().filter(|metric| is_in_recorder(metric.name));
     let described = metrics.map(|metric| format!("{} {}", metric.kind.as_str(), metric.name)).collect();
     let differences: Vec<_> = recorded.symmetric_difference(&described).collect();
     assert!(

@@ -16,7 +16,7 @@ use pindb_protocol::{
 };
 use pindb_runtime::{
     CallError, CallOrder, ErrorCode, Operation, Outcome, PageSet, ROLLBACK_RESET_MESSAGE, Request, Response,
-    Router, Runtime, TimingReport,
+    Router, Runtime, SpanKind, TimingReport, TraceContext,
 };
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
@@ -38,6 +38,7 @@ mod path_monitor;
 mod path_probes;
 mod reply_window;
 mod stale_reads;
+mod telemetry;
 
 const MESSAGE_VERSION: u8 = 1;
 /// The version of a reply that is a refusal followed by a number. Only nodes of protocol 3 send it.
@@ -50,6 +51,8 @@ const CALLERS_VERSION: u8 = 5;
 const STALE_READ_VERSION: u8 = 6;
 /// The version of a reply that is a result, its timings, and the pages that the request has read.
 const READ_PAGES_VERSION: u8 = 7;
+/// The version of a request that is followed by an optional `StaleRead` and its `TraceContext`. It needs protocol version 4.
+const TRACED_VERSION: u8 = 8;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
 pub(crate) const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
@@ -68,16 +71,23 @@ struct ForwardedRequest<R> {
     request: R,
 }
 
-/// An owner of protocol version 3 gets a stale read as a linearizable one.
+/// An owner of protocol version 3 gets a stale read as a linearizable one, and no trace context.
 fn encode_request(owner: &NodeId, request: &Request, cluster_version: ProtocolVersion) -> Bytes {
     let forwarded = ForwardedRequest { owner: owner.clone(), request };
-    match request.stale_read.filter(|_| cluster_version >= ProtocolVersion::V4) {
-        Some(read) => encode_versioned(STALE_READ_VERSION, &(forwarded, read)),
-        None => encode_versioned(MESSAGE_VERSION, &forwarded),
+    match (cluster_version >= ProtocolVersion::V4, request.stale_read, request.trace) {
+        (true, read, Some(trace)) => encode_versioned(TRACED_VERSION, &(forwarded, read, trace)),
+        (true, Some(read), None) => encode_versioned(STALE_READ_VERSION, &(forwarded, read)),
+        _ => encode_versioned(MESSAGE_VERSION, &forwarded),
     }
 }
 
 fn decode_request(payload: &[u8]) -> Result<ForwardedRequest<Request>, DecodeError> {
+    if payload.first() == Some(&TRACED_VERSION) {
+        let (mut forwarded, read, trace): (ForwardedRequest<Request>, _, _) =
+            decode_versioned(TRACED_VERSION, payload)?;
+        (forwarded.request.stale_read, forwarded.request.trace) = (read, Some(trace));
+        return Ok(forwarded);
+    }
     if payload.first() == Some(&STALE_READ_VERSION) {
         let (mut forwarded, read): (ForwardedRequest<Request>, _) =
             decode_versioned(STALE_READ_VERSION, payload)?;
@@ -165,6 +175,30 @@ impl CallRouter {
     }
 
     pub fn route_request(
+        self: &Arc<Self>,
+        request: Request,
+        forwarding: Forwarding,
+        position: Option<BatchPosition>,
+    ) -> impl Future<Output = CallResult> {
+        self.route_with_span(request, SpanKind::Server, forwarding, position)
+    }
+
+    fn route_with_span(
+        self: &Arc<Self>,
+        mut request: Request,
+        kind: SpanKind,
+        forwarding: Forwarding,
+        position: Option<BatchPosition>,
+    ) -> impl Future<Output = CallResult> {
+        match self.start_span(&mut request, kind) {
+            Some(span) => {
+                Either::Left(Box::pin(span.run_call(self.select_path(request, forwarding, position))))
+            }
+            None => Either::Right(self.select_path(request, forwarding, position)),
+        }
+    }
+
+    fn select_path(
         self: &Arc<Self>,
         request: Request,
         forwarding: Forwarding,
@@ -557,12 +591,16 @@ impl CallRouter {
             )),
             Ok(ForwardedRequest { owner, mut request }) if owner == self.context.instance.node_id => {
                 request.client_id = sender.boot_id.0;
+                let span = self.start_span(&mut request, SpanKind::Server);
                 let execution = match request.stale_read {
                     Some(_) => Either::Left(Box::pin(self.read_on_owner(&request, &mut read_pages))),
                     None => Either::Right(self.execute_on_entity(&request)),
                 };
                 let result;
                 (result, report) = TimingReport::collect_from(pin!(execution)).await;
+                if let Some(span) = span {
+                    span.end(&result, report);
+                }
                 result
             }
             Ok(ForwardedRequest { owner, request }) => {
@@ -664,9 +702,21 @@ async fn execute_with_restarts(runtime: &Runtime, request: &Request, deadline: I
 struct EntityCallRouter(Arc<CallRouter>);
 
 impl Router for EntityCallRouter {
-    fn route_request(&self, request: Request) -> BoxFuture<'static, CallResult> {
+    fn route_request(&self, mut request: Request) -> BoxFuture<'static, CallResult> {
         let router = self.0.clone();
-        Box::pin(async move { router.route_request(request, Forwarding::Enabled, None).await })
+        // A stored message has no trace context, so each delivery may begin a trace.
+        if matches!(request.operation, Operation::Deliver(_)) {
+            request.trace = TraceContext::sample_new_trace();
+        }
+        Box::pin(async move {
+            let (metrics, start_time) = (router.get_method_metrics(&request), Instant::now());
+            let result = router.route_with_span(request, SpanKind::Client, Forwarding::Enabled, None).await;
+            // The sender repeats such an attempt, so it is no call of its own.
+            if !result.as_ref().is_err_and(CallOrder::is_predecessor_missing) {
+                metrics.record_call(start_time.elapsed(), result.as_ref().err().map(|error| error.code));
+            }
+            result
+        })
     }
 }
 
@@ -697,6 +747,19 @@ mod tests {
         let payload =
             encode_versioned(CALLERS_VERSION, &(ForwardedRequest { owner, request: &request }, callers));
         assert_eq!(decode_request(&payload).unwrap().request, request);
+    }
+
+    #[test]
+    fn trace_context_reaches_only_an_owner_of_protocol_4() {
+        let owner: NodeId = serde_json::from_str(r#""node-1""#).unwrap();
+        let untraced_request = create_sql_request("Ledger", "a", &serde_json::json!([]));
+        let mut request = untraced_request.clone();
+        request.trace = Some(TraceContext { trace_id: [7; 16], span_id: 9 });
+        request.stale_read = pindb_runtime::StaleRead::new(100, 3);
+        let payload = encode_request(&owner, &request, ProtocolVersion::V4);
+        assert_eq!(decode_request(&payload).unwrap().request, request);
+        let expected = encode_request(&owner, &untraced_request, ProtocolVersion::V3);
+        assert_eq!(encode_request(&owner, &request, ProtocolVersion::V3), expected);
     }
 
     #[tokio::test]

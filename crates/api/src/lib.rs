@@ -10,6 +10,7 @@ mod deployments;
 mod draining_body;
 mod forwarded_transfers;
 mod http_server;
+mod method_metrics;
 mod metric_catalog;
 mod metric_history;
 mod node;

@@ -160,6 +160,8 @@ define_catalog! {
 
     Gauge pindb_clock_offset_seconds: "The machine's wall clock minus cluster time.";
     Gauge pindb_clock_synchronized: "1 once another machine has confirmed or corrected this node's time. Until then it hosts no entities.";
+    Histogram pindb_method_duration_seconds{class, method}: "Calls and other requests to entities, on the node that received or made them. A name that is not deployed is (unknown).";
+    Counter pindb_method_errors_total{class, method, code}: "The failures among them.";
     Gauge pindb_peer_connections: "Open connections to other nodes.";
     Counter pindb_peer_handshake_failures_total: "Incoming peer connections that failed their handshake.";
 
@@ -184,6 +186,8 @@ define_catalog! {
     Gauge pindb_standby_prepared_entities: "Busy entities of other hosts whose pages this host keeps ready.";
     Counter pindb_standby_prepared_restores_total: "Busy entities that this host took over with their pages ready.";
     Gauge pindb_standby_ready_partitions: "This host's partitions that have a ready standby.";
+    Counter pindb_trace_dropped_spans_total: "Spans that found the export queue full, or that the collector did not accept.";
+    Counter pindb_trace_exported_spans_total: "Spans that the collector has accepted.";
     Counter pindb_worker_cron_runs_total: "Runs of the default export's scheduled handler.";
     Counter pindb_worker_responses_total{status}: "Responses of the public listener, by the class of their status, such as 2xx.";
 

@@ -7,6 +7,7 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use pindb_executor::TaskScope;
 use rustix::time::{ClockId, clock_gettime};
 
+use crate::method_metrics::METHOD_TABLE;
 use crate::metric_catalog::{METRIC_CATALOG, MetricDescription, describe_metrics};
 
 pub(crate) const LATENCY_BUCKETS_SECONDS: [f64; 20] = [
@@ -36,6 +37,7 @@ pub fn install_recorder(tasks: &TaskScope) -> anyhow::Result<PrometheusHandle> {
 pub(crate) fn render_metrics(recorder: &PrometheusHandle) -> String {
     let count_entries = |path| std::fs::read_dir(path).ok().map(|entries| entries.count() as f64);
     let mut text = recorder.render();
+    METHOD_TABLE.write_metrics(&mut text).expect("writing to a String cannot fail");
     for &MetricDescription { name, kind, help, .. } in METRIC_CATALOG {
         let value = match name {
             "process_cpu_seconds_total" => Some(read_cpu_seconds()),

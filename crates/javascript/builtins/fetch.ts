@@ -1,5 +1,6 @@
 // `fetch`. A request leaves only after the writes that precede it are durable.
 
+import { selectParentSpan } from "./context.ts";
 import { host } from "./host.ts";
 import {
   packRequest,
@@ -17,6 +18,7 @@ export async function fetch(input: Request | string, options?: RequestOptions): 
   enterTransaction(getSession());
   const bodyErrors: unknown[] = [];
   const packed = packRequest(request, (error) => bodyErrors.push(error));
+  selectParentSpan();
   const operationId = host.startFetch(packed, request.redirect === "follow");
   let reply;
   try {

@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ConfigError;
 use crate::config_ranges::check_ranges;
+use crate::trace_export::TracingConfig;
 
 const MIN_SECRET_BYTES: usize = 16;
 const MIN_DISK_MIB: u64 = 1024;
@@ -34,6 +35,7 @@ pub struct NodeConfig {
     pub log: LogConfig,
     pub relay: RelayConfig,
     pub archive: ArchiveConfig,
+    pub tracing: TracingConfig,
     pub simulation: Option<SimulationConfig>,
 }
 
@@ -175,6 +177,7 @@ impl NodeConfig {
             format!("expected 0 or at least {MIN_DISK_MIB}"),
         )?;
         check_ranges(self)?;
+        self.tracing.parse_destination()?;
         require(
             self.cluster.hot_entity_calls_per_second > 0.0,
             "cluster.hot_entity_calls_per_second",

@@ -7,13 +7,21 @@ use toml::{Table, Value};
 use crate::NodeConfig;
 
 /// The keys whose values must not appear in process arguments.
-pub const SECRET_KEYS: [&str; 6] = [
+pub const SECRET_KEYS: [&str; 7] = [
     "security.cluster_secret",
     "security.secondary_cluster_secret",
     "security.admin_token",
     "object_store.secret_access_key",
     "object_store.second.secret_access_key",
     "object_store.third.secret_access_key",
+    "tracing.headers",
+];
+/// OpenTelemetry's variables, and the keys that they set unless they are empty. A `PINDB_` variable replaces their value.
+const STANDARD_VARIABLES: [(&str, &str); 4] = [
+    ("OTEL_EXPORTER_OTLP_ENDPOINT", "tracing.endpoint"),
+    ("OTEL_EXPORTER_OTLP_HEADERS", "tracing.headers"),
+    ("OTEL_SERVICE_NAME", "tracing.service_name"),
+    ("OTEL_TRACES_SAMPLER_ARG", "tracing.sample_fraction"),
 ];
 
 #[derive(Debug, thiserror::Error)]
@@ -41,7 +49,11 @@ impl NodeConfig {
         let environment_overrides = std::env::vars_os().filter_map(|(name, value)| {
             Some(format!("{}={}", parse_variable_name(name.to_str()?)?, value.display()))
         });
-        Self::parse_table(table, &environment_overrides.chain(overrides.iter().cloned()).collect::<Vec<_>>())
+        let standard_overrides = STANDARD_VARIABLES.iter().filter_map(|(name, key)| {
+            Some(format!("{key}={}", std::env::var(name).ok().filter(|value| !value.is_empty())?))
+        });
+        let overrides = standard_overrides.chain(environment_overrides).chain(overrides.iter().cloned());
+        Self::parse_table(table, &overrides.collect::<Vec<_>>())
     }
 
     pub fn from_table(table: Table, overrides: &[String]) -> Result<Self, ConfigError> {

@@ -23,6 +23,7 @@ mod secret_rotation;
 mod startup;
 mod stopped_upgrade;
 mod supersession;
+mod trace_export;
 mod version_records;
 
 pub use allocator::{Allocator, disable_huge_pages};

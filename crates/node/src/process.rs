@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::future::OptionFuture;
 use pindb_executor::{Scheduler, count_cores, is_in_slice};
 use pindb_protocol::BootId;
 use pindb_relay::ExitRecord;
@@ -15,6 +16,7 @@ use crate::NodeConfig;
 use crate::data_directory::lock_data_directory;
 use crate::startup::{RELAY_DIRECTORY, start_node};
 use crate::supersession::record_supersession;
+use crate::trace_export::TraceExporter;
 
 /// A retry storm brings ten or more requests for each call that its entity can run, and a loop must read them all.
 const MAX_DEFAULT_CALL_LOOPS: usize = 16;
@@ -53,10 +55,12 @@ async fn serve_until_signal(
     };
     let data_directory = config.node.data_directory.clone();
     let shutdown_timeout = Duration::from_millis(config.cluster.shutdown_timeout_ms);
+    let trace_exporter = TraceExporter::create(&config)?;
     let (node, server) = tokio::select! {
         started = start_node(config, scheduler, native_application) => started?,
         () = wait_for_signal() => return Ok(()),
     };
+    let flush_spans = trace_exporter.map(|exporter| exporter.start(&node.context.tasks));
     let exit_record = prepare_exit_record(&data_directory, node.context.instance.boot_id);
     if let Err(error) = crate::exit_process::start_exit_process(exit_record) {
         tracing::warn!(%error, "cannot start the pindb-exit process, so a crash will be detected later");
@@ -78,6 +82,7 @@ async fn serve_until_signal(
             }
         };
         let _ = tokio::time::timeout(shutdown_timeout, finish_requests).await;
+        OptionFuture::from(flush_spans).await;
     };
     tokio::select! {
         () = shut_down => {}

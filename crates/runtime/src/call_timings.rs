@@ -127,6 +127,11 @@ impl TimingReport {
         _ = LATEST_REPORT.try_with(|report| report.set(Some(self)));
     }
 
+    /// Whether the request has reached the output gate of this node.
+    pub fn has_entered_gate(&self) -> bool {
+        matches!(self, Self::Local { phase_times_us: [.., gate_start_us], .. } if *gate_start_us != UNSET)
+    }
+
     pub fn compute_timings(self, end_time: Instant) -> CallTimings {
         match self {
             Self::Forwarded(timings) => timings,

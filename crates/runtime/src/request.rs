@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::handlers::compute_handler_id;
 use crate::submission::LatePolicy;
-use crate::{CallOrder, Delivery, MessageRequest, SqlStreamRequest, StaleRead};
+use crate::{CallOrder, Delivery, MessageRequest, SqlStreamRequest, StaleRead, TraceContext};
 
 /// Nodes exchange an operation by its index, so new operations go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -59,6 +59,28 @@ impl Operation {
         matches!(self, Self::ReadOnlyCall { .. } | Self::Sql { read_only: true, .. })
     }
 
+    pub fn get_method(&self) -> Option<&str> {
+        let is_call =
+            matches!(self, Self::Call { .. } | Self::OrderedCall { .. } | Self::ReadOnlyCall { .. });
+        is_call.then(|| self.get_handler_name())
+    }
+
+    /// The method of a call, or the kind of any other operation.
+    pub fn get_handler_name(&self) -> &str {
+        match self {
+            Self::Call { method, .. }
+            | Self::OrderedCall { method, .. }
+            | Self::ReadOnlyCall { method, .. } => method,
+            Self::Sql { .. } | Self::SqlStream(_) => "/sql",
+            // Messages have a share of their own, beside the calls of their methods.
+            Self::Deliver(_) => "/deliver",
+            Self::Messages(_) => "/messages",
+            Self::Migrate => "/migrate",
+            Self::Inspect | Self::Delete | Self::DeleteDamaged => "/",
+            Self::EraseResults => "/results",
+        }
+    }
+
     pub(crate) fn get_call_order(&self) -> Option<CallOrder> {
         match self {
             Self::OrderedCall { order, .. } | Self::ReadOnlyCall { order: Some(order), .. } => Some(**order),
@@ -105,6 +127,9 @@ pub struct Request {
     /// Only a read-only operation obeys it. Protocol version 3 has no such field, so nodes send it beside the request.
     #[serde(skip)]
     pub stale_read: Option<StaleRead>,
+    /// Present if the request is traced. Nodes send it beside the request too.
+    #[serde(skip)]
+    pub trace: Option<TraceContext>,
 }
 
 impl Request {
@@ -119,6 +144,7 @@ impl Request {
             call_depth: 0,
             client_id: 0,
             stale_read: None,
+            trace: None,
         }
     }
 
@@ -129,19 +155,7 @@ impl Request {
 
     /// Identifies the class and the method, or the kind of any other operation.
     pub fn get_handler_id(&self) -> u64 {
-        let name = match &self.operation {
-            Operation::Call { method, .. }
-            | Operation::OrderedCall { method, .. }
-            | Operation::ReadOnlyCall { method, .. } => method,
-            Operation::Sql { .. } | Operation::SqlStream(_) => "/sql",
-            // Messages have a share of their own, beside the calls of their methods.
-            Operation::Deliver(_) => "/deliver",
-            Operation::Messages(_) => "/messages",
-            Operation::Migrate => "/migrate",
-            Operation::Inspect | Operation::Delete | Operation::DeleteDamaged => "/",
-            Operation::EraseResults => "/results",
-        };
-        compute_handler_id(self.key.class(), name)
+        compute_handler_id(self.key.class(), self.operation.get_handler_name())
     }
 }
 

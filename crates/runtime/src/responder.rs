@@ -18,7 +18,7 @@ use crate::call_timings::PhaseClock;
 use crate::gate::ReadPolicy;
 use crate::handlers::Handler;
 use crate::submission::RequestMemory;
-use crate::{CallError, Response};
+use crate::{CallError, Response, TraceContext};
 
 const NO_EFFECT: u8 = 0;
 const CLAIMED: u8 = 1;
@@ -30,6 +30,7 @@ struct RequestState {
     effect: AtomicU8,
     backlog_entry: BacklogEntry,
     clock: PhaseClock,
+    trace: Option<TraceContext>,
 }
 
 impl RequestState {
@@ -84,12 +85,14 @@ impl Responder {
         flow: Flow,
         lifetime: Range<Instant>,
         read_policy: ReadPolicy,
+        trace: Option<TraceContext>,
     ) -> (Self, PendingResponse) {
         let (sender, receiver) = oneshot::channel();
         let state = Arc::new(RequestState {
             effect: AtomicU8::new(NO_EFFECT),
             backlog_entry,
             clock: PhaseClock::new(lifetime.start),
+            trace,
         });
         let pending = PendingResponse { receiver, state: state.clone() };
         (Self { sender: Some(sender), state, memory, flow, deadline: lifetime.end, read_policy }, pending)
@@ -113,6 +116,10 @@ impl Responder {
 
     pub fn get_clock(&self) -> &PhaseClock {
         &self.state.clock
+    }
+
+    pub fn get_trace(&self) -> Option<TraceContext> {
+        self.state.trace
     }
 
     pub fn begin_first_turn(&self) -> FirstTurnGuard {

@@ -156,6 +156,11 @@ impl Runtime {
         self.host.deployment.load().is_some()
     }
 
+    /// Whether the deployed code of `key` has `method`.
+    pub fn has_method(&self, key: &EntityKey, method: &str) -> bool {
+        self.host.find_class(key).is_ok_and(|class| class.definition.methods.contains(method))
+    }
+
     pub fn set_router(&self, router: Arc<dyn Router>) {
         self.host.router.store(Some(Arc::new(router)));
     }
@@ -173,6 +178,7 @@ impl Runtime {
             call_depth,
             client_id,
             stale_read: _,
+            trace,
         } = request;
         let submission = Submission {
             handler_id,
@@ -181,6 +187,7 @@ impl Runtime {
             timeout_ms,
             read_policy: ReadPolicy { is_quorum_read, sender_time_ms },
             late_policy: LatePolicy::for_operation(&operation, call_depth),
+            trace,
         };
         // The future of an `async fn` would have three copies of the request's fields.
         async move {

@@ -16,7 +16,7 @@ use crate::job::Job;
 use crate::responder::{CallResult, PendingResponse, Responder};
 use crate::slot::Slot;
 use crate::state::EntityState;
-use crate::{CallError, Operation};
+use crate::{CallError, Operation, TraceContext};
 
 /// Refusing a call from an entity wastes its caller's work, so it may wait this many times as long as a client's.
 const NESTED_CALL_FACTOR: u32 = 4;
@@ -63,6 +63,7 @@ pub(crate) struct Submission {
     pub timeout_ms: Option<u64>,
     pub read_policy: ReadPolicy,
     pub late_policy: LatePolicy,
+    pub trace: Option<TraceContext>,
 }
 
 /// The memory of one request and its response, counted for both its node and its entity.
@@ -115,8 +116,14 @@ impl Slot {
             return Err(self.refuse_request());
         };
         let flow = host.create_flow(admission.entry.handler.id, submission.client_id, admission.is_refusing);
-        let (responder, mut response) =
-            Responder::new(memory, admission.entry, flow, arrival_time..deadline, submission.read_policy);
+        let (responder, mut response) = Responder::new(
+            memory,
+            admission.entry,
+            flow,
+            arrival_time..deadline,
+            submission.read_policy,
+            submission.trace,
+        );
         let drain_token = self.partition.drain.track_work();
         self.enqueue(create_job(responder));
         let result = match response.receive_until(admission.late_time.min(deadline)).await {

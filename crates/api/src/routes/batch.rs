@@ -20,7 +20,7 @@ use hyper::body::Frame;
 use pindb_cluster::Route;
 use pindb_flow_control::MemoryCharge;
 use pindb_protocol::EntityKey;
-use pindb_runtime::{ErrorCode, Operation};
+use pindb_runtime::{ErrorCode, Operation, TraceParent};
 use tokio::task::unconstrained;
 
 use self::parser::{BatchCall, parse_calls};
@@ -158,6 +158,9 @@ impl Batch {
         target.min_sequence = call.min_sequence.or(target.min_sequence);
         target.is_read_only |= call.read_only.unwrap_or(false) || call.max_staleness_ms.is_some();
         target.is_quorum_read |= call.quorum_read.unwrap_or(false);
+        if let Some(traceparent) = &call.traceparent {
+            target.trace_parent = TraceParent::from_header(|| Some(traceparent));
+        }
         // The header's timeout has been shortened already.
         if let Some(timeout_ms) = call.timeout_ms {
             let delay_ms = self.startup_delay.as_millis() as u64;

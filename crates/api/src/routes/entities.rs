@@ -222,14 +222,19 @@ pub(super) async fn execute_at_position(
     position: Option<BatchPosition>,
 ) -> (ApiResult<pindb_runtime::Response>, RequestTimings) {
     let start_time = Instant::now();
-    let routing =
-        pin!(node.router.route_request(target.create_request(operation), target.forwarding, position));
+    let method_metrics;
+    let routing = pin!({
+        let request = target.create_request(operation);
+        method_metrics = node.router.get_method_metrics(&request);
+        node.router.route_request(request, target.forwarding, position)
+    });
     let (result, report) = TimingReport::collect_from(routing).await;
     let end_time = Instant::now();
     let is_local = matches!(report, Some(TimingReport::Local { .. }));
     let owner_timings = report.map(|report| report.compute_timings(end_time));
     let timings = RequestTimings { total_duration: end_time - start_time, owner_timings, is_local };
     REQUEST_DURATION.record(timings.total_duration);
+    method_metrics.record_call(timings.total_duration, result.as_ref().err().map(|error| error.code));
     (
         result.map_err(|error| add_error_details(node, &target.key, target.include_earlier_requests(error))),
         timings,

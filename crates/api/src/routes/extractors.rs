@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pindb_protocol::EntityKey;
-use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request, StaleRead};
+use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request, StaleRead, TraceParent};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -122,6 +122,7 @@ pub(crate) struct EntityTarget<Key = EntityKey> {
     /// With it, the request is read-only.
     pub max_staleness_ms: Option<u64>,
     pub min_sequence: Option<u64>,
+    pub trace_parent: TraceParent,
 }
 
 /// After `<class>~base64url`, the name is encoded. That form survives the libSQL clients, which decode `%2F` in a URL.
@@ -155,6 +156,7 @@ impl EntityTarget<()> {
             sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
             max_staleness_ms,
             min_sequence: parse_header(headers, "pindb-min-sequence", "an integer that is not negative")?,
+            trace_parent: TraceParent::from_header(|| headers.get("traceparent")?.to_str().ok()),
         })
     }
 
@@ -175,6 +177,7 @@ impl EntityTarget<()> {
             sender_time_ms: self.sender_time_ms,
             max_staleness_ms: self.max_staleness_ms,
             min_sequence: self.min_sequence,
+            trace_parent: self.trace_parent,
         })
     }
 }
@@ -209,6 +212,7 @@ impl EntityTarget {
         request.is_quorum_read = self.is_quorum_read;
         request.sender_time_ms = self.sender_time_ms;
         request.client_id = self.client_id.0;
+        request.trace = self.trace_parent.select_trace();
         request.stale_read = (self.max_staleness_ms)
             .filter(|_| !self.is_quorum_read && request.operation.is_read_only())
             .and_then(|max_staleness_ms| StaleRead::new(max_staleness_ms, self.min_sequence.unwrap_or(0)));

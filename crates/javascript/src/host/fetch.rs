@@ -7,7 +7,10 @@ use std::time::Duration;
 use async_compression::tokio::bufread::{BrotliDecoder, GzipDecoder};
 use futures::{StreamExt, TryStreamExt};
 use pindb_executor::APPLICATION_RESOLVER;
-use pindb_runtime::{BodyError, BodySink, BodyStream, TransferMemory, create_body_pipe};
+use pindb_runtime::{
+    BodyError, BodySink, BodyStream, Span, SpanKind, SpanOutcome, TraceContext, TransferMemory,
+    create_body_pipe,
+};
 use reqwest::dns::{Addrs, Name, Resolve, Resolving};
 use reqwest::header::{CONTENT_ENCODING, CONTENT_LENGTH, HeaderMap, TRANSFER_ENCODING};
 use reqwest::redirect::Policy;
@@ -38,6 +41,20 @@ struct FetchRequest {
     /// The length of a streamed `body`, if it is known.
     length: Option<u64>,
     follows_redirects: bool,
+}
+
+impl FetchRequest {
+    /// Also replaces the `traceparent` header. The span omits the URL's path and query, which may hold secrets.
+    fn start_span(&mut self, parent: TraceContext, class: &str) -> Option<Span> {
+        let span = Span::start(Some(parent), SpanKind::Client, class, format_args!("fetch"));
+        let traceparent = span.as_ref().map_or(parent, Span::get_context).to_string();
+        self.headers
+            .retain(|header| header.first().is_none_or(|name| !name.eq_ignore_ascii_case("traceparent")));
+        self.headers.push(vec!["traceparent".into(), traceparent]);
+        let (span, url) = (span?, reqwest::Url::parse(&self.url).ok()?);
+        let span = span.with_http_method(&self.method).with_text("server.address", url.host_str()?);
+        Some(span.with_integer("server.port", url.port_or_known_default()?))
+    }
 }
 
 struct FetchResponse {
@@ -86,9 +103,22 @@ pub(super) fn install_functions<'js>(
         let request = (memory.reserve_bytes(REQUEST_OVERHEAD_BYTES + byte_count))
             .map(|()| FetchRequest { method, url, headers, body, length, follows_redirects })
             .map_err(|error| TaskError::from_refusal("the request was not sent", &error));
+        let trace =
+            with_turn(&ctx, |turn| Ok(turn.get_trace().map(|parent| (parent, turn.get_key().clone()))))?;
         let client = client.clone();
         start_task(&ctx, kind, async move {
-            let result = async { client.send_request(request?, memory).await }.await;
+            let result = async {
+                let mut request = request?;
+                let span = trace.and_then(|(parent, key)| request.start_span(parent, key.class()));
+                let result = client.send_request(request, memory).await;
+                match (span, &result) {
+                    (Some(span), Ok(response)) => span.end_with_http_status(response.status.as_u16()),
+                    (Some(span), Err(_)) => span.end(SpanOutcome::Failed("fetch_failed")),
+                    (None, _) => {}
+                }
+                result
+            }
+            .await;
             result.map_err(|error| TaskError { message: format!("fetch failed: {}", error.message), ..error })
         })
     })

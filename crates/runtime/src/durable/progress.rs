@@ -91,6 +91,10 @@ impl ActiveTurn<'_> {
     /// See [`crate::Turn::report_failed_attempt`].
     pub fn record_failed_attempt(&mut self, call_id: CallId, name: &str, error: &str, is_retried: bool) {
         let Some(run) = self.activity.find_run(Some(call_id)) else { return };
+        if let Some(step) = run.step_spans.get_mut(name) {
+            (step.failed_attempt_count, step.has_failed) =
+                (step.failed_attempt_count.saturating_add(1), !is_retried);
+        }
         let (slot, error) = (self.store.slot, truncate_error(error));
         let progress = self.store.stored.durable_progress.0.entry(run.id).or_default();
         let mut attempt = 1;

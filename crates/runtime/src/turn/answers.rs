@@ -130,6 +130,7 @@ impl ActiveTurn<'_> {
             || call.has_other_effect == Some(true)
             || (answer.result.is_ok() && self.store.has_committed);
         self.clean_up_call(&call, answer.result.as_ref().err());
+        call.end_span(answer.result.as_ref().err().map(|error| error.code));
         let is_suspended = call.is_suspended();
         if let Some(error) = answer.result.as_ref().err().filter(|_| is_suspended) {
             self.store.stored.durable_progress.record_interruption(&call, error);

@@ -19,8 +19,8 @@ use crate::memory::TransferMemory;
 use crate::read_only::InstanceAccess;
 use crate::{
     Answer, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, SendOptions, StepState,
-    StreamRouter, TaskOutput, Turn, WebSocketFrame, WebSocketId, WebSocketMessage, WebSocketState,
-    migrations,
+    StreamRouter, TaskOutput, TraceContext, Turn, WebSocketFrame, WebSocketId, WebSocketMessage,
+    WebSocketState, migrations,
 };
 
 impl ActiveTurn<'_> {
@@ -91,6 +91,14 @@ impl Turn for ActiveTurn<'_> {
 
     fn set_call_depth(&mut self, call_depth: u32) {
         self.call_depth = call_depth;
+    }
+
+    fn get_trace(&self) -> Option<TraceContext> {
+        self.trace
+    }
+
+    fn set_trace(&mut self, trace: Option<TraceContext>) {
+        self.trace = trace;
     }
 
     fn get_session(&mut self) -> Result<&Session, EntityError> {
@@ -294,14 +302,14 @@ impl Turn for ActiveTurn<'_> {
         let router = self.get_router()?;
         let call =
             self.store.slot.partition.outgoing_streams.begin_call(self.store.slot, key, self.call_depth + 1);
-        let method = method.to_owned();
+        let (method, trace) = (method.to_owned(), self.trace);
         let is_read_only = self.is_read_only();
         if self.read_only_call_id.is_none() {
             // If the callee must write, a constructor that runs with write access has to repeat the call.
             self.activity.access.record_withheld_effect();
         }
         let operation = async move {
-            let result = call.send_request(&**router, method, arguments, is_read_only).await;
+            let result = call.send_request(&**router, method, arguments, is_read_only, trace).await;
             OperationOutput::EntityCall(result.map(|response| response.body))
         };
         self.start_gated_operation(OperationKind::EntityCall, operation)
@@ -316,7 +324,7 @@ impl Turn for ActiveTurn<'_> {
     ) -> Result<OperationId, EntityError> {
         let router = self.get_router()?;
         let mut request = crate::stale_reads::create_read_request(key, method, arguments, stale_read);
-        request.call_depth = self.call_depth + 1;
+        (request.call_depth, request.trace) = (self.call_depth + 1, self.trace);
         let operation = async move {
             OperationOutput::EntityCall(router.route_request(request).await.map(|response| response.body))
         };
@@ -373,7 +381,7 @@ impl Turn for ActiveTurn<'_> {
         let operation_id = self.allocate_operation_id()?;
         let task =
             self.register_operation(operation_id, OperationKind::Task, async { OperationOutput::Synced });
-        self.effects.push(Effect::Sync(operation_id, task));
+        self.effects.push(Effect::Sync(operation_id, self.trace_quorum_wait(task)));
         Ok(operation_id)
     }
 

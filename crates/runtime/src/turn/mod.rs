@@ -13,7 +13,7 @@ use crate::read_only::InstanceAccess;
 use crate::responder::Responder;
 use crate::store::Store;
 use crate::web_socket::{WebSocketTransaction, WebSockets};
-use crate::{CallError, CallId, Entity, EntityError, ErrorCode, Event, Turn};
+use crate::{CallError, CallId, Entity, EntityError, ErrorCode, Event, TraceContext, Turn};
 
 /// The error of the calls that another handler's rollback has ended. One with the outcome `not_applied` can start again.
 pub const ROLLBACK_RESET_MESSAGE: &str =
@@ -36,6 +36,7 @@ pub(crate) struct ActiveTurn<'a> {
     pub read_only_call_id: Option<CallId>,
     web_sockets: WebSocketTransaction<'a>,
     call_depth: u32,
+    trace: Option<TraceContext>,
     /// The call that began with this turn. Until it is claimed, its caller may abandon it.
     new_call_id: Option<CallId>,
     effects: Vec<Effect>,
@@ -67,6 +68,7 @@ impl<'a> ActiveTurn<'a> {
             read_only_call_id: None,
             web_sockets: WebSocketTransaction::new(web_sockets),
             call_depth,
+            trace: None,
             new_call_id,
             effects,
             savepoints,

@@ -6,7 +6,7 @@ use futures::future::{AbortHandle, Abortable, BoxFuture};
 use super::ActiveTurn;
 use crate::instance::{OperationKind, PendingOperation};
 use crate::job::Job;
-use crate::{EntityError, OperationId, OperationOutput, WebSocketFrame, WebSocketId};
+use crate::{EntityError, OperationId, OperationOutput, Span, SpanOutcome, WebSocketFrame, WebSocketId};
 
 /// Something that leaves the entity if the open transaction commits.
 pub(super) enum Effect {
@@ -67,11 +67,23 @@ impl ActiveTurn<'_> {
     ) -> Result<OperationId, EntityError> {
         let operation_id = self.allocate_operation_id()?;
         let task = self.register_operation(operation_id, kind, operation);
+        let task = self.trace_quorum_wait(task);
         self.effects.push(match self.is_read_only() {
             true => Effect::ReadOnlyOperation(operation_id, task),
             false => Effect::Operation(operation_id, task),
         });
         Ok(operation_id)
+    }
+
+    /// Adds a span that lasts until the output gate lets `task` start.
+    pub(super) fn trace_quorum_wait(&self, task: BoxFuture<'static, ()>) -> BoxFuture<'static, ()> {
+        let Some(span) = Span::start_quorum_wait(self.trace, self.store.slot.key.class()) else {
+            return task;
+        };
+        Box::pin(async move {
+            span.end(SpanOutcome::Succeeded);
+            task.await;
+        })
     }
 
     pub(super) fn discard_effects(&mut self, first_index: usize) {

@@ -18,8 +18,8 @@ use crate::host::Host;
 use crate::instance::OperationKind;
 use crate::panic_guard::catch_entity_panic;
 use crate::{
-    BodyStream, CallError, CallId, Entity, ErrorCode, Event, Interrupt, OperationId, OperationOutput, Turn,
-    WebSocketEvent, compute_handler_id,
+    BodyStream, CallError, CallId, Entity, ErrorCode, Event, Interrupt, OperationId, OperationOutput, Span,
+    SpanOutcome, Turn, WebSocketEvent, compute_handler_id,
 };
 
 /// How long code may run on after its response has ended or its client has left.
@@ -66,6 +66,8 @@ pub(super) struct Driver {
     /// While a response's body is being sent. It yields an error if the client leaves first.
     body_end: Option<oneshot::Receiver<()>>,
     deadline: Option<Instant>,
+    /// It ends with the response, or else with the handler.
+    span: Option<Span>,
 }
 
 impl Driver {
@@ -75,11 +77,13 @@ impl Driver {
         handler_name: &'static str,
         body: MessageBody,
         client_id: u64,
+        span: Option<Span>,
     ) -> Self {
         let key = EntityKey::new(WORKER_CLASS, handler_name).expect("the class and the name are valid");
         let (socket_event_sender, socket_events) = mpsc::unbounded_channel();
         let entity = worker.create_instance(&key);
-        let invocation = Invocation::new(host.clone(), key, body, socket_event_sender);
+        let mut invocation = Invocation::new(host.clone(), key, body, socket_event_sender);
+        invocation.trace = span.as_ref().map(Span::get_context);
         Self {
             flow: host.create_flow(compute_handler_id(WORKER_CLASS, handler_name), client_id, false),
             host,
@@ -90,6 +94,7 @@ impl Driver {
             responder: None,
             body_end: None,
             deadline: None,
+            span,
         }
     }
 
@@ -125,8 +130,15 @@ impl Driver {
         self.instance.as_mut().expect("no turn is running")
     }
 
+    fn end_span(&mut self, error_code: Option<ErrorCode>) {
+        if let Some(span) = self.span.take() {
+            span.end(SpanOutcome::from_error(error_code));
+        }
+    }
+
     fn report_failure(&mut self, error: CallError) {
         let (class, name) = (WORKER_CLASS, self.handler_name);
+        self.end_span(Some(error.code));
         if error.code != ErrorCode::Overloaded {
             tracing::error!(target: "pindb::application", class, name, "{}", error.get_description());
         }
@@ -147,8 +159,9 @@ impl Driver {
             }
             if let Some(result) = self.get_instance().invocation.handler_result.take() {
                 has_handler_ended = true;
-                if let Err(error) = result {
-                    self.report_failure(error.into());
+                match result {
+                    Ok(()) => self.end_span(None),
+                    Err(error) => self.report_failure(error.into()),
                 }
             }
             let is_sending_body = self.body_end.is_some();
@@ -188,6 +201,9 @@ impl Driver {
     }
 
     fn send_response(&mut self, mut response: WorkerResponse) {
+        if let Some(span) = self.span.take() {
+            span.end_with_http_status(response.status);
+        }
         let Some(responder) = self.responder.take() else { return };
         if let MessageBody::Stream(stream, length) = response.body {
             let (sender, receiver) = oneshot::channel();
@@ -278,6 +294,7 @@ impl Instance {
             }
         });
         entity.release_reservation();
+        invocation.trace = None;
         result.map(|()| None)
     }
 }

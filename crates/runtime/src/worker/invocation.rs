@@ -16,7 +16,7 @@ use crate::instance::OperationKind;
 use crate::web_socket::{ABNORMAL_CLOSE_CODE, WebSockets, create_frame_channel};
 use crate::{
     CallError, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, Request,
-    WebSocketConnection, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketReceiver,
+    TraceContext, WebSocketConnection, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketReceiver,
 };
 
 /// The call that starts an invocation.
@@ -36,6 +36,7 @@ pub struct Invocation {
     pub(super) host: Arc<Host>,
     pub(super) key: EntityKey,
     pub(super) interrupt: Interrupt,
+    pub(super) trace: Option<TraceContext>,
     pub(super) request_body: MessageBody,
     /// Set by the handler, and taken by the driver at the end of the turn.
     pub(super) response: Option<WorkerResponse>,
@@ -63,6 +64,7 @@ impl Invocation {
             host,
             key,
             interrupt: Interrupt::default(),
+            trace: None,
             request_body,
             response: None,
             handler_result: None,
@@ -89,7 +91,7 @@ impl Invocation {
     pub fn send_request(&mut self, mut request: Request) -> Result<OperationId, EntityError> {
         let router =
             self.host.router.load_full().ok_or_else(|| EntityError::new("this host cannot call entities"))?;
-        request.client_id = PUBLIC_CLIENT_ID;
+        (request.client_id, request.trace) = (PUBLIC_CLIENT_ID, self.trace);
         let reply = router.route_request(request);
         self.start_operation(
             OperationKind::EntityCall,

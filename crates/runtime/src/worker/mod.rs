@@ -16,7 +16,10 @@ use tokio::sync::oneshot;
 
 use self::driver::Driver;
 pub use self::invocation::Invocation;
-use crate::{BodyStream, CallError, Entity, EntityError, ErrorCode, Runtime, WebSocketConnection};
+use crate::{
+    BodyStream, CallError, Entity, EntityError, ErrorCode, Runtime, Span, SpanKind, TraceContext,
+    TraceParent, WebSocketConnection,
+};
 
 /// The class under which the Worker's code runs and logs. No entity class can have this name.
 pub const WORKER_CLASS: &str = "default";
@@ -88,9 +91,13 @@ impl Runtime {
             _ => return Err(CallError::not_applied(ErrorCode::Unavailable, "no application is loaded")),
         };
         let WorkerRequest { method, url, headers, body, client_id } = request;
+        let find_traceparent = || Some(headers.iter().find(|(name, _)| name == "traceparent")?.1.as_str());
+        let trace = TraceParent::from_header(find_traceparent).select_trace();
+        let span = Span::start_call(trace, SpanKind::Server, WORKER_CLASS, "fetch")
+            .map(|span| span.with_http_method(&method));
         let arguments = serde_json::to_string(&(method, url, headers)).map_err(EntityError::from)?;
         let (sender, receiver) = oneshot::channel();
-        let driver = Driver::new(self.host.clone(), &*worker, "fetch", body, client_id);
+        let driver = Driver::new(self.host.clone(), &*worker, "fetch", body, client_id, span);
         Ok((Box::pin(async move { _ = driver.run(arguments, Some(sender)).await }), receiver))
     }
 
@@ -101,7 +108,9 @@ impl Runtime {
         cron: &str,
         time_ms: u64,
     ) -> Result<(), CallError> {
-        let driver = Driver::new(self.host.clone(), worker, "scheduled", MessageBody::Empty, 0);
+        let span =
+            Span::start_call(TraceContext::sample_new_trace(), SpanKind::Internal, WORKER_CLASS, "scheduled");
+        let driver = Driver::new(self.host.clone(), worker, "scheduled", MessageBody::Empty, 0, span);
         driver.run(serde_json::json!([cron, time_ms]).to_string(), None).await
     }
 }

@@ -15,8 +15,8 @@ use super::invocation::HANDLER_CALL_ID;
 use crate::instance::OperationKind;
 use crate::{
     Answer, CallId, EntityError, Interrupt, Operation, OperationId, OperationOutput, Request, SendOptions,
-    StepState, StreamRouter, TaskOutput, TransferMemory, Turn, WebSocketFrame, WebSocketId, WebSocketMessage,
-    WebSocketState,
+    StepState, StreamRouter, TaskOutput, TraceContext, TransferMemory, Turn, WebSocketFrame, WebSocketId,
+    WebSocketMessage, WebSocketState,
 };
 
 fn reject_storage<T>() -> Result<T, EntityError> {
@@ -50,6 +50,14 @@ impl Turn for Invocation {
 
     fn get_interrupt(&self) -> &Interrupt {
         &self.interrupt
+    }
+
+    fn get_trace(&self) -> Option<TraceContext> {
+        self.trace
+    }
+
+    fn set_trace(&mut self, trace: Option<TraceContext>) {
+        self.trace = trace;
     }
 
     fn check_result_size(&mut self, _: CallId, _: usize) -> Result<(), EntityError> {

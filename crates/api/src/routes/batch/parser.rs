@@ -32,6 +32,7 @@ pub(super) struct BatchCall<'a> {
     pub quorum_read: Option<bool>,
     pub max_staleness_ms: Option<u64>,
     pub min_sequence: Option<u64>,
+    pub traceparent: Option<String>,
 }
 
 #[derive(Deserialize)]
