@@ -86,6 +86,7 @@ paths:
                       min_sequence: { type: integer, minimum: 0 }
                       read_only: { type: boolean }
                       quorum_read: { type: boolean }
+                      traceparent: { type: string }
       responses:
         "200":
           description: One line for each call, in the order in which they end. A missing line means the outcome unknown.

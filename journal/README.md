@@ -112,6 +112,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [batches](batches.md) | Many calls in one request, and HTTP/2 libraries in the clients |
 | Tools | [console](console.md) | The source of the console's charts, its behaviour in faults, and a test of the alerts |
 | | [call-timings](call-timings.md) | Timing every call without an allocation |
+| | [tracing](tracing.md) | OTLP spans that cost an unsampled call nothing, and metrics by method |
 | | [token-checks](token-checks.md) | The cost of checking a token, and restrictions during an upgrade |
 | | [local-object-store](local-object-store.md) | An S3 stand-in with atomic conditional puts |
 | | [build-and-test-time](build-and-test-time.md) | Where the builds and the tests spend their time, and which options did not help |

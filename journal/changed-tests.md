@@ -374,6 +374,9 @@ The case `saturated_node_reorders_waiting_call` is deleted with its known issue.
 `consumePairs` of tests/applications/node-apis.test.ts shortened each random signature by its first byte, and expected Node.js and pindb to refuse it. OpenSSL accepts an RSA-PSS
 signature without a leading zero byte (32 of 5,000 signatures, exactly those that began with 0), so Node.js failed the test at random. It now removes the last byte. 604 further rounds had no mismatch.
 
+Checked by a model that did not write the change: it is right, and as strict. Of 3,000 random RSA-PSS signatures, Node.js accepted 15 without their first byte, exactly those that began
+with 0, and 18 of 3,000 RSA-OAEP ciphertexts likewise. It accepted none without the last byte, although 24 ended in 0. No test compares the two runtimes on a missing leading zero.
+
 ## A forced rollback serves migrated entities
 
 | Test | Change |
