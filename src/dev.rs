@@ -145,7 +145,7 @@ fn print_instructions(cluster: &LocalCluster, is_example: bool) {
     println!("pindb is serving at {url} with {} nodes. Ctrl-C stops it.", cluster_file.nodes.len());
     println!("  console       {url}/console#token={}", cluster_file.token);
     if let Some(public_url) = cluster_file.nodes.iter().find_map(|node| node.public_url.as_ref()) {
-        println!("  public API    {public_url}");
+        println!("  {:14}{public_url}", if is_example { "booking page" } else { "public API" });
     }
     println!("  cluster file  {}", cluster.get_cluster_file_path().display());
     println!("  logs          {}\n", cluster.get_log_directory().display());

@@ -47,6 +47,11 @@ export class FareBucket extends Entity<Env> {
     return this.getFare();
   }
 
+  /** Whether a route lists the fare, so that the public can buy it. */
+  isScheduled(): boolean {
+    return !this.#sql.exec("SELECT 1 FROM routes LIMIT 1").next().done;
+  }
+
   getFare(): Fare {
     return this.#sql
       .exec<Fare>("SELECT price_cents AS priceCents, capacity - reserved_count AS remainingCount FROM fare")

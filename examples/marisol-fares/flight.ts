@@ -99,6 +99,11 @@ export class Flight extends Entity<Env> {
     return this.getAvailability();
   }
 
+  /** Whether a route lists the flight, so that the public can watch its seat map. */
+  isScheduled(): boolean {
+    return !this.#sql.exec("SELECT 1 FROM routes LIMIT 1").next().done;
+  }
+
   getAvailability(): Availability {
     return this.#sql
       .exec<Availability>(

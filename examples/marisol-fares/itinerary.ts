@@ -39,8 +39,19 @@ export interface Booking {
   legs: Leg[];
 }
 
+export function checkLegs(legs: LegRequest[]): void {
+  if (!Array.isArray(legs)) throw new TypeError("legs must be an array");
+  checkInteger("the number of legs", legs.length, 1, MAX_LEG_COUNT);
+  for (const leg of legs) {
+    checkText("flight", leg?.flight, MAX_NAME_LENGTH);
+    if (leg.flight === "." || leg.flight === "..") throw new TypeError(`flight must not be "${leg.flight}"`);
+    checkText("fareClass", leg.fareClass, MAX_NAME_LENGTH);
+    if (leg.seat != null) checkInteger("seat", leg.seat, 1, Number.MAX_SAFE_INTEGER);
+  }
+}
+
 /** Whether pindb has refused the name of the called entity, as it does for an unknown site. */
-function isInvalidNameError(error: unknown): boolean {
+export function isInvalidNameError(error: unknown): boolean {
   return (error as { code?: unknown } | null)?.code === "bad_request";
 }
 
@@ -105,19 +116,15 @@ export class Itinerary extends Entity<Env> {
     return booking ? { ...booking, legs: legs.toArray() } : null;
   }
 
-  /** Returns false if the booking exists. */
+  /** Returns false if the booking exists. It checks before it writes, because a step that throws keeps its writes. */
   #createBooking(passenger: string, legs: LegRequest[], holdTtlMs: number): boolean {
     if (this.getBooking() !== null) return false;
     checkText("the itinerary's name", this.ctx.id.name, MAX_NAME_LENGTH);
     checkText("passenger", passenger);
-    checkInteger("the number of legs", legs?.length, 1, MAX_LEG_COUNT);
+    checkLegs(legs);
     checkInteger("holdTtlMs", holdTtlMs, 1, 3_600_000);
     this.#sql.exec("INSERT INTO booking VALUES ('booking', NULL, ?, ?)", passenger, holdTtlMs);
     for (const [index, { flight, fareClass, seat = null }] of legs.entries()) {
-      checkText("flight", flight, MAX_NAME_LENGTH);
-      if (flight === "." || flight === "..") throw new TypeError(`flight must not be "${flight}"`);
-      checkText("fareClass", fareClass, MAX_NAME_LENGTH);
-      if (seat !== null) checkInteger("seat", seat, 1, Number.MAX_SAFE_INTEGER);
       const holdId = `${this.ctx.id.name}/${index}`;
       this.#sql.exec("INSERT INTO legs VALUES (?, ?, ?, ?, NULL)", holdId, flight, fareClass, seat);
     }

@@ -13,7 +13,8 @@ macro_rules! include_files {
 
 const EXAMPLE_FILES: &[(&str, &str)] = include_files!(
     "../../../examples/marisol-fares/": "pindb.toml" "index.ts" "fare-bucket.ts" "flight.ts" "itinerary.ts"
-    "passenger.ts" "route.ts" "validation.ts"
+    "passenger.ts" "route.ts" "storefront.ts" "validation.ts" "worker/api.ts" "worker/http.ts" "worker/router.ts"
+    "worker/tokens.ts" "page/index.html" "page/api.js" "page/main.js" "page/seat-map.js" "page/style.css"
 );
 
 const STARTER_FILES: &[(&str, &str)] = &[
@@ -49,9 +50,10 @@ fn write_new_files(directory: &Path, files: &[(&str, &str)]) -> Result<(), Bundl
     if let Some(path) = files.iter().map(|(name, _)| directory.join(name)).find(|path| path.exists()) {
         return Err(BundleError::AlreadyExists(path));
     }
-    std::fs::create_dir_all(directory).map_err(BundleError::wrap_io(directory))?;
     files.iter().try_for_each(|(name, contents)| {
         let path = directory.join(name);
+        let parent = path.parent().unwrap_or(directory);
+        std::fs::create_dir_all(parent).map_err(BundleError::wrap_io(parent))?;
         std::fs::write(&path, contents).map_err(BundleError::wrap_io(&path))
     })
 }

@@ -311,7 +311,7 @@ fn features_that_older_nodes_lack_are_found() {
 fn example_has_no_shared_class() {
     let application = load_application(&bundle_example().unwrap(), &JavaScriptConfig::default()).unwrap();
     let reasons: Vec<_> = application.list_classes().iter().map(|class| &class.sharing_reason).collect();
-    assert_eq!(reasons, [&None; 5]);
+    assert_eq!(reasons, [&None; 6]);
 }
 
 /// Returns an expression, and whether its value counts the calls on the instance.
