@@ -367,7 +367,7 @@ The search is now a view that messages update, so the test waits until it shows 
 ## The order of waiting calls
 
 The case `saturated_node_reorders_waiting_call` is deleted with its known issue. It failed in about 1 of 25 failovers at a load average of 200. Its replacement,
-`a_call_keeps_its_position_while_its_thread_is_between_two_waits`, forces the one of its two suspected causes that a node can prevent. Not checked yet.
+`a_call_keeps_its_position_while_its_thread_is_between_two_waits`, forces the one of its two suspected causes that a node can prevent.
 
 ## A shortened signature
 
@@ -392,14 +392,48 @@ The seeds of `--three-buckets` wiped a bucket after one outage in 12, and then i
 and the faults go on. No test had failed. `random_faults_break_no_promise_while_one_bucket_fails` also requires a replacement, and `failovers_go_on_while_any_one_bucket_fails` also runs with a wiped bucket.
 
 Two tests return from 1bdec9c3 with changes. `an_interrupted_replacement_keeps_its_copies_*` failed, because the separate pass of copies never yields in memory; its new bucket's puts now take 1 ms.
-`interrupted_and_competing_replacements_lose_no_put` now requires the uploads that a manifest records instead of all, as Q6 does, and its processes also crash. Not checked yet.
+`interrupted_and_competing_replacements_lose_no_put` now requires the uploads that a manifest records instead of all, as Q6 does, and its processes also crash.
 
 ## Absent objects read as undefined
 
 api-surface.test.ts accepted an absent object only if reading it threw. A feature test must not throw, so it now requires `undefined` for exactly `ctx.facets` and the
-exports `cache` and `tracing` of "cloudflare:workers". It was changed with the design, before any failure. Not checked yet.
+exports `cache` and `tracing` of "cloudflare:workers". It was changed with the design, before any failure.
 
 ## The export in the checker's stale reads
 
 Both tests of testing/history-checker/tests/checker/stale_reads.rs failed when first run. Their export was dated before the appends that it holds, so the checker rightly
-also reported `NotLinearizable`. The export now follows the appends, and the expected violations are the same. Not checked yet.
+also reported `NotLinearizable`. The export now follows the appends, and the expected violations are the same.
+
+## Verdicts on the changes after 1fcb5c29
+
+They are model-labelled, by a model that wrote none of the changes, and come from reading the commits unless a row names a run. The rows cover the entries from "The event before a log's closure" to
+"The export in the checker's stale reads", except "A shortened signature".
+
+| Test | Verdict |
+|---|---|
+| The three lists of relay events | As strict: the lists are still exact, and no time changed. |
+| `a_moved_partition_is_not_served_until_*` | Justified. Only its name differs from 0.4.0. The replaced test required the unsafe window. |
+| "a search lists what a booking then takes" | Replaced by design: a view follows its sources later. The expected values are the same. |
+| `saturated_node_reorders_waiting_call` | **Weaker, and the deleted case still fails:** in 4 of 18 runs (72 failovers), at a load average of about 300, with the fix. Its calls use one connection each. The same calls over one HTTP/2 connection to each node had no inversion in 68 failovers, at load averages of 300 to 780. That fits the second suspected cause, a request that is read late, but does not prove it. The limits now say that different connections have no order. `calls_without_a_key_keep_their_order_while_a_failover_*` covers one connection. |
+| `deployments_are_validated_and_drop_no_call` | As strict for the new rule, on 20 entities instead of one. **0.4.0's manual promised `schema_too_new` here,** so this is a change of behaviour, which the changelog lists. |
+| `host_that_missed_a_deployment_*` | As strict. It keeps the assertion of `schema_too_new`. |
+| `only_the_entities_whose_code_changes_*` | Justified: no promise keeps an idle instance. Each entity is still checked in both directions. The tolerance of the share is 10 of 100 entities, so at 10% an empty share would pass; 50% and 100% exclude that. |
+| `date_reads_the_module_clock_outside_turns` | As strict. |
+| The seeds of `--three-buckets`, and bucket_outages.rs | Stricter. The rate of wipes that stay fell from 1/12 to 1/18 of outages, and the new `Fault::Wipe` forces one. |
+| `an_interrupted_replacement_keeps_its_copies_*` | As strict. The delay only lets the interruption happen, and the test panics if it does not. |
+| `interrupted_and_competing_replacements_lose_no_put` | Weaker for an upload that no manifest records, and stricter for crashes. Justified by Q6, since no reader reaches such an upload. The mutation `Q6ReadMarkerDuringPut` left the code and the list; two new ones have a scripted test. |
+| api-surface.test.ts | As strict: exactly three names, each with one value. |
+| The checker's stale_reads.rs | As strict. An export cannot precede the appends that it holds, and the violations are compared exactly. |
+
+These changes had no entry.
+
+| Test | Change | Verdict |
+|---|---|---|
+| worker.test.ts, "a chunk whose write never becomes durable" (913f380e) | It clears the node's faults before the restart, starts its read before the fault, and publishes without a key. | As strict. A chunk would resolve the read and fail the test. With a key, pindb may rightly repeat the call on the new owner. |
+| worker.test.ts, the frame over HTTP/2 | It waits for 9 bytes, which can arrive in two parts. The failing form was never committed. | Strict: it compares the whole frame. |
+| worker.test.ts, "one address gets half of the request limit" | It sends requests until the share is reached. The failing form was never committed. | Strict: exactly half of the limit must have started before the first abort, and the next request must get 429. |
+| `TestCluster::send_signal` | After SIGSTOP it waits until no thread runs or sleeps. | Stricter: the pause is in effect when the test goes on. No assertion changed. |
+| The warning about a taken `http.public_listen` | It omits "Address already in use", which a test of a copied bucket reads as a failed start. | That check keeps its meaning: a taken `node.listen` or `node.peer_listen` still ends the start with that text, and the test also requires a read of the copy. It passes. Only a local cluster's node goes on without its public listener. |
+| The simulation's `ObjectChecker` | After a claim that the simulation has rolled back, it compares the next put with the earlier manifest. | As strict elsewhere: only the new fault enters that branch, and the checks of the calls still apply. |
+
+No other removed assertion or skipped test was found up to 59209e39. The remaining edits follow changed signatures, paths and counts.
