@@ -90,6 +90,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
 | | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
 | JavaScript | [javascript-isolates](javascript-isolates.md) | Shared isolates, the bundler and instruction counts |
+| | [example-page](example-page.md) | The example's tokens, sample flights and page, and their cost to entities |
 | | [worker](worker.md) | Where the default export runs, streams between nodes, and cron ticks |
 | | [javascript-transactions](javascript-transactions.md) | Why a turn is one transaction, and the earlier rule |
 | | [javascript-limits](javascript-limits.md) | Enforcing CPU and memory limits in QuickJS |
