@@ -81,6 +81,57 @@ async fn arguments_arrive_as_those_of_a_call() {
 }
 
 #[tokio::test]
+async fn a_result_that_no_call_could_return_does_not_fail_a_message() {
+    for kind in InstanceKind::ALL {
+        // A `Date` makes the arguments a clone, which selects the other encoding of results.
+        let host = kind.start_host(&format!(
+            "{POST}
+            static durableMethods = ['runDurably'];
+            createResult(name) {{
+              this.append(name);
+              return name === 'large' ? 'x'.repeat(40 << 20) : this.ctx.storage.sql.exec('SELECT 1');
+            }}
+            async runLater(name) {{ await scheduler.wait(1); return this.createResult(name); }}
+            runDurably(name) {{ return this.runLater(name); }}
+            run() {{
+              for (const extra of [null, new Date(0)]) {{
+                this.post('createResult', ['cursor', extra]);
+                this.post('createResult', ['large', extra]);
+                this.post('runLater', ['later', extra]);
+              }}
+              for (const extra of [null, new Date(0)]) this.post('runDurably', ['durable', extra]);
+            }}"
+        ));
+        call_method(&host, "b", "run").await.unwrap();
+        let expected = ["cursor", "large", "later", "cursor", "large", "later", "durable", "durable"];
+        assert_eq!(wait_for_log(&host, expected.len()).await, expected, "{kind:?}");
+        let listing = run_request(&host, MessageRequest::List { limit: 1 }).await;
+        assert!(listing["messages"][0]["error"].is_null(), "{kind:?}: {listing}");
+    }
+}
+
+#[tokio::test]
+async fn a_resumed_durable_message_keeps_its_writes_whatever_it_returns() {
+    let mut host = start_class(&format!(
+        "{POST}
+        static durableMethods = ['runDurably'];
+        async runDurably() {{
+          await this.ctx.step('start', () => this.append('started'));
+          while (!this.readLog().includes('resumed')) await scheduler.wait(1);
+          this.append('ended');
+          return this.ctx.storage.sql.exec('SELECT 1');
+        }}
+        run() {{ this.post('runDurably'); }}
+        resume() {{ this.post('append', ['resumed']); }}"
+    ));
+    call_method(&host, "b", "run").await.unwrap();
+    wait_for_log(&host, 1).await;
+    host.fail_over();
+    call_method(&host, "b", "resume").await.unwrap();
+    assert_eq!(wait_for_log(&host, 3).await, ["started", "resumed", "ended"]);
+}
+
+#[tokio::test]
 async fn bad_arguments_throw_at_the_sender() {
     for (call, expected) in [
         ("send({}, 'append', [])", "takes a stub"),

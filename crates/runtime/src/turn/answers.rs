@@ -43,7 +43,9 @@ impl ActiveTurn<'_> {
     /// Adds the end of a call to the open transaction. `has_changes` says whether application code has written in it.
     fn record_result(&mut self, answer: &Answer, has_changes: bool) -> Result<(), CallError> {
         let Some(call) = self.activity.calls.get_mut(&answer.call_id) else { return Ok(()) };
-        self.store.slot.get_host().check_response_size(answer.get_byte_count())?;
+        if call.needs_result() || answer.result.is_err() {
+            self.store.slot.get_host().check_response_size(answer.get_byte_count())?;
+        }
         let later_ids = (Bound::Excluded(OperationId(answer.call_id.0)), Bound::Unbounded);
         let effect = CallEffect::classify(
             call.may_have_had_effect(self.activity.effect_count),

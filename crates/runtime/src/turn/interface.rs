@@ -108,6 +108,10 @@ impl Turn for ActiveTurn<'_> {
         }
     }
 
+    fn needs_result(&self, call_id: CallId) -> bool {
+        self.activity.calls.get(&call_id).is_none_or(|call| call.needs_result())
+    }
+
     fn check_result_size(&mut self, call_id: CallId, byte_count: usize) -> Result<(), EntityError> {
         let Err(error) = self.store.slot.get_host().check_response_limit(byte_count) else { return Ok(()) };
         let error = EntityError::new(error.message).with_code(error.code);

@@ -60,6 +60,10 @@ impl Turn for Invocation {
         self.trace = trace;
     }
 
+    fn needs_result(&self, _: CallId) -> bool {
+        true
+    }
+
     fn check_result_size(&mut self, _: CallId, _: usize) -> Result<(), EntityError> {
         Ok(())
     }
