@@ -9,10 +9,11 @@ use futures::future::BoxFuture;
 use pindb_protocol::{EntityKey, Mutation};
 use pindb_storage::Session;
 
+use super::Origin;
 use super::delivery::{Batch, DeliveryReport, FailureKind};
 use super::dispatcher::{Dispatcher, MAX_BATCH_COUNT, UNAVAILABLE_RETRY_DELAY_MS};
-use super::outbox::{self, MessageState, OutboxRow};
-use super::{Origin, OutboxState};
+use super::outbox::{self, Backlog, MessageState, OutboxRow};
+use super::sending::THROTTLE_FILL;
 use crate::alarms::compute_retry_delay_ms;
 use crate::gate::Output;
 use crate::slot::Slot;
@@ -55,21 +56,30 @@ impl Store<'_> {
         Ok(Duration::from_millis(delay_ms))
     }
 
-    /// Returns the outbox's state afterwards.
-    fn queue_due_timers(&mut self, now_ms: i64) -> Result<OutboxState, CallError> {
-        let state = self.open_outbox()?;
-        if state.next_timer_ms.is_some_and(|time_ms| time_ms <= now_ms) {
-            // Timers alone never slow their sender.
-            let config = &self.slot.get_host().config;
-            let free_fraction = (0.5 - state.backlog.compute_fill(config)).max(0.0);
-            let max_count = (free_fraction * config.max_message_backlog as f64).ceil() as usize;
-            for row in outbox::read_due_timers(&self.session, now_ms, max_count.min(MAX_BATCH_COUNT))? {
+    /// Returns the backlog afterwards, and the time at which the next timer can be queued.
+    fn queue_due_timers(&mut self, now_ms: i64) -> Result<(Backlog, Option<i64>), CallError> {
+        let (state, config) = (self.open_outbox()?, &self.slot.get_host().config);
+        if state.next_timer_ms.is_none_or(|time_ms| time_ms > now_ms) {
+            return Ok((state.backlog, state.next_timer_ms));
+        }
+        // Timers alone never slow their sender. A postponed one is in the backlog already, which only its retry shortens.
+        let free_fraction = (THROTTLE_FILL - state.backlog.compute_fill(config)).max(0.0);
+        let free_count = (free_fraction * config.max_message_backlog as f64).ceil() as usize;
+        for (state, max_count) in [
+            (MessageState::Postponed, MAX_BATCH_COUNT),
+            (MessageState::Delayed, free_count.min(MAX_BATCH_COUNT)),
+        ] {
+            for row in outbox::read_due_timers(&self.session, state, now_ms, max_count)? {
                 self.requeue_message(row)?;
             }
-            let next_timer_ms = outbox::find_next_timer_ms(&self.session)?;
-            self.transaction.outbox.as_mut().expect("the outbox is open").next_timer_ms = next_timer_ms;
         }
-        self.open_outbox()
+        let state = self.transaction.outbox.as_mut().expect("the outbox is open");
+        state.next_timer_ms = outbox::find_next_timer_ms(&self.session)?;
+        if state.backlog.compute_fill(config) < THROTTLE_FILL {
+            return Ok((state.backlog, state.next_timer_ms));
+        }
+        // A change that shortens the backlog causes another step, which finds the delayed timers.
+        Ok((state.backlog, outbox::find_first_due_time_ms(&self.session, MessageState::Postponed)?))
     }
 }
 
@@ -82,7 +92,7 @@ impl EntityState {
         let now_ms = slot.get_host().environment.get_application_time_ms() as i64;
         let (reports, sequence) =
             (std::mem::take(&mut dispatcher.state.lock().reports), self.get_stored().metadata.sequence);
-        let (delays, outbox_state) = match self.record_deliveries(slot, &reports, now_ms) {
+        let (delays, backlog, next_timer_ms) = match self.record_deliveries(slot, &reports, now_ms) {
             Ok(result) => result,
             Err(error) => {
                 dispatcher.state.lock().reports.extend(reports);
@@ -94,35 +104,36 @@ impl EntityState {
         {
             finish_delivery(slot, dispatcher, report, delay);
         }
-        let has_due_timer = outbox_state.next_timer_ms.is_some_and(|time_ms| time_ms <= now_ms);
-        let next_timer_ms = outbox_state.next_timer_ms.filter(|_| !has_due_timer);
+        let has_due_timer = next_timer_ms.is_some_and(|time_ms| time_ms <= now_ms);
+        let next_timer_ms = next_timer_ms.filter(|_| !has_due_timer);
         slot.partition.messages.timers.schedule(&slot.key, next_timer_ms.map(|time_ms| time_ms as u64));
-        let has_space = outbox_state.backlog.compute_fill(&slot.get_host().config) < 0.5;
-        if has_space {
+        if backlog.compute_fill(&slot.get_host().config) < THROTTLE_FILL {
             slot.message_delay_ms.store(0, Ordering::Relaxed);
         }
         let mut state = dispatcher.state.lock();
-        state.needs_step |= has_due_timer && has_space;
-        state.backlog = outbox_state.backlog;
+        state.needs_step |= has_due_timer;
+        state.backlog = backlog;
         drop(state);
         let has_committed = self.get_stored().metadata.sequence != sequence;
         self.start_deliveries(slot, dispatcher, has_committed)
     }
 
-    /// Commits `reports` and the due timers. Returns each receiver's delay, and the outbox's state.
+    /// Commits `reports` and the due timers. Returns each receiver's delay, and the results of `queue_due_timers`.
     fn record_deliveries(
         &mut self,
         slot: &Arc<Slot>,
         reports: &[DeliveryReport],
         now_ms: i64,
-    ) -> Result<(Vec<Duration>, OutboxState), CallError> {
+    ) -> Result<(Vec<Duration>, Backlog, Option<i64>), CallError> {
         if self.get_stored().metadata.message_time_ms.is_none() {
             return Ok(Default::default());
         }
         self.change_tables(slot, |store| {
             let reports = if store.open_outbox()?.has_table { reports } else { &[] };
             let delays = reports.iter().map(|report| store.record_delivery(report, now_ms));
-            Ok((delays.collect::<Result<_, _>>()?, store.queue_due_timers(now_ms)?))
+            let delays = delays.collect::<Result<_, _>>()?;
+            let (backlog, next_timer_ms) = store.queue_due_timers(now_ms)?;
+            Ok((delays, backlog, next_timer_ms))
         })
     }
 

@@ -233,15 +233,23 @@ pub(super) fn read_queued_row(
     Ok(read_rows(session, SELECT, (encode_key(receiver), index), 1)?.pop())
 }
 
-pub(super) fn read_due_timers(session: &Session, now_ms: i64, max_count: usize) -> Result<Vec<OutboxRow>> {
-    const SELECT: &str = "SELECT * FROM _pindb_outbox WHERE state IN (2, 3) AND due_time_ms <= ?";
-    read_rows(session, SELECT, [now_ms], max_count)
+pub(super) fn read_due_timers(
+    session: &Session,
+    state: MessageState,
+    now_ms: i64,
+    max_count: usize,
+) -> Result<Vec<OutboxRow>> {
+    const SELECT: &str = "SELECT * FROM _pindb_outbox WHERE state = ? AND due_time_ms <= ?";
+    read_rows(session, SELECT, [state as i64, now_ms], max_count)
+}
+
+pub(super) fn find_first_due_time_ms(session: &Session, state: MessageState) -> Result<Option<i64>> {
+    const SELECT: &str = "SELECT min(due_time_ms) FROM _pindb_outbox WHERE state = ?";
+    session.prepare_internal(SELECT)?.query_row([state as i64], |row| row.get(0))
 }
 
 pub(super) fn find_next_timer_ms(session: &Session) -> Result<Option<i64>> {
-    const SELECT: &str = "SELECT min(due_time_ms) FROM _pindb_outbox WHERE state = ?";
-    let mut statement = session.prepare_internal(SELECT)?;
-    let mut find_time = |state| statement.query_row([state as i64], |row| row.get::<_, Option<i64>>(0));
+    let find_time = |state| find_first_due_time_ms(session, state);
     Ok(find_time(MessageState::Postponed)?.into_iter().chain(find_time(MessageState::Delayed)?).min())
 }
 

@@ -17,7 +17,9 @@ pub(super) const INDEX_BITS: u32 = 17;
 const MAX_ARGUMENT_BYTES: usize = 1 << 20;
 const MAX_REPLACEMENT_KEY_BYTES: usize = 512;
 const MAX_BACKLOG_BYTES: i64 = 64 << 20;
-/// The delay of a response rises from 0 at half of the limit to this at the limit.
+/// From this fraction of the limit on, responses are delayed and due timers wait.
+pub(super) const THROTTLE_FILL: f64 = 0.5;
+/// The delay of a response rises from 0 at `THROTTLE_FILL` to this at the limit.
 const MAX_THROTTLE_DELAY_MS: f64 = 250.0;
 /// The handler of a message may fill this multiple of the limit, since the backlog may shrink only if it succeeds.
 const HANDLER_LIMIT_FACTOR: f64 = 2.0;
@@ -167,7 +169,8 @@ impl Store<'_> {
             slot.partition.messages.timers.schedule_no_later_than(&slot.key, time_ms as u64);
         }
         if !receivers.is_empty() || state.backlog != previous.backlog {
-            let excess = (2.0 * state.backlog.compute_fill(&host.config) - 1.0).clamp(0.0, 1.0);
+            let excess = ((state.backlog.compute_fill(&host.config) - THROTTLE_FILL) / (1.0 - THROTTLE_FILL))
+                .clamp(0.0, 1.0);
             slot.message_delay_ms.store((excess * MAX_THROTTLE_DELAY_MS) as u32, Ordering::Relaxed);
             slot.dispatch_messages(receivers, state.backlog);
         }

@@ -225,6 +225,24 @@ async fn a_failing_timer_holds_back_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn failed_timers_are_retried_however_full_the_backlog_is() {
+    for timer_count in [4, 5, 6, 30] {
+        let mut host = start_mailboxes(HostConfig { max_message_backlog: 10, ..Default::default() });
+        set_refused_value(&host, 1).await;
+        send_values(&host, &vec![1; timer_count], HOUR_MS, None).await.unwrap();
+        host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+        assert_eq!(read_final_log(&host, "b").await, [0; 0]);
+        assert_eq!(describe_outbox(&host).await.failed_count, timer_count.min(5) as i64);
+        if timer_count == 6 {
+            host.fail_over();
+        }
+        set_refused_value(&host, 0).await;
+        host.environment.set_wall_clock_offset_ms(2 * HOUR_MS as i64);
+        assert_eq!(read_final_log(&host, "b").await, vec![1; timer_count]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_message_waits_for_a_deployment_that_has_its_method() {
     let host = start_mailboxes(HostConfig::default());
     send_values(&host, &[1], HOUR_MS, None).await.unwrap();
