@@ -171,6 +171,13 @@ test("an exception is logged, and the next request is served after a handler has
   assert.equal((await fetch(`${url}/empty`)).status, 204);
 });
 
+test("a response that HTTP cannot carry gives 500, and the node keeps running", async () => {
+  const [url] = await locateRoom("a");
+  for (const path of ["/many-headers", ...[0, 101, 199, 600, 999, 1000].map((status) => `/status?${status}`)])
+    assert.equal((await fetch(url + path, { method: "HEAD" })).status, 500, path);
+  assert.equal((await fetch(`${url}/status?599`)).status, 599);
+});
+
 test("HTTP/2 has the same URL and cookies, and a client cannot choose its address", async () => {
   const [url] = await locateRoom("a");
   const session = connectHttp2(url);

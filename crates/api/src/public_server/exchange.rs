@@ -25,6 +25,8 @@ use crate::routes::spawn_web_socket;
 
 /// A body of a known length up to this is read before the Worker starts, which saves it a turn.
 const MAX_BUFFERED_BODY_BYTES: u64 = 64 << 10;
+/// A `HeaderMap` panics past 24,576 names, and both this module and hyper add to the Worker's headers.
+const MAX_RESPONSE_HEADER_COUNT: usize = 16_384;
 /// Replaces any value that the client has sent.
 const CLIENT_ADDRESS_HEADER: &str = "cf-connecting-ip";
 /// The headers that describe one connection or the framing of one message, which only the server may set.
@@ -201,7 +203,13 @@ impl PublicServer {
         active_request: ActiveRequest,
     ) -> Result<Response, StatusCode> {
         let mut response = Response::new(Body::empty());
-        *response.status_mut() = status.try_into().map_err(|_| reject_response("its status is 0"))?;
+        // A subclass of `Response` can report any status.
+        let statuses = if matches!(body, MessageBody::WebSocket(_)) { 101..=101 } else { 200..=599 };
+        *response.status_mut() = (status.try_into().ok().filter(|_| statuses.contains(&status)))
+            .ok_or_else(|| reject_response(&format!("its status is {status}")))?;
+        if headers.len() > MAX_RESPONSE_HEADER_COUNT {
+            return Err(reject_response(&format!("it has more than {MAX_RESPONSE_HEADER_COUNT} headers")));
+        }
         if let Ok(reason) = ReasonPhrase::try_from(status_text)
             && !reason.as_bytes().is_empty()
         {

@@ -89,7 +89,8 @@ impl Scan {
     }
 
     fn accept_reply(&mut self, reply: ScanReply) -> Result<ScanPage, CallError> {
-        self.cursor.entity_count += reply.entity_count;
+        // A client can forge the cursor's count.
+        self.cursor.entity_count = self.cursor.entity_count.saturating_add(reply.entity_count);
         let Some((mut columns, name)) = reply.columns else { return Ok(ScanPage::default()) };
         let column_hash = xxh3_64(columns.join("\0").as_bytes());
         match self.cursor.column_hash.replace(column_hash) {

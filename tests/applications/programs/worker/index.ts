@@ -79,6 +79,14 @@ const HANDLERS: Record<string, ((request: Request, env: Env) => unknown) | undef
     }),
   "/immutable": (request) => request.headers.set("x-a", "1"),
   "/throw": () => Promise.reject(new Error("the password is hunter2")),
+  "/status": (request) =>
+    Object.defineProperty(new Response("a"), "status", {
+      value: Number(new URL(request.url).search.slice(1)),
+    }),
+  "/many-headers": () =>
+    new Response("a", {
+      headers: Array.from({ length: 24_575 }, (_, index): [string, string] => [index.toString(36), ""]),
+    }),
   "/nothing": () => "not a response",
   "/hang": () => new Promise(() => undefined),
   "/spin"() {
