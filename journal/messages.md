@@ -34,6 +34,9 @@ A deletion drops the inbox. Keeping it in the key store would have tied it to ke
 Setting a message aside after a few attempts keeps a sender going, but a bad deploy of a minute would then reorder every stream. Waiting costs only time, and a deploy repairs it.
 Timers have no order, so a failed one steps aside, after the receiver has recorded that its old position can no longer run.
 
+At first every due timer waited while the backlog was half full. Failed timers count toward the backlog, so once they filled half of it, none was retried, and no deploy could
+repair the sender. Only a timer's first run waits now, since a retry adds nothing to the backlog.
+
 A full backlog refuses the commit. An exception from `send` would let a `DurableObject` keep the write and lose the message.
 
 ## Throughput
