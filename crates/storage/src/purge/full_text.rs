@@ -6,10 +6,37 @@
 use pindb_sqlite::{FULL_TEXT_PURGE_CONTINUES, FULL_TEXT_PURGE_RESTARTS};
 use rusqlite::Connection;
 
+use super::table_alias::{ALIAS_NAME, run_with_alias, strip_table_name};
 use super::tables::TableStep;
 use crate::sqlite::{VirtualTableDefinition, quote_identifier, take_full_text_events};
 
+/// SQLite cannot open a table that has the name of one of its columns, which earlier releases let a rename cause, or an
+/// FTS4 table whose external content is unreadable. The command then runs on an alias.
 fn run_command(connection: &Connection, name: &str, command: &str) -> rusqlite::Result<Option<TableStep>> {
+    const SELECT_DEFINITION: &str =
+        "SELECT sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE";
+    if connection.prepare(&format!("SELECT 1 FROM {}", quote_identifier(name))).is_ok() {
+        return insert_command(connection, name, command);
+    }
+    let sql: String = connection.query_row(SELECT_DEFINITION, [name], |row| row.get(0))?;
+    run_with_alias(connection, name, &format_module_clause(&sql), || {
+        insert_command(connection, ALIAS_NAME, command)
+    })
+}
+
+/// The `USING` clause of a table that has the index of the table that `sql` creates, and opens without external content.
+fn format_module_clause(sql: &str) -> String {
+    let definition = VirtualTableDefinition::parse(sql);
+    if !definition.is_fts4_with_external_content() {
+        return strip_table_name(sql).to_owned();
+    }
+    let mut arguments = vec!["pindb_placeholder".to_owned(), "content=''".to_owned()];
+    let index_options = definition.options.iter().filter(|(name, _)| name == "prefix" || name == "order");
+    arguments.extend(index_options.map(|(name, value)| format!("{name}={value}")));
+    format!("USING fts4({})", arguments.join(", "))
+}
+
+fn insert_command(connection: &Connection, name: &str, command: &str) -> rusqlite::Result<Option<TableStep>> {
     let table = quote_identifier(name);
     connection.execute_batch(&format!("INSERT INTO {table} ({table}) VALUES ('{command}')"))?;
     let events = take_full_text_events(connection);
@@ -36,32 +63,10 @@ pub(super) fn merge_fts3_index(
     name: &str,
     step: TableStep,
 ) -> rusqlite::Result<Option<TableStep>> {
-    const SELECT_DEFINITION: &str =
-        "SELECT rowid, sql FROM sqlite_schema WHERE type = 'table' AND name = ? COLLATE NOCASE";
     if step == TableStep::First {
         move_segments_to_purge_level(connection, name)?;
     }
-    let (row_id, sql): (i64, String) =
-        connection.query_row(SELECT_DEFINITION, [name], |row| row.try_into())?;
-    let (table, definition) = (quote_identifier(name), VirtualTableDefinition::parse(&sql));
-    if !definition.is_fts4_with_external_content()
-        || connection.prepare(&format!("SELECT 1 FROM {table}")).is_ok()
-    {
-        return run_command(connection, name, "pindb-purge-step");
-    }
-    // SQLite cannot open the table if its content is unreadable, so the merge runs under a contentless definition.
-    let write_definition = |sql: &str| {
-        connection.execute_batch("PRAGMA writable_schema = ON")?;
-        connection.execute("UPDATE sqlite_schema SET sql = ? WHERE rowid = ?", (sql, row_id))?;
-        connection.execute_batch("PRAGMA writable_schema = RESET")
-    };
-    let mut arguments = vec!["pindb_placeholder".to_owned(), "content=''".to_owned()];
-    let index_options = definition.options.iter().filter(|(name, _)| name == "prefix" || name == "order");
-    arguments.extend(index_options.map(|(name, value)| format!("{name}={value}")));
-    write_definition(&format!("CREATE VIRTUAL TABLE {table} USING fts4({})", arguments.join(", ")))?;
-    let next_step = run_command(connection, name, "pindb-purge-step")?;
-    write_definition(&sql)?;
-    Ok(next_step)
+    run_command(connection, name, "pindb-purge-step")
 }
 
 /// Each language and each prefix length has 1,024 levels. A segment is older than those on lower levels, and than those

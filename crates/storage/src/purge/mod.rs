@@ -5,6 +5,7 @@
 
 mod full_text;
 mod page_sweep;
+mod table_alias;
 mod tables;
 
 use std::collections::BTreeSet;

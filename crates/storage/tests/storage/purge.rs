@@ -381,9 +381,8 @@ fn no_table_name_keeps_an_index_from_being_purged() {
     }
 }
 
-/// A known issue: earlier releases accepted this rename, after which SQLite cannot open the table.
+/// Earlier releases accepted this rename, after which SQLite cannot open the table.
 #[test]
-#[should_panic(expected = "vtable constructor failed")]
 fn an_index_with_the_name_of_its_column_is_purged() {
     let entity = install_plain_database(&format!(
         "CREATE VIRTUAL TABLE body USING fts5(text); INSERT INTO body VALUES ('{MARKER}'), ('second');
@@ -392,6 +391,57 @@ fn an_index_with_the_name_of_its_column_is_purged() {
     ));
     run_purge(&entity, CommitFlags::PURGE);
     assert_eq!(count_matches(&entity.export(), MARKER), 0);
+}
+
+#[test]
+fn a_large_index_that_was_renamed_to_any_of_its_columns_is_purged_and_stays_intact() {
+    const SELECT_SCHEMA: &str = "SELECT group_concat(name || ifnull(sql, '')) FROM sqlite_schema";
+    let renames = [("fts3", "body"), ("fts4", "BODY"), ("fts4", "docid"), ("fts5", "body"), ("fts5", "rank")];
+    for (module, name) in renames {
+        let entity = install_plain_database(&format!(
+            "CREATE VIRTUAL TABLE notes USING {module}(body); CREATE VIRTUAL TABLE {name}_2 USING {module}(text);
+             WITH RECURSIVE numbers(n) AS (VALUES (1) UNION ALL SELECT n + 1 FROM numbers WHERE n < 30000)
+             INSERT INTO notes SELECT iif(n % 1000, 'kept' || n || 'suffix', '{MARKER}') FROM numbers;
+             DELETE FROM notes WHERE rowid % 1000 = 0; {}",
+            format_table_rename("notes", name)
+        ));
+        let image = entity.export();
+        assert_ne!(count_matches(&image, MARKER), 0);
+        assert_eq!(count_matches(&read_unchecked_export(&entity), MARKER), 0);
+        run_purge(&entity, CommitFlags::PURGE);
+        let purged_image = entity.export();
+        assert_eq!(count_matches(&purged_image, MARKER), 0, "{module} {name}");
+        assert_eq!(query_text(&purged_image, SELECT_SCHEMA), query_text(&image, SELECT_SCHEMA));
+
+        let mut connection = rusqlite::Connection::open_in_memory().unwrap();
+        connection
+            .deserialize_read_exact(rusqlite::MAIN_DB, &purged_image[..], purged_image.len(), false)
+            .unwrap();
+        connection.execute_batch(&format_table_rename(name, "notes")).unwrap();
+        let select =
+            "SELECT count(*), (SELECT * FROM pragma_integrity_check) FROM notes WHERE notes MATCH 'kept*'";
+        let result: (u32, String) = connection.query_row(select, [], |row| row.try_into()).unwrap();
+        assert_eq!(result, (29_970, "ok".into()), "{module} {name}");
+    }
+}
+
+/// Renames a full-text table and its shadow tables without opening it.
+fn format_table_rename(old_name: &str, new_name: &str) -> String {
+    format!(
+        "PRAGMA writable_schema = ON;
+         UPDATE sqlite_schema SET name = replace(name, '{old_name}', '{new_name}'),
+            tbl_name = replace(tbl_name, '{old_name}', '{new_name}'),
+            sql = substr(sql, 1, instr(sql, '{old_name}') - 1) || '{new_name}'
+                || substr(sql, instr(sql, '{old_name}') + length('{old_name}'))
+         WHERE tbl_name GLOB '{old_name}*' AND tbl_name NOT GLOB '{old_name}_2*';
+         PRAGMA writable_schema = RESET"
+    )
+}
+
+/// `read_export` runs an integrity check, which opens every table.
+fn read_unchecked_export(entity: &TestEntity) -> Vec<u8> {
+    let mut export = entity.open().create_export().unwrap().prepare_file().unwrap();
+    Vec::from_iter(std::iter::from_fn(|| export.read_chunk().unwrap())).concat()
 }
 
 #[test]
