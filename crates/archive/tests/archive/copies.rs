@@ -331,3 +331,38 @@ async fn the_rerun_of_a_copy_deletes_nothing_beside_foreign_objects() {
         assert_eq!(target.list_paths("").await.unwrap(), ["identity"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_gap_in_a_synced_copy_is_refused_unless_the_earlier_segments_have_expired() {
+    for (retention_seconds, has_expired) in [(30, true), (10_000, false)] {
+        let (store, copy_store, mut model) = (FaultyStore::new(1), FaultyStore::new(2), Model::new(1));
+        let cluster = TestCluster::new(store.clone(), create_eager_config(retention_seconds), 1);
+        // The other partition stays idle, so it replays the log from its start.
+        let mut host = cluster.start_first_host(2).await;
+        let mut segments = Vec::new();
+        for index in 0..3 {
+            sleep_seconds(100).await;
+            host.append_commit(&mut model, &create_key(0), 1 + index);
+            host.archive_tail().await;
+            segments.extend(store.list_objects("segments").await.pop());
+            if index == 0 {
+                sync_objects(&store, &copy_store, CopyOrder::Ascending, 0).await;
+            }
+        }
+        sync_objects(&store, &copy_store, CopyOrder::Ascending, 0).await;
+        copy_store.objects.delete(&segments[1].location).await.unwrap();
+        assert_eq!(copy_store.list_objects("segments").await.len(), 2);
+
+        let copy = TestCluster::new(copy_store, create_eager_config(retention_seconds), 2);
+        let problems = copy.create_archive().reconcile_copy(false).await.unwrap().concat();
+        assert_eq!(problems.contains("the copy lacks the segment"), !has_expired, "{problems}");
+        if has_expired {
+            assert!(has_no_problems(&copy.create_archive(), CopyOrder::Ascending).await);
+            let partition =
+                *host.partitions.keys().find(|partition| partition.contains(&create_key(0))).unwrap();
+            let entities = copy.create_archive().list_entities(partition).await.unwrap();
+            let latest_commit = *model.entities[&create_key(0)].history.last().unwrap();
+            assert_eq!(Vec::from_iter(entities), [(create_key(0), latest_commit)]);
+        }
+    }
+}
