@@ -4,6 +4,7 @@
 //! its dormant snapshot with the highest sequence, so dormant layers have no order (journal/dormant-layers.md).
 
 pub mod cursor;
+mod index_damage;
 mod listing;
 pub mod pins;
 mod sequences;
@@ -13,10 +14,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use pindb_protocol::partition_manifest::{Checkpoint, LayerKind, LayerReference};
 use pindb_protocol::{EntityKey, EntityMetadata, Mutation};
 use tokio::sync::OnceCell;
 
+use self::index_damage::IndexDamage;
 pub(crate) use self::sequences::SequenceChanges;
 use crate::Archive;
 use crate::disk_cache::CachedPart;
@@ -42,6 +45,7 @@ pub(crate) struct DormantLayer {
     index_part: Arc<CachedPart>,
     /// A partition opens without it, since active entities do not need it.
     loaded: OnceCell<Arc<LoadedLayer>>,
+    damage: Mutex<IndexDamage>,
 }
 
 pub(crate) struct LoadedLayer {
@@ -55,13 +59,27 @@ pub(crate) struct LoadedLayer {
 }
 
 impl DormantLayer {
-    pub async fn load(&self, archive: &Archive) -> Result<&Arc<LoadedLayer>> {
-        // A call may come to wait for this read.
-        let archive = Archive { is_background: false, ..archive.clone() };
-        self.loaded.get_or_try_init(|| Box::pin(self.read_index(archive))).await
+    pub async fn load(self: &Arc<Self>, archive: &Archive) -> Result<&Arc<LoadedLayer>> {
+        let check_damage = || self.poll_damage(archive).map_or(Ok(()), Err);
+        check_damage()?;
+        let read_index = || async {
+            // The damage may have been confirmed while this waited for another caller's read.
+            check_damage()?;
+            // A call may come to wait for this read.
+            Box::pin(self.read_index(Archive { is_background: false, ..archive.clone() })).await
+        };
+        self.loaded.get_or_try_init(read_index).await
     }
 
     async fn read_index(&self, archive: Archive) -> Result<Arc<LoadedLayer>> {
+        let result = self.decode_or_rebuild_index(archive).await;
+        if let Some(error) = result.as_ref().err().filter(|error| error.is_damage()) {
+            self.damage.lock().error = Some(error.clone());
+        }
+        result
+    }
+
+    async fn decode_or_rebuild_index(&self, archive: Archive) -> Result<Arc<LoadedLayer>> {
         let reference = self.reference;
         let frame = archive.read_layer_index(&reference, &self.index_part).await?;
         let (index, index_damage) = match archive.run_decoder(move || DormantIndex::decode(&frame)).await {
@@ -153,7 +171,12 @@ impl DormantLayers {
         let layers = checkpoint.dormant_layers.iter().map(|&reference| {
             self.iterate_layers().find(|known| known.reference == reference).cloned().unwrap_or_else(|| {
                 let index_part = archive.get_layer_index_part(&reference);
-                Arc::new(DormantLayer { reference, index_part, loaded: OnceCell::new() })
+                Arc::new(DormantLayer {
+                    reference,
+                    index_part,
+                    loaded: OnceCell::new(),
+                    damage: Mutex::default(),
+                })
             })
         });
         Self(layers.collect())

@@ -13,7 +13,7 @@ use super::replay::Replay;
 use super::run::BlockAddress;
 use crate::dormant::isolate_blocks;
 use crate::dormant::pins::Pin;
-use crate::error::Result;
+use crate::error::{ArchiveError, Result};
 use crate::format::block::CHUNK_PAGES;
 
 use crate::store::read_cache::ReadMode;
@@ -46,6 +46,8 @@ pub(crate) struct RestorePlan {
     /// A dormant entity is pinned, so that its metadata can be recorded.
     pin: Option<Pin>,
     is_complete: bool,
+    /// Why `query` lacks the dormant layers. The restore then succeeds only if the segments have all of the entity's commits.
+    index_damage: Option<ArchiveError>,
     /// Whether the disk cache has every block of the entity.
     pub is_on_disk: bool,
 }
@@ -81,7 +83,7 @@ impl PartitionReader {
     }
 
     pub async fn fetch_entities(&self, keys: &[EntityKey], mode: ReadMode) -> Result<FetchedEntities> {
-        self.read_with_reload(|| async {
+        let fetch = || async {
             let mut entities = Vec::with_capacity(keys.len());
             while let Some(key) = keys.get(entities.len()) {
                 match self.plan_restore(key) {
@@ -93,15 +95,27 @@ impl PartitionReader {
             }
             let addresses = collect_addresses(entities.iter().map(|plan| &plan.query));
             Ok(FetchedEntities { blocks: self.archive.fetch_blocks(addresses, mode).await?, entities })
-        })
-        .await
+        };
+        match self.read_with_reload(fetch).await {
+            // A plan can omit an index only once its damage is confirmed.
+            Err(error) if self.is_index_damage(&error) => Box::pin(self.read_with_reload(fetch)).await,
+            result => result,
+        }
     }
 
     /// Returns `None` if the entity needs a dormant layer's index which is not loaded.
     pub fn plan_restore(&self, key: &EntityKey) -> Option<RestorePlan> {
         let state = self.state.read();
-        let (view, mut dormant_blocks) = (state.view.clone(), state.find_dormant_blocks(key)?);
+        let (view, dormant_blocks) = (state.view.clone(), state.find_dormant_blocks(key));
         let known_metadata = state.entities.get(key).map(|entity| entity.metadata);
+        let (mut dormant_blocks, index_damage) = match dormant_blocks {
+            Some(blocks) => (blocks, None),
+            // The last commit is known, and a complete restore checks each sequence and page up to it.
+            None if known_metadata.as_ref().is_some_and(is_restored_completely) => {
+                (Vec::new(), Some(view.dormant.select_for_key(key).iterate_damage(&self.archive).next()?))
+            }
+            None => return None,
+        };
         let pin = known_metadata.is_none().then(|| state.pins.pin_entity(key));
         drop(state);
         dormant_blocks.chunks_mut(1).for_each(isolate_blocks);
@@ -113,7 +127,7 @@ impl PartitionReader {
         let metadata = known_metadata.unwrap_or_default();
         let mut query = create_query(0..=metadata.page_count.saturating_sub(1) / CHUNK_PAGES);
         let is_on_disk = !self.is_snapshot && query.blocks.iter().all(BlockAddress::is_on_disk);
-        let mut is_complete = is_small_database(&metadata);
+        let mut is_complete = is_small_database(&metadata) || index_damage.is_some();
         if !is_complete {
             let first_chunk = create_query(0..=0);
             let has_cheap_first_chunk =
@@ -124,19 +138,19 @@ impl PartitionReader {
                 query = first_chunk;
             }
         }
-        Some(RestorePlan { query, metadata: known_metadata, pin, is_complete, is_on_disk })
+        Some(RestorePlan { query, metadata: known_metadata, pin, is_complete, index_damage, is_on_disk })
     }
 
     pub fn build_entity(
         self: &Arc<Self>,
         blocks: &mut BlockSet,
-        RestorePlan { query, metadata, pin, is_complete, is_on_disk }: RestorePlan,
+        RestorePlan { query, metadata, pin, is_complete, index_damage, is_on_disk }: RestorePlan,
         mode: ReadMode,
     ) -> Result<RestoredEntity> {
         let mut replay = Replay::new(&query.key, Sequence(0));
         let pieces = blocks.take_intact_pieces(&query);
         let damage = pieces.damage.clone();
-        replay.add_intact_pieces(pieces)?;
+        replay.add_intact_pieces(pieces).map_err(|error| index_damage.unwrap_or(error))?;
         let (key, metadata) = (query.key, metadata.unwrap_or(replay.metadata));
         replay.check_metadata(&metadata)?;
         if let Some(pin) = pin {

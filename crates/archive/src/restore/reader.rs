@@ -13,7 +13,7 @@ use pindb_protocol::{CommitFlags, EntityKey, EntityMetadata, Epoch, PartitionId,
 
 use super::replay::ChunkDeltas;
 use super::run::{BlockAddress, EntityUpdates};
-use super::stale_reads::retry_stale_read;
+use super::stale_reads::ReadAttempts;
 use super::view::{LogSource, View, ViewUpdates};
 use crate::Archive;
 use crate::dormant::pins::PinTable;
@@ -448,16 +448,25 @@ impl PartitionReader {
         if self.is_snapshot {
             return read().await;
         }
-        let read = &read;
-        retry_stale_read(|is_retry| async move {
-            if is_retry
-                && let Err(error) = Box::pin(self.reload_view()).await
-                && !matches!(error, ArchiveError::NotFound(_))
-            {
-                return Err(error);
+        let (mut attempts, mut reload_result) = (ReadAttempts::default(), Ok(()));
+        loop {
+            let result = match reload_result {
+                Ok(()) | Err(ArchiveError::NotFound(_)) => read().await,
+                Err(error) => Err(error),
+            };
+            if result.as_ref().is_err_and(|error| self.is_index_damage(error)) {
+                return result;
             }
-            read().await
-        })
-        .await
+            if let Some(result) = attempts.record_result(result) {
+                return result
+                    .inspect_err(|error| self.get_view().dormant.confirm_damage(&self.archive, error));
+            }
+            reload_result = Box::pin(self.reload_view()).await;
+        }
+    }
+
+    /// Whether `error` is the confirmed damage of a dormant layer's index.
+    pub fn is_index_damage(&self, error: &ArchiveError) -> bool {
+        self.get_view().dormant.iterate_damage(&self.archive).any(|damage| damage == *error)
     }
 }

@@ -370,3 +370,47 @@ async fn a_damaged_snapshot_does_not_stop_the_merges_of_other_kinds() {
     let layer_count = fixture.list_layers(LayerKind::Deleted).len();
     assert!(layer_count <= 8, "layer_count is {layer_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_lost_layer_fails_at_once_the_names_that_may_need_it_until_it_is_put_back() {
+    for is_missing in [true, false] {
+        let mut fixture = Fixture::new(create_config(10_000)).await;
+        fixture.write_entities(0..20, 2).await;
+        fixture.get_source().stop();
+        // Entity 0 continues from its snapshot, and the segment has all commits of entity 50.
+        fixture.archive_commits(0..1, 3).await;
+        fixture.archive_commits(50..51, 3).await;
+        let objects = fixture.store.objects.fork();
+        let path = fixture.damage_layer(|_| 20).await;
+        fixture.damage_layer(|layer| layer.index_offset + 20).await;
+        let location = path.as_str().into();
+        if is_missing {
+            fixture.store.objects.delete(&location).await.unwrap();
+        }
+        fixture.host = fixture.cluster.fail_over(fixture.host).await;
+        let source = fixture.get_source();
+        source.stop();
+        fixture.model.assert_current(&source.restore_entity(&create_key(50)).await.unwrap()).await;
+
+        let assert_damaged = async |index| {
+            let key = create_key(index);
+            let _pin = source.pin_entity(&key);
+            let result = source.restore_entity(&key).await;
+            assert!(
+                matches!(result, Err(RestoreError::Corrupt(message)) if message.contains(&path)),
+                "{key}"
+            );
+            assert!(index == 0 || source.is_dormant(&key), "{key} counts as new");
+        };
+        assert_damaged(0).await;
+        let restores = futures::future::join_all((1..20).chain(100..200).map(assert_damaged));
+        assert_eq!(fixture.count_reads(restores).await.1, 0);
+
+        let content = objects.get(&location).await.unwrap().bytes().await.unwrap();
+        fixture.store.objects.put(&location, content.into()).await.unwrap();
+        sleep_seconds(3).await;
+        _ = source.restore_entity(&create_key(0)).await;
+        sleep_seconds(1).await;
+        fixture.host.assert_contents(&fixture.model).await;
+    }
+}
