@@ -39,6 +39,11 @@ Only the chosen one was built, so the others' figures are estimates.
 - A damaged block was to affect only its own entities. A review found three exceptions. The load of a partition's alarms ended at the first error, on each attempt, so one block withheld the later alarms of all layers.
   Nothing replaced a damaged table of names or times, although a merge derives both from the snapshots. And a merge that kept failing was always planned first, so the other kinds were never merged or erased.
 - Filters alone were to decide whether a layer holds replaced data. With 50,000 active names, a false positive is then almost certain, and every layer would be rewritten daily. A lookup confirms the first hit.
+- A failed read of an index was simply repeated by the next caller. With a lost layer, each call then made three reads and two reloads of the manifests, and a partition's calls made them in turn. With 30 ms of
+  store latency and 300 callers on a loaded machine, the error took 10.3 s at the median and 14.1 s at most, in one run. A damaged index was rebuilt from the whole layer each time. The layer now keeps an error that has
+  recurred with new manifests, and only a background task reads it again: 0.04 s and 2.2 s. Keeping the first error would have turned a stale view or one bad response into damage.
+  An entity that only segments have is replayed without the index, which the checks of sequences and pages refuse if it had a snapshot. A lost `.keys` layer still fails every activation: a key store's sequence is
+  then unknown, so it can neither be continued nor be replaced.
 
 ## What remains
 

@@ -7,3 +7,4 @@
   suffix of the message, so no message format changes.
 - **Test:** `an_internal_error_tells_damaged_data_from_a_bug`, and on a cluster
   `a_missing_segment_stops_the_change_feed_with_damaged_data_until_it_is_put_back`. The case `missing_segment_is_reported_as_bug` requires another code, and stays an expected failure.
+- **Not done:** A code of its own. 0.4.0 documents `internal` with this reason, so a program that follows it would break, and would learn nothing new.
