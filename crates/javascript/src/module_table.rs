@@ -12,7 +12,8 @@ use rquickjs::{Ctx, Exception, Module};
 use serde_json::Value;
 
 use crate::builtins::{
-    BUILTIN_PREFIX, COMMONJS_MODULE, find_builtin, find_public_builtin, resolve_builtin_import,
+    BUILTIN_PREFIX, COMMONJS_MODULE, find_builtin, find_node_module, find_public_builtin,
+    resolve_builtin_import,
 };
 use crate::nesting::check_compilation;
 use crate::{Bundle, BundleError, ModuleFormat};
@@ -130,9 +131,12 @@ impl ModuleTable {
         if importer.starts_with(BUILTIN_PREFIX) {
             return Ok(resolve_builtin_import(importer, specifier));
         }
-        // A bundle can have a package under the name of a Node.js module.
-        let bundled_name = self.find_bundled_import(importer, specifier);
-        bundled_name.or_else(|| find_public_builtin(specifier)).map(str::to_owned).ok_or_else(|| {
+        // A bundle can have a package under the name of a Node.js module, but replaces no other built-in one.
+        let builtin_name = find_public_builtin(specifier);
+        let bundled_name = self
+            .find_bundled_import(importer, specifier)
+            .filter(|_| builtin_name.is_none() || find_node_module(specifier).is_some());
+        bundled_name.or(builtin_name).map(str::to_owned).ok_or_else(|| {
             Exception::throw_message(
                 ctx,
                 &format!("cannot find the module {specifier:?}, which {importer} imports"),
