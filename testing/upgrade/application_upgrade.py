@@ -23,6 +23,7 @@ export class Seat extends Entity {
 }
 """
 PLAIN_STEP_SOURCE = SOURCE.replace("FIELD", "value = 1").replace("RECEIVER", "this.ctx")
+UNUSED_FEATURE_SOURCE = PLAIN_STEP_SOURCE + "const createBlob = () => new Blob();"
 GET_CALL_SOURCE = SOURCE.replace("FIELD", "value = 3").replace("RECEIVER", "this.ctx.getCall()")
 DECORATOR_SOURCE = SOURCE.replace("FIELD", "@double value = 1").replace("RECEIVER", "({ step: (_, run) => run() })")
 MIGRATION_OBJECT_SOURCE = DECORATOR_SOURCE + 'Ledger.migrations.push({ sql: "SELECT 1", compatible: true });'
@@ -53,8 +54,12 @@ def check_results(cluster: Cluster, expected_result: int) -> None:
 
 
 def check_deployments(cluster: Cluster, previous: Path, current: Path) -> None:
+    check_deploy(cluster, previous, UNUSED_FEATURE_SOURCE, "is live", 1)
     check_deploy(cluster, previous, PLAIN_STEP_SOURCE, "is live", 1)
+    check_deploy(cluster, current, GET_CALL_SOURCE, "uses getCall (index.js:10:18), which this node lacks", 1)
     cluster.restart_node(cluster.nodes[0], current)
+    check_deploy(cluster, previous, UNUSED_FEATURE_SOURCE, "is live", 1)
+    check_deploy(cluster, previous, PLAIN_STEP_SOURCE, "is live", 1)
     check_deploy(cluster, current, GET_CALL_SOURCE, "uses getCall (index.js:10:18), which the cluster's oldest", 1)
     check_deploy(cluster, current, DECORATOR_SOURCE, "is live", 2)
     check_deploy(cluster, current, MIGRATION_OBJECT_SOURCE, "uses an object as Ledger.migrations[1]", 2)

@@ -10,7 +10,7 @@ use pindb_runtime::{Application, ClassDefinition, Entity, EntityError, Worker};
 use crate::isolate::{Isolate, Program};
 use crate::module_table::ModuleTable;
 use crate::nesting::run_on_parser_stack;
-use crate::new_features::find_new_feature;
+use crate::new_features::{CRON_FEATURE, find_new_feature};
 use crate::pool::{Instance, IsolatePool};
 use crate::statelessness::{ClassDescription, Classification, classify_classes};
 use crate::worker::JavaScriptWorker;
@@ -18,7 +18,7 @@ use crate::{Bundle, JavaScriptConfig};
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
-    #[error("the bundle has format_version {0}, but this program supports only {supported}", supported = Bundle::FORMAT_VERSION)]
+    #[error("the bundle has format_version {0}, but this program supports only 1 to {supported}", supported = Bundle::PROTOCOL_4_FORMAT_VERSION)]
     UnsupportedVersion(u32),
     #[error("the application does not load: {0}")]
     Evaluation(EntityError),
@@ -31,6 +31,7 @@ struct JavaScriptApplication {
     modules: ModuleTable,
     /// A declaration of a class that nodes before protocol version 4 would refuse or misread.
     new_declaration: Option<String>,
+    format_version: u32,
 }
 
 #[derive(serde::Deserialize)]
@@ -55,8 +56,10 @@ impl Application for JavaScriptApplication {
     fn find_new_feature(&self, version: ProtocolVersion) -> Option<String> {
         match &self.new_declaration {
             Some(declaration) if version < ProtocolVersion::V4 => Some(declaration.clone()),
-            _ => run_on_parser_stack(|| find_new_feature(&self.modules, version))
-                .unwrap_or_else(|error| Some(format!("modules that could not be checked ({error})"))),
+            _ => find_new_feature(&self.modules, version).or_else(|| {
+                (version < ProtocolVersion::V4 && self.format_version >= Bundle::PROTOCOL_4_FORMAT_VERSION)
+                    .then(|| format!("format_version {}", self.format_version))
+            }),
         }
     }
 
@@ -74,19 +77,19 @@ pub fn load_application(
     bundle: &Bundle,
     config: &JavaScriptConfig,
 ) -> Result<Arc<dyn Application>, LoadError> {
-    if bundle.format_version != Bundle::FORMAT_VERSION {
+    if !(Bundle::FORMAT_VERSION..=Bundle::PROTOCOL_4_FORMAT_VERSION).contains(&bundle.format_version) {
         return Err(LoadError::UnsupportedVersion(bundle.format_version));
     }
     let result = run_on_parser_stack(|| {
         let program = Program::new(bundle, config);
         let modules = program.modules.clone();
-        evaluate_program(program, &bundle.crons)
+        evaluate_program(program, bundle)
             .map_err(|error| modules.find_compilation_error().map_or(error, EntityError::from))
     });
     Ok(Arc::new(result.unwrap_or_else(|error| Err(error.into())).map_err(LoadError::Evaluation)?))
 }
 
-fn evaluate_program(mut program: Program, crons: &[String]) -> Result<JavaScriptApplication, EntityError> {
+fn evaluate_program(mut program: Program, bundle: &Bundle) -> Result<JavaScriptApplication, EntityError> {
     Isolate::define_facades(&program)?;
     // The first isolate compiles the modules. The second loads their bytecode, as every later one will.
     program.modules.keeps_source_text = true;
@@ -128,7 +131,7 @@ fn evaluate_program(mut program: Program, crons: &[String]) -> Result<JavaScript
             plain_step_location,
         });
     }
-    let worker = JavaScriptWorker::create(&program, &isolate, startup_duration, crons)?;
+    let worker = JavaScriptWorker::create(&program, &isolate, startup_duration, &bundle.crons)?;
     if classes.is_empty() && worker.is_none() {
         return Err(EntityError::new(
             "the main module exports no class that extends Entity from \"pindb:runtime\", and no default handler",
@@ -136,11 +139,18 @@ fn evaluate_program(mut program: Program, crons: &[String]) -> Result<JavaScript
     }
     if classes.is_empty() {
         new_declaration = Some("a default export without entity classes".to_owned());
-    } else if !crons.is_empty() {
-        new_declaration = Some("triggers.crons".to_owned());
+    } else if !bundle.crons.is_empty() {
+        new_declaration = Some(CRON_FEATURE.to_owned());
     }
     let worker = worker.map(|worker| Arc::new(worker) as _);
     let modules = program.modules.clone();
     let pool = IsolatePool::new(program, isolate, startup_duration);
-    Ok(JavaScriptApplication { classes, pool, worker, modules, new_declaration })
+    Ok(JavaScriptApplication {
+        classes,
+        pool,
+        worker,
+        modules,
+        new_declaration,
+        format_version: bundle.format_version,
+    })
 }

@@ -35,6 +35,8 @@ fn deserialize_variables<'de, D: Deserializer<'de>>(
 
 impl Bundle {
     pub const FORMAT_VERSION: u32 = 1;
+    /// The same format, for code that needs protocol version 4. Nodes of 0.4.0 refuse it.
+    pub const PROTOCOL_4_FORMAT_VERSION: u32 = 2;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

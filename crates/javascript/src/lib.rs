@@ -34,5 +34,6 @@ pub use bundler::{
 pub use config::JavaScriptConfig;
 pub use heap_budget::get_total_heap_bytes;
 pub use host::set_module_clock;
+pub use new_features::mark_new_features;
 pub use pool::ISOLATE_LOST_MESSAGE;
 pub use templates::{bundle_example, create_application};

@@ -8,9 +8,11 @@ use oxc::semantic::SemanticBuilder;
 use oxc::span::{SourceType, Span};
 use pindb_protocol::ProtocolVersion;
 
+use crate::Bundle;
 use crate::builtins::find_node_module;
 use crate::bundler::parse_script;
 use crate::module_table::ModuleTable;
+use crate::nesting::run_on_parser_stack;
 
 /// The methods of `ctx`, with the version that introduced each.
 const METHODS: [(&str, ProtocolVersion); 2] =
@@ -38,15 +40,34 @@ const CLASSES: [&str; 14] = [
     "WritableStream",
 ];
 
-/// Describes the first use of something that nodes of `version` lack. It must run on the parser's stack.
+pub(crate) const CRON_FEATURE: &str = "triggers.crons";
+
+/// Raises `bundle.format_version` if the bundle uses something that nodes of 0.4.0 lack, and describes that use.
+/// Such a node does not check for it, and would otherwise deploy code that fails on it.
+pub fn mark_new_features(bundle: &mut Bundle) -> Option<String> {
+    let feature = (!bundle.crons.is_empty())
+        .then(|| CRON_FEATURE.to_owned())
+        .or_else(|| find_new_feature(&ModuleTable::new(bundle), ProtocolVersion::V3))?;
+    bundle.format_version = Bundle::PROTOCOL_4_FORMAT_VERSION;
+    Some(feature)
+}
+
+/// Describes the first use of something that nodes of `version` lack.
 pub(crate) fn find_new_feature(modules: &ModuleTable, version: ProtocolVersion) -> Option<String> {
     if version >= ProtocolVersion::CURRENT {
         return None;
     }
+    run_on_parser_stack(|| search_modules(modules, version))
+        .unwrap_or_else(|error| Some(format!("modules that could not be checked ({error})")))
+}
+
+fn search_modules(modules: &ModuleTable, version: ProtocolVersion) -> Option<String> {
     modules.list_application_modules().into_iter().filter(|name| modules.is_compilable(name)).find_map(
         |name| {
-            let (allocator, mut finder) =
-                (Allocator::default(), FeatureFinder { modules, name, version, first_use: None });
+            let (allocator, mut finder) = (
+                Allocator::default(),
+                FeatureFinder { modules, name, version, first_use: None, try_block: Span::default() },
+            );
             let program =
                 parse_script(&allocator, name, modules.get_source(name)?, SourceType::mjs()).ok()?.program;
             finder.visit_program(&program);
@@ -73,10 +94,12 @@ struct FeatureFinder<'a> {
     name: &'a str,
     version: ProtocolVersion,
     first_use: Option<(&'static str, Span)>,
+    /// The latest `try` block that is inside no other.
+    try_block: Span,
 }
 
 impl FeatureFinder<'_> {
-    /// An `import()` is exempt, because packages catch its failure.
+    /// An `import()`, and a `require` in a `try` block, are exempt, because packages catch their failure.
     fn check_node_import(&mut self, node: AstKind<'_>) {
         let source = match node {
             AstKind::ImportDeclaration(import) => Some(&import.source),
@@ -87,6 +110,7 @@ impl FeatureFinder<'_> {
         };
         if let Some(source) = source
             && self.version < ProtocolVersion::V4
+            && !self.try_block.contains_inclusive(source.span)
             && find_node_module(&source.value).is_some()
             && self.modules.find_bundled_import(self.name, &source.value).is_none()
         {
@@ -104,6 +128,9 @@ impl<'a> Visit<'a> for FeatureFinder<'_> {
     fn enter_node(&mut self, node: AstKind<'a>) {
         self.check_node_import(node);
         match node {
+            AstKind::TryStatement(statement) if !self.try_block.contains_inclusive(statement.span) => {
+                self.try_block = statement.block.span;
+            }
             AstKind::StaticMemberExpression(member) => {
                 self.check_name(&METHODS, &member.property.name, member.span);
                 let receiver_name =

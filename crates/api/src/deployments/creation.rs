@@ -150,7 +150,8 @@ impl Deployments {
         let (bundle_hash, cluster_version) = (hash_bundle(&bundle_json), self.get_cluster_version());
         let application = self.load_bundle(bundle_json, manifest).await?;
         // Code that has been deployed before can always be deployed again.
-        if !manifest.deployments.iter().any(|deployment| deployment.bundle_hash == bundle_hash) {
+        let is_new = !manifest.deployments.iter().any(|deployment| deployment.bundle_hash == bundle_hash);
+        if is_new {
             check_steps(&*application)?;
         }
         if let Some(percent) = options.percent {
@@ -165,7 +166,9 @@ impl Deployments {
         }
         let scratch_directory = self.scratch_directory.clone();
         let validate = move || {
-            check_features(&*application, cluster_version)?;
+            if is_new {
+                check_features(&*application, cluster_version)?;
+            }
             validate_migrations(&*application, &scratch_directory).map(|()| application)
         };
         self.context.tasks.run_blocking(validate).await
