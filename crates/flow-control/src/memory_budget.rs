@@ -48,6 +48,11 @@ impl MemoryBudget {
         self.max_bytes - self.max_bytes / 4
     }
 
+    /// The eighth of the budget, below the reserve, that repeatable and public requests leave to large calls.
+    pub fn get_large_call_bytes(&self) -> usize {
+        self.get_unreserved_bytes() / 6
+    }
+
     /// Whether clients that do not read their output should be disconnected soon.
     pub fn is_low(&self) -> bool {
         self.get_used_bytes() > self.max_bytes / 2
@@ -90,6 +95,13 @@ impl MemoryCharge {
         is_granted
     }
 
+    /// Grows a public request's charge, which never takes the reserve. A large one also leaves space for large calls.
+    pub fn try_add_public_bytes(&mut self, byte_count: usize) -> bool {
+        let is_small = self.byte_count + byte_count <= MAX_SMALL_HOLDER_BYTES;
+        let free_bytes = if is_small { MAX_SMALL_HOLDER_BYTES } else { self.budget.get_large_call_bytes() };
+        self.try_add_bytes(byte_count, free_bytes)
+    }
+
     pub fn add_bytes(&mut self, byte_count: usize) {
         self.byte_count += byte_count;
         self.budget.used_bytes.fetch_add(byte_count, Relaxed);
@@ -105,6 +117,19 @@ impl Drop for MemoryCharge {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn public_requests_leave_space_for_large_and_small_calls() {
+        let (budget, mut charges) = (MemoryBudget::new(16 << 20), Vec::new());
+        for (byte_count, expected_bytes) in [(1 << 20, 10 << 20), (16 << 10, (12 << 20) - (16 << 10))] {
+            charges.extend(std::iter::from_fn(|| {
+                let mut charge = budget.charge_bytes(0);
+                charge.try_add_public_bytes(byte_count).then_some(charge)
+            }));
+            assert_eq!(budget.get_used_bytes(), expected_bytes);
+            assert!(budget.is_low());
+        }
+    }
 
     #[test]
     fn large_holders_leave_space_for_small_ones() {

@@ -9,21 +9,33 @@ use crate::CallError;
 use crate::host::Host;
 use crate::slot::Slot;
 
-/// The buffers of one of an entity's transfers: an outgoing request, an export or an import.
+/// The buffers of one transfer: an outgoing request, a body, an export or an import.
 pub struct TransferMemory {
-    slot: Weak<Slot>,
+    /// `None` for the Worker.
+    slot: Option<Weak<Slot>>,
     charge: MemoryCharge,
 }
 
 impl TransferMemory {
     pub(crate) fn new(host: &Host, slot: Weak<Slot>) -> Self {
-        Self { slot, charge: host.memory.charge_bytes(0) }
+        Self { slot: Some(slot), charge: host.memory.charge_bytes(0) }
+    }
+
+    pub(crate) fn for_worker(host: &Host) -> Self {
+        Self { slot: None, charge: host.memory.charge_bytes(0) }
     }
 
     /// Fails unless `byte_count` more leaves as much of the share free as the entity's other transfers hold.
     pub fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), CallError> {
+        let Some(slot) = &self.slot else {
+            return self
+                .charge
+                .try_add_public_bytes(byte_count)
+                .then_some(())
+                .ok_or_else(CallError::out_of_memory);
+        };
         // An export continues after its entity has moved.
-        let slot = self.slot.upgrade();
+        let slot = slot.upgrade();
         let other_bytes =
             slot.as_ref().map_or(0, |slot| slot.transfer_bytes.load(Relaxed) - self.charge.get_byte_count());
         if !self.charge.try_add_bytes(byte_count, other_bytes) {
@@ -38,7 +50,7 @@ impl TransferMemory {
 
 impl Drop for TransferMemory {
     fn drop(&mut self) {
-        if let Some(slot) = self.slot.upgrade() {
+        if let Some(slot) = self.slot.as_ref().and_then(Weak::upgrade) {
             slot.transfer_bytes.fetch_sub(self.charge.get_byte_count(), Relaxed);
         }
     }

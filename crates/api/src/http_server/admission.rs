@@ -64,10 +64,13 @@ impl Account {
 
     /// Returns the same bytes, which count against the budget until they have been written.
     pub fn charge_output(self: &Arc<Self>, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(UnsentBytes {
-            _charge: self.charge_bytes(self.overhead_bytes + bytes.len()),
-            bytes,
-        })
+        let byte_count = self.overhead_bytes + bytes.len();
+        self.attach_charge(bytes, byte_count)
+    }
+
+    /// Returns the same bytes, which hold a charge of `byte_count`.
+    pub fn attach_charge(self: &Arc<Self>, bytes: Bytes, byte_count: usize) -> Bytes {
+        Bytes::from_owner(UnsentBytes { _charge: self.charge_bytes(byte_count), bytes })
     }
 
     /// Whether `byte_count` more bytes fit into the anonymous budget.
@@ -89,9 +92,9 @@ impl Account {
     /// Whether `byte_count` more bytes for a repeatable request fit into the request share. They leave an eighth of it to
     /// large calls. A response of any size fits while the share is unused.
     pub fn has_read_space(&self, byte_count: usize) -> bool {
-        let unreserved_bytes = self.memory.get_unreserved_bytes();
+        let counted_bytes = byte_count.min(self.memory.get_unreserved_bytes() / 2);
         !self.exceeds_guarantee(byte_count)
-            || self.memory.has_space(byte_count.min(unreserved_bytes / 2), unreserved_bytes / 6)
+            || self.memory.has_space(counted_bytes, self.memory.get_large_call_bytes())
     }
 }
 

@@ -67,6 +67,11 @@ impl Connection {
         self.read_bytes.load(Relaxed) + self.written_bytes.load(Relaxed)
     }
 
+    /// Returns the same bytes, which are unsent output until they have been written. Only one of them is charged.
+    pub fn track_output(&self, bytes: Bytes) -> Bytes {
+        self.output.attach_charge(bytes, 1)
+    }
+
     pub fn has_unsent_output(&self) -> bool {
         self.output.get_held_bytes() + self.anonymous.get_held_bytes() > 0
             || self.is_write_blocked.load(Relaxed)

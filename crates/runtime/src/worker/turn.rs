@@ -1,6 +1,6 @@
 //! The implementation of [`Turn`] for the Worker, which has operations and WebSockets but no storage.
 
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -112,7 +112,7 @@ impl Turn for Invocation {
     }
 
     fn create_transfer_memory(&self) -> TransferMemory {
-        TransferMemory::new(&self.host, Weak::new())
+        TransferMemory::for_worker(&self.host)
     }
 
     fn cancel_operation(&mut self, operation_id: OperationId) {
