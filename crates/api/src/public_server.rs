@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
@@ -15,12 +16,15 @@ use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
 use self::quota::ClientQuota;
-use crate::http_server::{ACCEPT_RETRY_INTERVAL, MAX_HEADER_BYTES, MeteredStream};
+use self::resettable_socket::ResettableSocket;
+use crate::http_server::{ACCEPT_RETRY_INTERVAL, Connection, MAX_HEADER_BYTES, MeteredStream};
 use crate::node::Node;
 use crate::node_queries::NodeQuery;
 
 mod exchange;
 mod quota;
+mod resettable_socket;
+mod revocable_body;
 
 const MAX_CONCURRENT_STREAMS: u32 = 128;
 /// The unread request bodies of one HTTP/2 connection, and the unsent data of one of its responses.
@@ -36,8 +40,11 @@ pub(crate) struct PublicServer {
 /// What the requests of one connection share.
 struct Client {
     address: IpAddr,
+    connection: Arc<Connection>,
     /// The requests whose responses have not ended.
     request_count: watch::Sender<usize>,
+    /// See [`ResettableSocket`].
+    has_unframed_response: Arc<AtomicBool>,
 }
 
 /// Serves `listener` until the shutdown of the node's HTTP server, which waits for its requests too.
@@ -83,13 +90,26 @@ impl PublicServer {
     ) -> std::io::Result<()> {
         let socket = TcpStream::from_std(socket)?;
         socket.set_nodelay(true)?;
+        let has_unframed_response = Arc::<AtomicBool>::default();
+        let socket = ResettableSocket::new(socket, has_unframed_response.clone());
         let memory = self.node.memory.clone();
         match &self.tls_acceptor {
-            None => self.serve_connection(MeteredStream::new(socket, memory, Some(permit)), address).await,
+            None => {
+                self.serve_connection(
+                    MeteredStream::new(socket, memory, Some(permit)),
+                    address,
+                    has_unframed_response,
+                )
+                .await
+            }
             Some(acceptor) => {
                 let stream = tokio::time::timeout(self.get_read_timeout(), acceptor.accept(socket)).await??;
-                self.serve_connection(MeteredStream::new(Box::new(stream), memory, Some(permit)), address)
-                    .await;
+                self.serve_connection(
+                    MeteredStream::new(Box::new(stream), memory, Some(permit)),
+                    address,
+                    has_unframed_response,
+                )
+                .await;
             }
         }
         Ok(())
@@ -103,8 +123,15 @@ impl PublicServer {
         self: &Arc<Self>,
         stream: MeteredStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
         address: IpAddr,
+        has_unframed_response: Arc<AtomicBool>,
     ) {
-        let client = Arc::new(Client { address, request_count: watch::Sender::new(0) });
+        let connection = stream.connection.clone();
+        let client = Arc::new(Client {
+            address,
+            connection: connection.clone(),
+            request_count: watch::Sender::new(0),
+            has_unframed_response,
+        });
         let (server, mut request_counts) = (self.clone(), client.request_count.subscribe());
         let service = hyper::service::service_fn(move |request| {
             let response = server.clone().serve_request(request, client.clone());
@@ -119,7 +146,6 @@ impl PublicServer {
             .initial_connection_window_size(HTTP2_WINDOW_BYTES)
             .initial_stream_window_size(HTTP2_WINDOW_BYTES)
             .max_send_buf_size(HTTP2_WINDOW_BYTES as usize);
-        let connection = stream.connection.clone();
         let mut session = pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         let idle_timeout = Duration::from_millis(self.node.http_config.idle_timeout_ms);
         let shutdown = self.node.connection_limits.shutdown.child_token();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::http::request::Parts;
 use axum::http::uri::Authority;
-use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, header};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -19,6 +19,8 @@ use pindb_flow_control::MemoryCharge;
 use pindb_runtime::{BodyError, CallError, ErrorCode, MessageBody, WorkerRequest, WorkerResponse};
 use tokio::time::timeout;
 
+use super::quota::QuotaShare;
+use super::revocable_body::{BodyGuard, create_revocable_body};
 use super::{Client, PublicServer};
 use crate::draining_body::DrainingBody;
 use crate::routes::spawn_web_socket;
@@ -41,12 +43,23 @@ const CONNECTION_HEADERS: [&str; 8] = [
     "upgrade",
 ];
 
-/// Counts a request of a connection until it is dropped.
-struct ActiveRequest(Arc<Client>);
+/// Counts a request of a connection until its response or its WebSocket ends.
+struct ActiveRequest {
+    client: Arc<Client>,
+    /// An HTTP/2 stream can hold a response or a WebSocket as a connection can, so it counts as one.
+    stream_share: Option<QuotaShare>,
+}
+
+impl ActiveRequest {
+    /// An HTTP/2 client that does not read closes its window, and so never blocks the socket.
+    fn track_output(&self, bytes: Bytes) -> Bytes {
+        if self.stream_share.is_some() { self.client.connection.track_output(bytes) } else { bytes }
+    }
+}
 
 impl Drop for ActiveRequest {
     fn drop(&mut self) {
-        self.0.request_count.send_modify(|count| *count -= 1);
+        self.client.request_count.send_modify(|count| *count -= 1);
     }
 }
 
@@ -65,6 +78,7 @@ impl AsRef<[u8]> for UnsentBody {
 /// What the response to a request depends on.
 struct RequestProperties {
     is_head: bool,
+    version: Version,
     upgrade: Option<Upgrade>,
 }
 
@@ -100,8 +114,10 @@ impl PublicServer {
     ) -> Response {
         client.request_count.send_modify(|count| *count += 1);
         let request = DrainingBody::wrap_request(request);
-        let response =
-            self.run_worker(request, ActiveRequest(client)).await.unwrap_or_else(create_error_response);
+        let response = self
+            .run_worker(request, ActiveRequest { client, stream_share: None })
+            .await
+            .unwrap_or_else(create_error_response);
         let class = ["1xx", "2xx", "3xx", "4xx", "5xx"][usize::from(response.status().as_u16() / 100) - 1];
         metrics::counter!("pindb_worker_responses_total", "status" => class).increment(1);
         response
@@ -110,19 +126,33 @@ impl PublicServer {
     async fn run_worker(
         &self,
         request: Request<DrainingBody<Incoming>>,
-        active_request: ActiveRequest,
+        mut active_request: ActiveRequest,
     ) -> Result<Response, StatusCode> {
-        let (node, address) = (&self.node, active_request.0.address);
+        let (node, address) = (&self.node, active_request.client.address);
         let share = self.requests.try_acquire(address).ok_or(StatusCode::TOO_MANY_REQUESTS)?;
         let (mut parts, body) = request.into_parts();
+        if parts.version == Version::HTTP_2 {
+            active_request.stream_share =
+                Some(self.connections.try_acquire(address).ok_or(StatusCode::TOO_MANY_REQUESTS)?);
+        }
         let url = self.format_url(&mut parts).ok_or(StatusCode::BAD_REQUEST)?;
-        let properties =
-            RequestProperties { is_head: parts.method == Method::HEAD, upgrade: take_upgrade(&mut parts)? };
+        let properties = RequestProperties {
+            is_head: parts.method == Method::HEAD,
+            version: parts.version,
+            upgrade: take_upgrade(&mut parts)?,
+        };
         let is_too_large = Arc::new(AtomicBool::new(false));
         let body = match parts.method {
             Method::GET | Method::HEAD => MessageBody::Empty,
             Method::CONNECT => return Err(StatusCode::NOT_IMPLEMENTED),
             _ => self.convert_request_body(body, is_too_large.clone()).await?,
+        };
+        let (body, body_guard) = match body {
+            MessageBody::Stream(stream, length) => {
+                let (stream, guard) = create_revocable_body(stream);
+                (MessageBody::Stream(stream, length), Some(Arc::new(guard)))
+            }
+            body => (body, None),
         };
         parts.headers.remove(CLIENT_ADDRESS_HEADER);
         let mut headers = list_headers(&parts.headers);
@@ -137,12 +167,13 @@ impl PublicServer {
         let runtime = node.runtime.as_ref().expect("only a host has the listener");
         let (invocation, response) =
             runtime.create_fetch_invocation(request).map_err(|error| select_status(&error))?;
+        let invocation_guards = (share, body_guard.clone());
         node.connection_limits.spawn_tracked(async move {
             invocation.await;
-            drop(share);
+            drop(invocation_guards);
         });
         match timeout(Duration::from_millis(node.http_config.public_timeout_ms), response).await {
-            Ok(Ok(Ok(response))) => self.convert_response(response, properties, active_request),
+            Ok(Ok(Ok(response))) => self.convert_response(response, properties, active_request, body_guard),
             _ if is_too_large.load(Ordering::Relaxed) => Err(StatusCode::PAYLOAD_TOO_LARGE),
             Ok(Ok(Err(error))) => Err(select_status(&error)),
             Ok(Err(_)) => Err(StatusCode::INTERNAL_SERVER_ERROR),
@@ -196,11 +227,14 @@ impl PublicServer {
         Ok(MessageBody::Stream(futures::stream::try_unfold(chunks.boxed(), read_chunk).boxed(), length))
     }
 
+    /// A streamed response keeps `body_guard`, because it can depend on the request's body. No `Bytes` may own that
+    /// guard: h2 drops them while it holds the lock that dropping a request's body takes.
     fn convert_response(
         &self,
         WorkerResponse { status, status_text, headers, body }: WorkerResponse,
-        RequestProperties { is_head, upgrade }: RequestProperties,
+        RequestProperties { is_head, version, upgrade }: RequestProperties,
         active_request: ActiveRequest,
+        body_guard: Option<Arc<BodyGuard>>,
     ) -> Result<Response, StatusCode> {
         let mut response = Response::new(Body::empty());
         // A subclass of `Response` can report any status.
@@ -237,8 +271,14 @@ impl PublicServer {
             }
             MessageBody::Stream(chunks, length) => {
                 response.headers_mut().extend(length.map(|length| (header::CONTENT_LENGTH, length.into())));
+                if version == Version::HTTP_10 && length.is_none() {
+                    active_request.client.has_unframed_response.store(true, Ordering::Relaxed);
+                }
                 if !is_head {
-                    *response.body_mut() = Body::from_stream(chunks.inspect(move |_| _ = &active_request));
+                    *response.body_mut() = Body::from_stream(chunks.map_ok(move |chunk| {
+                        _ = &body_guard;
+                        active_request.track_output(chunk)
+                    }));
                 }
             }
             MessageBody::WebSocket(connection) => {
@@ -250,7 +290,7 @@ impl PublicServer {
                     self.node.clone(),
                     upgrade,
                     *connection,
-                    permit,
+                    permit.with_attachment(active_request),
                     None::<std::future::Pending<_>>,
                 );
                 let Some(key) = key else { return Ok((StatusCode::OK, response).into_response()) };
@@ -266,13 +306,17 @@ impl PublicServer {
         Ok(response)
     }
 
-    /// Counts a large body in the node's request share until it is sent. It never takes the reserve of small calls.
+    /// Counts a large body in the node's request share until it is sent.
     fn charge_output(&self, bytes: Bytes, request: ActiveRequest) -> Result<Bytes, StatusCode> {
-        if bytes.len() as u64 <= MAX_BUFFERED_BODY_BYTES {
+        let is_small = bytes.len() as u64 <= MAX_BUFFERED_BODY_BYTES;
+        if is_small && request.stream_share.is_none() {
             return Ok(bytes);
         }
-        let charge =
-            self.node.memory.try_charge_bytes(bytes.len(), 0).ok_or(StatusCode::SERVICE_UNAVAILABLE)?;
+        let mut charge = self.node.memory.charge_bytes(0);
+        if !is_small && !charge.try_add_public_bytes(bytes.len()) {
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        let bytes = request.track_output(bytes);
         Ok(Bytes::from_owner(UnsentBody { bytes, _charge: charge, _request: request }))
     }
 }
