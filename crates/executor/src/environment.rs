@@ -55,6 +55,13 @@ pub struct SystemEnvironment {
     test_clock: OnceLock<Arc<TestClock>>,
 }
 
+/// Work hardly waits for a core while many are idle, however many others are busy. So at most this many count as busy.
+const MAX_COUNTED_BUSY_CORES: f64 = 4.0;
+
+fn compute_idle_share(usage: pindb_protocol::CpuUsage) -> f64 {
+    usage.idle_cores / (usage.idle_cores + usage.busy_cores.min(MAX_COUNTED_BUSY_CORES))
+}
+
 #[derive(Default)]
 struct CpuSample {
     meter: Option<CpuMeter>,
@@ -107,8 +114,7 @@ impl Environment for SystemEnvironment {
         let (mut sample, now) = (self.cpu_sample.lock(), self.get_monotonic_time());
         if sample.expiry_time <= now {
             let usage = sample.meter.as_mut().and_then(CpuMeter::measure_usage);
-            let idle_share =
-                usage.map_or(1.0, |usage| usage.idle_cores / (usage.idle_cores + usage.busy_cores));
+            let idle_share = usage.map_or(1.0, compute_idle_share);
             *sample = CpuSample {
                 meter: sample.meter.take().or_else(CpuMeter::start),
                 expiry_time: now + MIN_CPU_SAMPLE_INTERVAL,
@@ -116,5 +122,19 @@ impl Environment for SystemEnvironment {
             };
         }
         sample.idle_percent
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_idle_cores_outweigh_busy_ones() {
+        let usages = [(2.0, 2.0), (4.0, 28.0), (16.0, 16.0), (32.0, 0.0)];
+        let shares = usages.map(|(busy_cores, idle_cores)| {
+            compute_idle_share(pindb_protocol::CpuUsage { busy_cores, idle_cores })
+        });
+        assert_eq!(shares, [0.5, 0.875, 0.8, 0.0]);
     }
 }
