@@ -115,6 +115,8 @@ The build was 1fcb5c29. The run took 420 s, and one host was cut off from 340 to
 Every host also had a second with a p99 of 90 to 180 ms once a minute, at the same time since its start. All of its partitions then swept their distant alarms together, each on a thread of its own, and
 nearly every flight has such an alarm. A short run or one with few flights does not show that. An alarm now leaves the queue when its entity's slot does, and the sweep is gone.
 
+The same cluster must run again to answer whether that stall has ended, and what the p99 then is.
+
 ## Left open
 
 - A fast machine accepts partitions until it is as busy as the others, and then has no margin. One had 8,400 commits/s on 2.7 cores. Within 10 s the same load took
