@@ -158,6 +158,7 @@ short tasks to the loops while they keep up. Only an idle worker is waited for, 
 | Peak with 2,000 small flights: p99 above the floor, ms | 1.05 (1.03 to 1.12) | 1.30 (1.22 to 31) |
 
 That version handed over after any backlog of 1 ms. The last two rows were worse, so the loops now wait for a worker only if the backlog lasts and few short tasks wait.
+A later series with that rule, and other changes, gave 66,000 timely holds (63,000 to 75,000), 36,297/s at saturation, 85,969/s on cold flights, and 1.3 ms above the floor. It did not alternate with the others.
 
 ### The number of loops
 

@@ -414,7 +414,7 @@ They are model-labelled, by a model that wrote none of the changes, and come fro
 | The three lists of relay events | As strict: the lists are still exact, and no time changed. |
 | `a_moved_partition_is_not_served_until_*` | Justified. Only its name differs from 0.4.0. The replaced test required the unsafe window. |
 | "a search lists what a booking then takes" | Replaced by design: a view follows its sources later. The expected values are the same. |
-| `saturated_node_reorders_waiting_call` | **Weaker, and the deleted case still fails:** in 4 of 18 runs (72 failovers), at a load average of about 300, with the fix. Its calls use one connection each. The same calls over one HTTP/2 connection to each node had no inversion in 68 failovers, at load averages of 300 to 780. That fits the second suspected cause, a request that is read late, but does not prove it. The limits now say that different connections have no order. `calls_without_a_key_keep_their_order_while_a_failover_*` covers one connection. |
+| `saturated_node_reorders_waiting_call` | **Weaker, and the deleted case still fails:** in 4 of 18 runs (72 failovers), at a load average of about 300, with the fix. Its calls use one connection each. The same calls over one HTTP/2 connection to each node had no inversion in 68 failovers, at load averages of 300 to 780. That fits the second suspected cause, a request that is read late, but does not prove it. The limits now say that different connections have no order. `calls_without_a_key_keep_their_order_while_a_failover_*` covers one connection. The case and its known issue were then restored. |
 | `deployments_are_validated_and_drop_no_call` | As strict for the new rule, on 20 entities instead of one. **0.4.0's manual promised `schema_too_new` here,** so this is a change of behaviour, which the changelog lists. |
 | `host_that_missed_a_deployment_*` | As strict. It keeps the assertion of `schema_too_new`. |
 | `only_the_entities_whose_code_changes_*` | Justified: no promise keeps an idle instance. Each entity is still checked in both directions. The tolerance of the share is 10 of 100 entities, so at 10% an empty share would pass; 50% and 100% exclude that. |

@@ -55,3 +55,18 @@ A batch costs about 1 ms on idle machines, spread over some 25 wake-ups. Even wi
 
 By the third row, about 300 µs more CPU time per hold at peak, on machines that are nearly idle. Smaller batches also merge fewer commits, so they send more bytes.
 `log.batch_interval_us = 1000` restores about the earlier pacing.
+
+## Many idle cores
+
+Beside 150,000 stale reads a second, which kept half of the machine busy, the hold's median was 17 ms. The pacing took half-busy for short of CPU time, as it is on four cores, although 15 cores were idle.
+At most four cores now count as busy, so hosts of up to four cores are unchanged. Three alternating runs on 32 idle cores, median and range:
+
+| | Before | After |
+|---|---|---|
+| Hold p50; p99 beside those reads, ms | 17.1; 22.2 (21.6 to 23.1) | 14.8; 18.5 (18.3 to 19.2) |
+| Cached cold flights, holds/s | 85,969 (84,625 to 87,487) | 93,816 (92,247 to 96,953) |
+| Their CPU time, µs | 215 (214 to 218) | 223 (214 to 228) |
+| One flight, holds/s | 36,297 (35,951 to 38,434) | 35,199 (34,364 to 39,033) |
+| Its p99 at 25,000/s, ms | 92 (65 to 127) | 119 (68 to 213) |
+| Normal latency after a retry storm, s | 1.3 (0.9 to 1.3) | 0.5 (0.5 to 0.7) |
+| Peak with 2,000 small flights, ms above the floor | 1.30 (1.15 to 1.31) | 1.12 (0.87 to 1.26) |

@@ -14,7 +14,7 @@ Nine local nodes on a busy machine were killed and restarted at peak, with 3,000
 
 ### On separate machines
 
-The method is that of [Performance](../docs/performance.md#method), at full size. The target is normal latency after 5 s, and `be4de6e` took 18.8 s.
+The method is that of [The release's figures](release-0.3.0-figures.md#method), at full size. The target is normal latency after 5 s, and `be4de6e` took 18.8 s.
 All runs here used the same nine machines, one build after the other, and verified their holds. Only the first column had failed calls (3,640).
 Times are seconds from the kill, in the owner's log.
 

@@ -4,7 +4,7 @@
 
 Version 0.2.0 met most of [its targets](release-0.2.0.md) in runs of a few seconds, on 32 idle cores, with a client that only the benchmark had.
 Users have none of these. The targets are now judged on nine 2-core hosts, with the shipped client, the full size mix and 60 s per run.
-[Performance](../docs/performance.md#method) has the method and the medians. This entry has every run of `70c0a7b` (0.2.0) against two builds of 0.3.0: first `be4de6e`, and [then `d9a299b`](#the-second-comparison).
+[The release's figures](release-0.3.0-figures.md#method) has the method and the medians. This entry has every run of `70c0a7b` (0.2.0) against two builds of 0.3.0: first `be4de6e`, and [then `d9a299b`](#the-second-comparison).
 
 ## Findings
 
@@ -163,7 +163,7 @@ One run each on the same machines, with 2,000 flights of 50 KB for 24 s. The dra
 
 ## Runs on one 32-core machine
 
-[Performance](../docs/performance.md#on-one-machine) has the method. A time limit of 80 s per case killed the second `peak` of `be4de6e`, and a limit
+[The release's figures](release-0.3.0-figures.md#on-one-machine) has the method. A time limit of 80 s per case killed the second `peak` of `be4de6e`, and a limit
 per run skipped its `relay-death` twice. No run had a violation, and no call failed outside `overload`. In that case the new generator backs off and the old
 one does not, so these runs do not show whether the client or the server halves the goodput. Latencies are floor / hot hold / cold hold / cold read.
 
