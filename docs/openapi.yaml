@@ -141,7 +141,7 @@ paths:
       summary: Run statements as one transaction that cannot write
       security: [{ token: [sql-read] }]
       parameters:
-        - { name: Pindb-Cancellable, in: header, schema: { type: boolean }, description: "Stop a forwarded query if the client disconnects." }
+        - { name: Pindb-Cancellable, in: header, schema: { type: boolean }, description: "Also stop a forwarded query if the forwarding node fails." }
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Forward"
         - $ref: "#/components/parameters/Read"
