@@ -51,6 +51,11 @@ fn catalog_has_exactly_the_recorded_metrics() {
         differences.is_empty(),
         "add or remove these in crates/api/src/metric_catalog.rs: {differences:?}"
     );
+    let name_constant = Regex::new(r#"const \w+_METRIC: &str = "(pindb_method_\w+)""#).unwrap();
+    let written_names =
+        BTreeSet::from_iter(name_constant.captures_iter(&sources).map(|constant| constant[1].to_owned()));
+    let names = METRIC_CATALOG.iter().map(|metric| metric.name.to_owned());
+    assert_eq!(written_names, names.filter(|name| name.starts_with("pindb_method_")).collect());
 }
 
 #[test]
