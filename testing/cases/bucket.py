@@ -13,6 +13,14 @@ import tomllib
 
 from harness import Cluster, require_condition
 
+SHORT_RETENTION_SETTINGS = [
+    "log.segment_interval_ms=300",
+    "cluster.group_partitions_per_host=1",
+    "archive.checkpoint_age_seconds=1",
+    "archive.retention_seconds=4",
+    "archive.garbage_collection_interval_seconds=2",
+]
+SHORT_RETENTION_OPTIONS = [part for setting in SHORT_RETENTION_SETTINGS for part in ("--set", setting)]
 ZSTD_MAGIC = bytes.fromhex("28b52ffd")
 
 

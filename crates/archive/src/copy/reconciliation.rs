@@ -284,15 +284,11 @@ impl Archive {
             |problem: String| Err(ArchiveError::from_damage(format_log_path(log_id), problem));
         let restored = if is_ordered { RequiredBatches::from_last_batch(required.last) } else { required };
         let log = self.rewrite_log(log_id, |log| rebuild_log(log, stored, restored)).await?;
-        // Garbage collection deletes a log's segments from its start, so a gap after one that it must keep is a fault of
-        // the copy. Expired segments before a gap are left from an earlier run of a tool that deletes nothing.
+        // Garbage collection deletes a log's segments from its start, so a gap is a fault of the copy.
         let pruned_index = log.get_pruned_index();
-        let earlier_segments =
-            &stored[..stored.partition_point(|segment| segment.first_batch <= pruned_index)];
-        if !is_ordered
-            && required.first <= pruned_index
-            && self.has_retained_segment(log_id, earlier_segments).await?
-        {
+        let has_gap = required.first <= pruned_index
+            && stored.first().is_some_and(|first| first.first_batch <= pruned_index);
+        if !is_ordered && has_gap {
             return report_damage(format!("the copy lacks the segment with batch {pruned_index}"));
         }
         // Pruning comes first, since it removes the damaged segments that no partition replays.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::{FutureExt, TryStreamExt};
+use object_store::path::Path;
 use object_store::{ObjectStore, ObjectStoreExt};
 use pindb_archive::Archive;
 use pindb_protocol::partition_manifest::Ownership;
@@ -13,7 +14,9 @@ use rand::rngs::StdRng;
 use rand::seq::SliceRandom;
 
 use crate::faulty_store::{FaultyStore, PutFault};
-use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, enable_eager_demotion, sleep_seconds};
+use crate::host::{
+    Host, ROOT_PARTITION, TestCluster, create_eager_config, enable_eager_demotion, sleep_seconds,
+};
 use crate::model::{Model, assert_commit, create_key};
 use crate::randomized::{ENTITY_COUNT, run_workload};
 
@@ -333,8 +336,8 @@ async fn the_rerun_of_a_copy_deletes_nothing_beside_foreign_objects() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_gap_in_a_synced_copy_is_refused_unless_the_earlier_segments_have_expired() {
-    for (retention_seconds, has_expired) in [(30, true), (10_000, false)] {
+async fn a_gap_in_a_synced_copy_is_refused() {
+    for retention_seconds in [30, 10_000] {
         let (store, copy_store, mut model) = (FaultyStore::new(1), FaultyStore::new(2), Model::new(1));
         let cluster = TestCluster::new(store.clone(), create_eager_config(retention_seconds), 1);
         // The other partition stays idle, so it replays the log from its start.
@@ -355,14 +358,46 @@ async fn a_gap_in_a_synced_copy_is_refused_unless_the_earlier_segments_have_expi
 
         let copy = TestCluster::new(copy_store, create_eager_config(retention_seconds), 2);
         let problems = copy.create_archive().reconcile_copy(false).await.unwrap().concat();
-        assert_eq!(problems.contains("the copy lacks the segment"), !has_expired, "{problems}");
-        if has_expired {
-            assert!(has_no_problems(&copy.create_archive(), CopyOrder::Ascending).await);
-            let partition =
-                *host.partitions.keys().find(|partition| partition.contains(&create_key(0))).unwrap();
-            let entities = copy.create_archive().list_entities(partition).await.unwrap();
-            let latest_commit = *model.entities[&create_key(0)].history.last().unwrap();
-            assert_eq!(Vec::from_iter(entities), [(create_key(0), latest_commit)]);
+        assert!(problems.contains("the copy lacks the segment"), "{problems}");
+    }
+}
+
+/// Archives one commit of `key` in a segment of its own, and returns the segment's path.
+async fn archive_commit(store: &FaultyStore, host: &mut Host, model: &mut Model, key: &EntityKey) -> Path {
+    host.append_commit(model, key, 2);
+    host.archive_tail().await;
+    store.list_objects("segments").await.pop().unwrap().location
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_is_refused() {
+    for has_current_partitions in [false, true] {
+        let (store, copy_store, mut model) = (FaultyStore::new(1), FaultyStore::new(2), Model::new(1));
+        let cluster = TestCluster::new(store.clone(), create_eager_config(60), 1);
+        // The other partition stays idle, so it replays the log from its start.
+        let mut host = cluster.start_first_host(2).await;
+        let partition = *host.partitions.keys().next().unwrap();
+        let keys = Vec::from_iter((0..).map(create_key).filter(|key| partition.contains(key)).take(2));
+        archive_commit(&store, &mut host, &mut model, &keys[0]).await;
+        for _ in 0..2 {
+            sync_objects(&store, &copy_store, CopyOrder::Ascending, 0).await;
+            sleep_seconds(300).await;
         }
+        let missed_path = archive_commit(&store, &mut host, &mut model, &keys[0]).await;
+        sleep_seconds(20).await;
+        archive_commit(&store, &mut host, &mut model, &keys[1]).await;
+        // With current partitions, the copy lacks a restorable commit. Otherwise it lacks an entity's latest one.
+        for object in store.list_objects("").await {
+            let is_log_object =
+                ["logs/", "segments/"].iter().any(|prefix| object.location.as_ref().starts_with(prefix));
+            if object.location != missed_path && (has_current_partitions || is_log_object) {
+                let content = store.objects.get(&object.location).await.unwrap().bytes().await.unwrap();
+                copy_store.objects.put(&object.location, content.into()).await.unwrap();
+            }
+        }
+
+        let copy = TestCluster::new(copy_store, create_eager_config(60), 2).create_archive();
+        let problems = copy.reconcile_copy(false).await.unwrap().concat();
+        assert!(problems.contains("the copy lacks the segment with batch 2"), "{problems}");
     }
 }
