@@ -435,7 +435,8 @@ These changes had no entry.
 | `TestCluster::send_signal` | After SIGSTOP it waits until no thread runs or sleeps. | Stricter: the pause is in effect when the test goes on. No assertion changed. |
 | The warning about a taken `http.public_listen` | It omits "Address already in use", which a test of a copied bucket reads as a failed start. | That check keeps its meaning: a taken `node.listen` or `node.peer_listen` still ends the start with that text, and the test also requires a read of the copy. It passes. Only a local cluster's node goes on without its public listener. |
 | The simulation's `ObjectChecker` | After a claim that the simulation has rolled back, it compares the next put with the earlier manifest. | As strict elsewhere: only the new fault enters that branch, and the checks of the calls still apply. |
-| `an_index_with_the_name_of_its_column_is_purged` | It lost `should_panic` with the fix. | Not checked by another model yet. Its body is unchanged. |
-| The case `fork_refuses_complete_synced_copy` | Deleted after it passed. `a_gap_in_a_synced_copy_is_refused_unless_the_earlier_segments_have_expired` replaces it. | Not checked by another model yet. |
+| `an_index_with_the_name_of_its_column_is_purged` | It lost `should_panic` with the fix. | Stricter: its body is unchanged, and its assertions now run. |
+| The case `fork_refuses_complete_synced_copy` | Deleted after it passed. `a_gap_in_a_synced_copy_is_refused_unless_the_earlier_segments_have_expired` replaced it. | **Weaker, and reverted with its fix,** which accepted a copy [without an entity's latest commit](bugs/fork_refuses_complete_synced_copy.md) in a run. The case is back unchanged. The replacement, now `a_gap_in_a_synced_copy_is_refused`, expects the refusal for both retention windows. |
+| `catalog_has_exactly_the_recorded_metrics` | It skips `pindb_method_*`, which bypass the recorder. | As strict for the earlier metrics, but **weaker** for these: an entry without a metric passed. The reviewer added a comparison of their names. It does not compare their types. |
 
 No other removed assertion or skipped test was found up to 59209e39. The remaining edits follow changed signatures, paths and counts.
