@@ -3,6 +3,9 @@
 import { host, loadModule } from "./host.ts";
 import { CLONED_ARGUMENTS_PREFIX, CLONED_ARGUMENTS_SUFFIX } from "./namespace.ts";
 import { findStubClass, type Stub } from "./stub.ts";
+import { checkOptionNames } from "./web-idl.ts";
+
+const OPTION_NAMES = ["delayMs", "replacementKey"];
 
 export interface SendOptions {
   delayMs?: number;
@@ -36,9 +39,7 @@ export function sendMessage(
   if (options !== undefined) {
     if (typeof options !== "object" || options === null)
       throw new TypeError("the options of send() must be an object");
-    for (const key in options)
-      if (key !== "delayMs" && key !== "replacementKey")
-        throw new TypeError(`send() has the options delayMs and replacementKey, but not ${key}`);
+    checkOptionNames("send()", options, OPTION_NAMES);
     ({ delayMs = 0, replacementKey } = options);
     if (!Number.isFinite(delayMs))
       throw new TypeError(`delayMs must be a finite number, but it is ${String(delayMs)}`);

@@ -12,6 +12,15 @@ export function convertToOptions<T extends object>(options: T | null | undefined
   return options;
 }
 
+/** Throws if `options` has a key outside `names`. Unlike a Web API, pindb's own do not ignore a misspelled option. */
+export function checkOptionNames(subject: string, options: object | undefined, names: string[]): void {
+  for (const key in options)
+    if (!names.includes(key))
+      throw new TypeError(
+        `${subject} has the options ${names.slice(0, -1).join(", ")} and ${names.at(-1)}, but not ${key}`,
+      );
+}
+
 export function rejectFeature(name: string): never {
   throw new TypeError(`${name} is not supported`);
 }

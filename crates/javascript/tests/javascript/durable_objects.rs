@@ -145,3 +145,18 @@ async fn key_value_iteration_reads_ahead_only_until_storage_changes() {
     assert_eq!(call("getNext").await, json!(["1020", 1]));
     assert_eq!(call("readAfterChanges").await, json!([["1020", 2], ["1021", 0], ["1021", 0], null]));
 }
+
+#[tokio::test]
+async fn a_stub_accepts_the_options_of_cloudflare_and_refuses_unknown_ones() {
+    for getter in ["getByName('a'", "get(this.env.Test.idFromName('a')"] {
+        let host = start_class(&format!(
+            "getStubName(options) {{ return this.env.Test.{getter}, options).name; }}
+             runKnown() {{ return this.getStubName({{ locationHint: 'weur', routingMode: 'primary-only' }}); }}
+             runUnknown() {{ try {{ this.getStubName({{ idempotencykey: 'a' }}); }} catch (error) {{ return String(error); }} }}"
+        ));
+        assert_eq!(call_method(&host, "b", "runKnown").await.unwrap(), "a");
+        let error = call_method(&host, "b", "runUnknown").await.unwrap();
+        assert_contains(error.as_str().unwrap(), "TypeError: a stub has the options idempotencyKey,");
+        assert_contains(error.as_str().unwrap(), "but not idempotencykey");
+    }
+}

@@ -50,6 +50,17 @@ async fn an_attempt_past_its_timeout_is_aborted_and_retried() {
 }
 
 #[tokio::test]
+async fn a_step_with_an_unknown_option_does_not_run() {
+    let host = start_durable_class(
+        "async run() { return this.ctx.step('pay', () => this.append('paid'), { timeout: 5 }).catch(String); }",
+    );
+    let expected =
+        "TypeError: step() has the options maxAttempts, retryDelayMs and timeoutMs, but not timeout";
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), expected);
+    assert_eq!(read_log(&host).await, json!([]));
+}
+
+#[tokio::test]
 async fn an_inspection_shows_the_pending_step_with_its_attempts_and_last_error() {
     let host = start_durable_class(
         "async run() {
