@@ -84,8 +84,11 @@ impl Driver {
         let entity = worker.create_instance(&key);
         let mut invocation = Invocation::new(host.clone(), key, body, socket_event_sender);
         invocation.trace = span.as_ref().map(Span::get_context);
+        // One handler serves all routes, so its id predicts no cost. An id for each client gives each its own limit on
+        // long turns.
+        let handler_id = compute_handler_id(WORKER_CLASS, handler_name) ^ client_id;
         Self {
-            flow: host.create_flow(compute_handler_id(WORKER_CLASS, handler_name), client_id, false),
+            flow: host.create_flow(handler_id, client_id, false),
             host,
             handler_name,
             instance: Some(Box::new(Instance { entity, invocation })),

@@ -56,7 +56,7 @@ pub struct WorkerRequest {
     pub url: String,
     pub headers: Vec<(String, String)>,
     pub body: MessageBody,
-    /// Clients take turns while the Worker's code waits for a core.
+    /// Clients take turns while the Worker's code waits for a core, and each has its own limit on long turns.
     pub client_id: u64,
 }
 
