@@ -425,6 +425,22 @@ fn a_large_index_that_was_renamed_to_any_of_its_columns_is_purged_and_stays_inta
     }
 }
 
+#[test]
+fn the_purge_of_a_table_that_cannot_be_opened_updates_the_indexes_of_its_shadow_tables() {
+    let entity = install_plain_database(&format!(
+        "CREATE TABLE source (body); CREATE VIRTUAL TABLE notes USING fts4(content=source);
+         CREATE UNIQUE INDEX by_root ON notes_segdir (root, level, idx);
+         INSERT INTO source VALUES ('{MARKER}'), ('kept');
+         INSERT INTO notes (docid, body) SELECT rowid, body FROM source;
+         DELETE FROM notes WHERE docid = 1; DROP TABLE source"
+    ));
+    assert_ne!(count_matches(&entity.export(), MARKER), 0);
+    run_purge(&entity, CommitFlags::PURGE);
+    let image = entity.export();
+    assert_eq!(query_text(&image, "SELECT * FROM pragma_integrity_check('notes_segdir')"), "ok");
+    assert_eq!(count_matches(&image, MARKER), 0);
+}
+
 /// Renames a full-text table and its shadow tables without opening it.
 fn format_table_rename(old_name: &str, new_name: &str) -> String {
     format!(
