@@ -94,12 +94,12 @@ struct FeatureFinder<'a> {
     name: &'a str,
     version: ProtocolVersion,
     first_use: Option<(&'static str, Span)>,
-    /// The latest `try` block that is inside no other.
+    /// The latest `try` block with a `catch` clause that is inside no other.
     try_block: Span,
 }
 
 impl FeatureFinder<'_> {
-    /// An `import()`, and a `require` in a `try` block, are exempt, because packages catch their failure.
+    /// An `import()`, and a `require` in a `try` block with a `catch` clause, are exempt, because packages catch their failure.
     fn check_node_import(&mut self, node: AstKind<'_>) {
         let source = match node {
             AstKind::ImportDeclaration(import) => Some(&import.source),
@@ -128,7 +128,9 @@ impl<'a> Visit<'a> for FeatureFinder<'_> {
     fn enter_node(&mut self, node: AstKind<'a>) {
         self.check_node_import(node);
         match node {
-            AstKind::TryStatement(statement) if !self.try_block.contains_inclusive(statement.span) => {
+            AstKind::TryStatement(statement)
+                if statement.handler.is_some() && !self.try_block.contains_inclusive(statement.span) =>
+            {
                 self.try_block = statement.block.span;
             }
             AstKind::StaticMemberExpression(member) => {
