@@ -1443,7 +1443,7 @@ components:
       name: Pindb-Min-Sequence
       in: header
       schema: { type: integer, minimum: 0 }
-      description: A commit that a request with Pindb-Max-Staleness-Ms must see.
+      description: A commit that a read-only request must see.
     Read:
       name: Pindb-Read
       in: header

@@ -232,6 +232,57 @@ async fn a_stale_read_obeys_its_headers_and_its_token() {
 }
 
 #[tokio::test]
+async fn every_read_fails_with_a_min_sequence_that_the_entity_has_not_reached() {
+    const EXPECTED_MESSAGE: &str = "min_sequence is 2, but the entity's latest sequence is 1";
+    let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER).await;
+    append_entries(&cluster, "a", 3).await;
+    let (reader, owner) = Reader::connect(&cluster, "Ledger", "a").await;
+    let call = json!({ "class": "Ledger", "name": "a", "method": "countEntries" });
+    let requests = [
+        ("/v1/entities/Ledger/a/call/countEntries", json!([])),
+        ("/v1/entities/Ledger/a/sql", json!({ "statements": [{ "sql": "SELECT count(*) FROM entries" }] })),
+        ("/v1/batch", json!({ "calls": [call] })),
+    ];
+    let header_sets: [&[_]; 4] = [
+        &[("Pindb-Max-Staleness-Ms", "3000")],
+        &[("Pindb-Max-Staleness-Ms", "0")],
+        &[("Pindb-Max-Staleness-Ms", "3000"), ("Pindb-Read", "quorum")],
+        &[("Pindb-Read-Only", "true"), ("Pindb-Read", "quorum")],
+    ];
+    for node_id in [&reader.node_id, &owner] {
+        for (path, body) in &requests {
+            for headers in header_sets {
+                let send_read = async |min_sequence: u64| {
+                    let request = cluster.build_request(node_id, Method::POST, path).json(body);
+                    let request = request.header("Pindb-Min-Sequence", min_sequence);
+                    let request =
+                        headers.iter().fold(request, |request, (name, value)| request.header(*name, *value));
+                    send_request(request).await.1
+                };
+                assert_eq!(send_read(1).await["sequence"], 1, "{path} on {node_id} with {headers:?}");
+                let error = &send_read(2).await["error"];
+                assert_eq!(
+                    json!([error["code"], error["outcome"], error["message"]]),
+                    json!(["bad_request", "not_applied", EXPECTED_MESSAGE]),
+                    "{path} on {node_id} with {headers:?}"
+                );
+            }
+        }
+    }
+
+    let agency = cluster.get_entity("Agency", "a");
+    for max_staleness_ms in [0, BOUND_MS] {
+        let read_through_stub = async |min_sequence: u64| {
+            let options = json!({ "maxStalenessMs": max_staleness_ms, "minSequence": min_sequence });
+            agency.call::<u64>("callLedger", ("countEntries", options)).await
+        };
+        assert_eq!(read_through_stub(1).await.unwrap(), 3);
+        let error = read_through_stub(2).await.unwrap_err();
+        assert!(error.message.contains(EXPECTED_MESSAGE), "{error:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_reader_has_its_own_instance_and_no_missing_page_reaches_its_code() {
     let cluster = TestCluster::start_with_source(APPLICATION, &CLUSTER).await;
     let (reader, _) = Reader::connect(&cluster, "Counter", "a").await;

@@ -205,7 +205,7 @@ impl CallRouter {
         position: Option<BatchPosition>,
     ) -> impl Future<Output = CallResult> {
         match request.stale_read {
-            Some(read) => Either::Left(Box::pin(self.route_stale_read(request, read, forwarding))),
+            Some(read) => Either::Left(Box::pin(self.route_stale_read(request, read, forwarding, position))),
             None => Either::Right(self.route_to_owner(request, forwarding, position)),
         }
     }

@@ -12,7 +12,7 @@ use pindb_runtime::{Outcome, OwnerLink, PageSet, Request, Runtime, StaleRead};
 use pindb_transport::{Lane, Network, NodeContext, Responder, Service};
 use tokio::time::Instant;
 
-use super::{CallResult, CallRouter, Forwarding, combine_outcomes};
+use super::{BatchPosition, CallResult, CallRouter, Forwarding, combine_outcomes};
 
 struct ClusterLink {
     network: Arc<dyn Network>,
@@ -56,8 +56,11 @@ impl CallRouter {
         mut request: Request,
         read: StaleRead,
         forwarding: Forwarding,
+        position: Option<BatchPosition>,
     ) -> CallResult {
-        if let Some(runtime) = &self.runtime
+        if read.max_staleness_ms == 0 {
+            request.stale_read = None;
+        } else if let Some(runtime) = &self.runtime
             && !matches!(self.cluster.get_route(&request.key), Route::Local { .. })
         {
             let deadline = self.compute_deadline(request.timeout_ms);
@@ -66,7 +69,7 @@ impl CallRouter {
             }
             request.timeout_ms = get_remaining_ms(deadline);
         }
-        read.check_result(self.route_to_owner(request, forwarding, None).await)
+        read.check_result(self.route_to_owner(request, forwarding, position).await)
     }
 
     /// See [`Runtime::read_owned_snapshot`] for `read_pages`.

@@ -213,9 +213,9 @@ impl EntityTarget {
         request.sender_time_ms = self.sender_time_ms;
         request.client_id = self.client_id.0;
         request.trace = self.trace_parent.select_trace();
-        request.stale_read = (self.max_staleness_ms)
-            .filter(|_| !self.is_quorum_read && request.operation.is_read_only())
-            .and_then(|max_staleness_ms| StaleRead::new(max_staleness_ms, self.min_sequence.unwrap_or(0)));
+        let max_staleness_ms = self.max_staleness_ms.filter(|_| !self.is_quorum_read).unwrap_or(0);
+        request.stale_read = StaleRead::new(max_staleness_ms, self.min_sequence.unwrap_or(0))
+            .filter(|_| request.operation.is_read_only());
         request
     }
 }

@@ -47,6 +47,7 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Lets a read-only request see an earlier state of its entity.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StaleRead {
+    /// With 0, the read is linearizable, and only `min_sequence` applies.
     pub max_staleness_ms: u64,
     pub min_sequence: Sequence,
     /// Whether the sender's replica must learn which pages the request reads.
@@ -54,10 +55,10 @@ pub struct StaleRead {
 }
 
 impl StaleRead {
-    /// Returns `None` for a bound of 0, which only a linearizable read meets.
+    /// Returns `None` if both are 0, which describes an ordinary linearizable read.
     pub fn new(max_staleness_ms: u64, min_sequence: u64) -> Option<Self> {
-        let min_sequence = Sequence(min_sequence);
-        (max_staleness_ms > 0).then_some(Self { max_staleness_ms, min_sequence, needs_page_list: false })
+        let read = Self { max_staleness_ms, min_sequence: Sequence(min_sequence), needs_page_list: false };
+        (max_staleness_ms > 0 || min_sequence > 0).then_some(read)
     }
 
     /// Fails a linearizable `result` that lacks `min_sequence`, which the entity then has never reached (L2).
