@@ -26,6 +26,9 @@ Asking is not enough, since a copy of an old delivery can arrive after the row i
 name a later one, which proves that its read is newer. A receiver that has never removed a row accepts 0, so most first messages take one round trip.
 
 A position starts with the sender's epoch. With the sequence alone, a sender from a backup could reuse positions that its receiver has passed, and those messages would vanish.
+The epoch was not enough either. A copy can hold a sender's partition from before a move and its receiver from after it. The fork's first claim then repeated the epoch of the
+receiver's row, and an end-to-end test lost the fork's first message without an error. So the bucket's identity counts forks, and that count precedes the epoch. Making a fork skip
+epochs would have assumed a bound on the moves during a copy, and would have missed a sender whose partition the copy lacks.
 
 A deletion drops the inbox. Keeping it in the key store would have tied it to key expiry. So a message whose receipt was lost runs again in the new entity.
 

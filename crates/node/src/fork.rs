@@ -187,7 +187,7 @@ impl BucketFork<'_> {
         let (state, new_identity) = (self.create_fork_state(), BucketIdentity::generate(self.new_secret));
         let replace_identity = |identity: &mut BucketIdentity| {
             if identity.copy_state.as_ref() == Some(&state) {
-                *identity = new_identity.clone();
+                *identity = identity.derive_fork(&new_identity);
             }
         };
         let identity = update_identity(self.copy, replace_identity).await?;

@@ -42,6 +42,10 @@ pub(crate) struct BucketIdentity {
     /// The bucket and prefix on which a node started last. Anywhere else, this object is a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub location: Option<String>,
+    /// The number of forks from which this cluster descends. Absent in a cluster that is no fork, or that a version
+    /// before 0.5.0 has forked. Those versions send no messages between entities, whose order depends on it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fork_count: Option<u32>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -66,7 +70,13 @@ impl BucketIdentity {
             copy_state: None,
             copy_nonce: None,
             location: None,
+            fork_count: None,
         }
+    }
+
+    /// Returns `new_identity` as the identity of a fork of this cluster.
+    pub fn derive_fork(&self, new_identity: &Self) -> Self {
+        Self { fork_count: Some(self.fork_count.unwrap_or(0) + 1), ..new_identity.clone() }
     }
 
     /// Also raises `format_version`, since a node of version 1 ignores `copy_state`.
@@ -299,5 +309,20 @@ mod tests {
         });
         let identity: BucketIdentity = serde_json::from_value(stored.clone()).unwrap();
         assert_eq!(serde_json::to_value(identity).unwrap(), stored);
+    }
+
+    #[test]
+    fn each_fork_raises_the_stored_fork_count() {
+        let mut stored = serde_json::json!({
+            "format_version": 4, "cluster_id": "d38b44dc21629f85", "secret_fingerprint": "4794f5d3",
+            "protocol_version": 4, "copy_state": null,
+        });
+        let parse_identity = |json: &serde_json::Value| BucketIdentity::deserialize(json).unwrap();
+        let new_identity = parse_identity(&stored);
+        for expected_count in 1..=3 {
+            let fork = parse_identity(&stored).derive_fork(&new_identity);
+            stored["fork_count"] = expected_count.into();
+            assert_eq!(serde_json::to_value(fork).unwrap(), stored);
+        }
     }
 }

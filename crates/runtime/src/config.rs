@@ -18,6 +18,9 @@ pub struct HostConfig {
     /// The largest commit that the log accepts. The node derives it from the section `log`.
     #[serde(skip)]
     pub max_log_commit_bytes: u64,
+    /// The number of forks from which the cluster descends. The node reads it from the bucket's identity.
+    #[serde(skip)]
+    pub fork_count: u32,
     /// The largest database of one entity.
     pub max_database_mib: u64,
     /// The largest response to a call or to SQL.
@@ -112,6 +115,7 @@ impl Default for HostConfig {
             spill_mib: 0,
             small_database_percent: 67,
             max_log_commit_bytes: u64::MAX,
+            fork_count: 0,
             max_database_mib: 10 << 10,
             max_response_mib: 32,
             worker_threads: 0,

@@ -5,6 +5,8 @@ use std::sync::Arc;
 use pindb_archive::{Archive, ArchiveConfig, connect_object_store};
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_node::NodeConfig;
+use pindb_protocol::EntityKey;
+use pindb_protocol::partition_manifest::Ownership;
 
 use super::*;
 
@@ -38,12 +40,17 @@ fn create_shell_command(directory: &Path, script: &str) -> Command {
 }
 
 /// `cluster_directory` holds the admin token and the certificate.
-async fn call_counter(directory: &Path, cluster_directory: &str, url: &str, method: &str) -> String {
+async fn run_admin_command(directory: &Path, cluster_directory: &str, url: &str, arguments: &str) -> String {
     let script = format!(
         "PINDB_URL={url} PINDB_TOKEN_FILE={cluster_directory}/admin-token \
-         PINDB_CA_CERTIFICATE={cluster_directory}/ca.pem pindb call Counter c {method} --timeout-ms 120000"
+         PINDB_CA_CERTIFICATE={cluster_directory}/ca.pem pindb {arguments}"
     );
     run_command(&mut create_shell_command(directory, &script), "").await.expect_success()
+}
+
+async fn call_counter(directory: &Path, cluster_directory: &str, url: &str, method: &str) -> String {
+    let arguments = format!("call Counter c {method} --timeout-ms 120000");
+    run_admin_command(directory, cluster_directory, url, &arguments).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -174,6 +181,74 @@ async fn a_backup_is_restored_beside_the_running_cluster() {
     run_fork("first", &alias).await.expect_failure("this is the bucket that --config names");
     run_fork("first", "--original-is-stopped").await.expect_success();
     run_node("a", "first").await.expect_failure("another security.cluster_secret");
+}
+
+const MAILBOX_APPLICATION: &str = r#"
+import { Entity } from "pindb:runtime";
+export class Mailbox extends Entity {
+  post(value) { this.ctx.send(this.env.Mailbox.getByName("site:b:receiver"), "append", [value]); }
+  append(value) { this.ctx.storage.kv.put("values", [...this.list(), value]); }
+  list() { return this.ctx.storage.kv.get("values") ?? []; }
+}"#;
+const SENDER_NAME: &str = "site:a:sender";
+
+/// Sends `value`, waits until the sender's outbox is empty, and returns all values that the receiver has.
+async fn deliver_value(directory: &Path, cluster_directory: &str, url: &str, value: u64) -> Vec<u64> {
+    let run_pindb =
+        async |arguments: &str| run_admin_command(directory, cluster_directory, url, arguments).await;
+    run_pindb(&format!("call Mailbox {SENDER_NAME} post {value} --timeout-ms 120000")).await;
+    wait_until("the sender has its receipt", async || {
+        run_pindb(&format!("message list Mailbox {SENDER_NAME} --json")).await.trim().is_empty().then_some(())
+    })
+    .await;
+    serde_json::from_str(&run_pindb("call Mailbox site:b:receiver list --timeout-ms 120000").await).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fork_delivers_new_messages_if_its_receiver_is_from_a_later_epoch_of_the_sender() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    let run_script = async |script: &str| {
+        run_command(&mut create_shell_command(directory, script), "").await.expect_success()
+    };
+    initialize_cluster(directory, &start_object_store(directory), "first", "first").await.expect_success();
+    let config = std::fs::read_to_string(directory.join("first/node.toml")).unwrap();
+    let config = config.replace("[cluster]", "[cluster]\ngroup_partitions_per_host = 1");
+    for path in ["first/node.toml", "node.toml"] {
+        std::fs::write(directory.join(path), &config).unwrap();
+    }
+    let mut nodes =
+        futures::future::join_all(["a", "b", "c", "d", "e"].map(|id| start_node(directory, id))).await;
+    let (url, application) = (nodes[1].1.clone(), write_application(MAILBOX_APPLICATION));
+    run_admin_command(directory, "first", &url, &format!("deploy {}", application.path().display())).await;
+    assert_eq!(deliver_value(directory, "first", &url, 1).await, [1]);
+
+    // The copy has the sender's manifest from before a move, and all other objects from after it.
+    let back_up = async |prefix: &str| {
+        run_script(&format!("pindb cluster backup --config node.toml --bucket bookings --prefix {prefix}"))
+            .await;
+        open_prefix(directory, prefix)
+    };
+    let earlier = back_up("earlier").await;
+    let sender = EntityKey::new("Mailbox", SENDER_NAME).unwrap();
+    let mut manifests = earlier.list_partition_manifests().await.unwrap().into_iter();
+    let manifest = manifests.find(|manifest| manifest.partition.contains(&sender)).unwrap();
+    let Ownership::Owned { node_id, .. } = &manifest.ownership else { panic!("{manifest:?} has no owner") };
+    run_admin_command(directory, "first", &url, &format!("node drain {node_id}")).await;
+    assert_eq!(deliver_value(directory, "first", &url, 2).await, [1, 2]);
+    // A backup first archives every acknowledged commit.
+    back_up("later").await;
+    for (process, _) in &mut nodes {
+        process.kill().await.unwrap();
+    }
+    copy_prefix(directory, "copy", |_| true).await;
+    let path = format!("partitions/{}", manifest.partition);
+    open_prefix(directory, "copy").put_object(&path, earlier.get_object(&path).await.unwrap()).await.unwrap();
+
+    run_script("pindb cluster fork --config node.toml --bucket bookings --prefix copy").await;
+    let start_fork_node = |id| spawn_node(create_node_command(directory, "pindb-fork/node.toml", id));
+    let fork_nodes = futures::future::join_all(["f", "g", "h", "i"].map(start_fork_node)).await;
+    assert_eq!(deliver_value(directory, "pindb-fork", &fork_nodes[0].1, 3).await, [1, 2, 3]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -49,7 +49,8 @@ pub struct SendOptions<'a> {
 /// Orders the messages of one sender.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Position {
-    /// The sender's epoch. A cluster that is forked from a backup can repeat a sequence that a receiver has seen.
+    /// The cluster's fork count, followed by the sender's epoch. A backup can hold a receiver of a later time than its
+    /// sender, so a fork can repeat both an epoch and a sequence that the receiver has seen.
     epoch: i64,
     /// The sequence of the commit that has queued the message, followed by the message's index in that commit.
     index: i64,

@@ -14,6 +14,8 @@ use crate::{CallError, EntityError, ErrorCode, HostConfig};
 
 /// A position's index has the commit's sequence above this many bits.
 pub(super) const INDEX_BITS: u32 = 17;
+/// The low bits of `Position::epoch`, which hold the epoch of the sender's partition.
+const EPOCH_BITS: u32 = 40;
 const MAX_ARGUMENT_BYTES: usize = 1 << 20;
 const MAX_REPLACEMENT_KEY_BYTES: usize = 512;
 const MAX_BACKLOG_BYTES: i64 = 64 << 20;
@@ -89,7 +91,8 @@ impl Store<'_> {
         }
         let index = (sequence << INDEX_BITS) + state.position_count;
         state.position_count += 1;
-        Ok(Position { epoch: self.slot.partition.owned.epoch.0 as i64, index })
+        let fork_count = i64::from(self.slot.get_host().config.fork_count);
+        Ok(Position { epoch: (fork_count << EPOCH_BITS) + self.slot.partition.owned.epoch.0 as i64, index })
     }
 
     /// It follows [`Self::open_outbox`].
