@@ -440,3 +440,8 @@ These changes had no entry.
 | `catalog_has_exactly_the_recorded_metrics` | It skips `pindb_method_*`, which bypass the recorder. | As strict for the earlier metrics, but **weaker** for these: an entry without a metric passed. The reviewer added a comparison of their names. It does not compare their types. |
 
 No other removed assertion or skipped test was found up to 59209e39. The remaining edits follow changed signatures, paths and counts.
+
+## Small frames of a WebSocket over HTTP/2
+
+`a_web_socket_works_over_http2_through_every_node` failed once on a loaded machine: its h2 client closed the connection, because over 100 unread DATA frames had under 256 bytes each. The node now
+joins a burst's small messages. It cannot join messages that are milliseconds apart, so the test's client also has a larger `data_frame_budget`. Its window and assertions are unchanged.

@@ -117,6 +117,10 @@ nearly every flight has such an alarm. A short run or one with few flights does 
 
 The same cluster must run again to answer whether that stall has ended, and what the p99 then is.
 
+That run, of e14a1355, got machines of another processor model, with three times the steal time: the generators lost a quarter of their time, and an idle hold's p99 was 88 ms. The node needed 2.3 cores for the same load, and the
+machine 3.0. Hosts saturated in turn for up to two minutes. 0.7% of the holds failed before the cut and 17% in the minute after it, mostly as `overloaded` or in the generator's backlog. All 28.0 million others were verified.
+No host had its worst second at the sweep's former time, which is weak evidence in that noise. So 8,400 holds/s leave a 4-core host of this kind no margin for a slow machine.
+
 ## Left open
 
 - A fast machine accepts partitions until it is as busy as the others, and then has no margin. One had 8,400 commits/s on 2.7 cores. Within 10 s the same load took

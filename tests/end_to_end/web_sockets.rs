@@ -82,7 +82,10 @@ async fn a_web_socket_works_over_http2_through_every_node() {
         let path = "/v1/entities/Room/a/websocket";
         let template = cluster.build_request(node_id, Method::GET, path).build().unwrap();
         let socket = tokio::net::TcpStream::connect(template.url().authority()).await.unwrap();
-        let (mut client, session) = h2::client::handshake(socket).await.unwrap();
+        // Messages that a busy machine spreads over time each get a frame, which the default budget takes for a flood.
+        let handshake =
+            h2::client::Builder::new().data_frame_budget(16 << 20).handshake::<_, bytes::Bytes>(socket);
+        let (mut client, session) = handshake.await.unwrap();
         tokio::spawn(session);
         let mut send_connect = |status: u16| {
             let request = axum::http::Request::connect(format!("{}?status={status}", template.url()))

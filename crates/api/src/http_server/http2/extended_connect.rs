@@ -3,15 +3,17 @@
 //! Each stream becomes an HTTP/1.1 upgrade on a connection in memory, so routes and forwarding know one handshake.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::body::Body;
 use axum::http::{HeaderValue, Method, Request, Response, StatusCode, Uri, Version, header};
 use bytes::Bytes;
+use futures::StreamExt;
 use h2::RecvStream;
 use h2::ext::Protocol;
 use h2::server::SendResponse;
 use hyper_util::rt::TokioIo;
-use tokio::io::{AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio_util::io::ReaderStream;
 
 use super::send_body;
@@ -20,6 +22,9 @@ use crate::http_server::admission::Account;
 use crate::http_server::connection::Connection;
 
 const BUFFER_BYTES: usize = 16 << 10;
+/// A peer may close a connection on which many DATA frames below this size are unread, as the h2 crate does.
+const SMALL_FRAME_BYTES: usize = 256;
+const SMALL_FRAME_INTERVAL: Duration = Duration::from_millis(1);
 /// RFC 8441 has no key, and the accept value that this one yields is removed.
 const HANDSHAKE_KEY: HeaderValue = HeaderValue::from_static("AAAAAAAAAAAAAAAAAAAAAA==");
 
@@ -57,6 +62,19 @@ async fn copy_input(mut input: RecvStream, mut socket: impl AsyncWrite + Unpin) 
     Ok(())
 }
 
+/// The output that follows a small chunk accumulates for a moment, so a burst of small messages shares frames.
+fn read_output(socket: impl AsyncRead + Send + Unpin + 'static) -> Body {
+    let chunks = ReaderStream::with_capacity(socket, BUFFER_BYTES);
+    Body::from_stream(futures::stream::unfold((chunks, false), async |(mut chunks, was_small)| {
+        if was_small {
+            tokio::time::sleep(SMALL_FRAME_INTERVAL).await;
+        }
+        let chunk = chunks.next().await?;
+        let is_small = chunk.as_ref().is_ok_and(|bytes| bytes.len() < SMALL_FRAME_BYTES);
+        Some((chunk, (chunks, is_small)))
+    }))
+}
+
 impl HttpServer {
     /// `handshake_charge` is dropped once the WebSocket is open, since it then has a permit and memory of its own.
     pub(super) async fn serve_extended_connect(
@@ -87,7 +105,7 @@ impl HttpServer {
             drop(handshake_charge);
             let (reader, writer) = tokio::io::split(TokioIo::new(hyper::upgrade::on(response).await?));
             tokio::select! {
-                result = send_body(output, Body::from_stream(ReaderStream::new(reader)), account, true) => Ok(result?),
+                result = send_body(output, read_output(reader), account, true) => Ok(result?),
                 Err(error) = copy_input(input, writer) => Err(error),
             }
         };
