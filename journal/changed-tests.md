@@ -445,3 +445,15 @@ No other removed assertion or skipped test was found up to 59209e39. The remaini
 
 `a_web_socket_works_over_http2_through_every_node` failed once on a loaded machine: its h2 client closed the connection, because over 100 unread DATA frames had under 256 bytes each. The node now
 joins a burst's small messages. It cannot join messages that are milliseconds apart, so the test's client also has a larger `data_frame_budget`. Its window and assertions are unchanged.
+
+**Verdict,** model-labelled, by a model that wrote neither the test nor the change, from reading 0b2a01a2 without a run: **the test was right, and the replacement is weaker in one respect.** It had found a real
+failure with a client's default settings. The bytes, the close code and the flow control are checked as strictly as before. But a budget of 16 MiB should also admit unjoined frames, and the commit adds no test
+of the joining. A client on the h2 crate with the default budget can still close a connection on which it leaves many spaced messages unread.
+
+## A gap in a synced copy
+
+27ef93bc changed `a_gap_in_a_synced_copy_is_refused_unless_the_earlier_segments_have_expired` into `a_gap_in_a_synced_copy_is_refused`.
+
+**Verdict,** model-labelled, by a model that wrote neither the test nor the change, from reading that commit without a run: justified, and stricter about refusals. The former test was right that its copy
+with a retention of 30 s is complete, but the rule that accepted it also accepted an incomplete one. The new `a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_is_refused` covers that.
+The input is unchanged. The removed assertions applied only to an accepted copy. The 30 s iteration now requires [the known issue's](bugs/fork_refuses_complete_synced_copy.md) wrong refusal, so a fix must change it.
