@@ -450,6 +450,8 @@ joins a burst's small messages. It cannot join messages that are milliseconds ap
 failure with a client's default settings. The bytes, the close code and the flow control are checked as strictly as before. But a budget of 16 MiB should also admit unjoined frames, and the commit adds no test
 of the joining. A client on the h2 crate with the default budget can still close a connection on which it leaves many spaced messages unread.
 
+After that verdict, `a_burst_of_small_messages_shares_a_frame_after_its_first_message` was added to test the joining in virtual time, and the limits state what remains. No other model has checked that test.
+
 ## A gap in a synced copy
 
 27ef93bc changed `a_gap_in_a_synced_copy_is_refused_unless_the_earlier_segments_have_expired` into `a_gap_in_a_synced_copy_is_refused`.

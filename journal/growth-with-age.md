@@ -75,3 +75,13 @@ Blocking threads come and go, each new one takes another arena, and a zstd conte
 | A fixed `M_MMAP_THRESHOLD` | Not built. Each context beyond the pool's would cost a mapping, its page faults and a TLB shootdown. |
 | Replace `malloc` by jemalloc for C code too | Not built. It would also bind programs that embed a node. |
 | **At most four arenas** | Chosen. Small allocations still come from each thread's cache. |
+
+Both soaks ran `scripts/soak --faults` on a machine whose load average varied from 20 to 400, so their request rates varied too. The second verified 1,525,600 writes through 132 faults. These are the means of each third, in MiB:
+
+| Anonymous memory of the two nodes that were never killed | First | Second | Last |
+|---|---|---|---|
+| 1fcb5c29, 75 minutes | 128, 133 | 153, 154 | 165, 167 |
+| With four arenas, 66 minutes | 106, 106 | 122, 117 | 125, 123 |
+
+The script judged one of the two nodes level, in memory and in threads, and the other still rising in both. The bucket and the disks were level within its tolerance, although they grew by 8% in the last third.
+So the arenas explain about 40 MiB, and the known issue stays.

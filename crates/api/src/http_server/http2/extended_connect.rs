@@ -119,3 +119,22 @@ impl HttpServer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_burst_of_small_messages_shares_a_frame_after_its_first_message() {
+        let (mut writer, reader) = tokio::io::duplex(BUFFER_BYTES);
+        let write_messages = async move {
+            for _ in 0..1000 {
+                writer.write_all(b"\x81\x01x").await.unwrap();
+                tokio::task::yield_now().await;
+            }
+        };
+        let sizes =
+            read_output(reader).into_data_stream().map(|chunk| chunk.unwrap().len()).collect::<Vec<_>>();
+        assert_eq!(tokio::join!(write_messages, sizes).1, [3, 2997]);
+    }
+}
