@@ -459,3 +459,8 @@ After that verdict, `a_burst_of_small_messages_shares_a_frame_after_its_first_me
 **Verdict,** model-labelled, by a model that wrote neither the test nor the change, from reading that commit without a run: justified, and stricter about refusals. The former test was right that its copy
 with a retention of 30 s is complete, but the rule that accepted it also accepted an incomplete one. The new `a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_is_refused` covers that.
 The input is unchanged. The removed assertions applied only to an accepted copy. The 30 s iteration now requires [the known issue's](bugs/fork_refuses_complete_synced_copy.md) wrong refusal, so a fix must change it.
+
+## A deadlock of Node.js in the library tests
+
+`node-libraries.test.ts` hung once. The test process's stack showed Node.js 20 waiting for a key's mutex in `~KeyGenJob`, during a garbage collection inside the JWK export of that key.
+The test now generates its keys asynchronously, with the same parameters and assertions. No other model has checked this change.

@@ -1,10 +1,11 @@
 // Libraries that need WebCrypto or Node.js modules must run unchanged, with the results that they have on workerd.
 
 import assert from "node:assert/strict";
-import { createHmac, generateKeyPairSync } from "node:crypto";
+import { createHmac, generateKeyPair } from "node:crypto";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
+import { promisify } from "node:util";
 
 import { SignJWT } from "jose";
 
@@ -15,6 +16,8 @@ import { startWorkerd } from "./workerd.ts";
 
 const PROGRAM_DIRECTORY = join(import.meta.dirname, "node-programs/libraries");
 const CLAIMS = { sub: "ada", seat: "12é" };
+// Node.js 20 deadlocks if it collects the job of a synchronous key generation during that key's export.
+const createKeyPair = promisify(generateKeyPair);
 
 const workerd = await startWorkerd(PROGRAM_DIRECTORY, ["Library"]);
 const pindb = await Cluster.start(PROGRAM_DIRECTORY);
@@ -50,8 +53,8 @@ test("jose with shared secrets", async () => {
 
 test("jsonwebtoken", async () => {
   const [rsa, ec] = [
-    generateKeyPairSync("rsa", { modulusLength: 2048 }),
-    generateKeyPairSync("ec", { namedCurve: "P-256" }),
+    await createKeyPair("rsa", { modulusLength: 2048 }),
+    await createKeyPair("ec", { namedCurve: "P-256" }),
   ].map(({ publicKey, privateKey }) => [
     publicKey.export({ format: "pem", type: "spki" }),
     privateKey.export({ format: "pem", type: "pkcs8" }),
@@ -107,7 +110,7 @@ test("better-auth keeps users and sessions in the entity's database", async () =
 });
 
 test("concurrent requests of the Worker each keep the user of their own token", async () => {
-  const { publicKey, privateKey } = generateKeyPairSync("rsa", { modulusLength: 2048 });
+  const { publicKey, privateKey } = await createKeyPair("rsa", { modulusLength: 2048 });
   const header = { alg: "RS256", kid: "key" };
   const keys = [{ ...publicKey.export({ format: "jwk" }), ...header }];
   const jwksUrl = await startHttpServer((_, response) => response.end(JSON.stringify({ keys })));
