@@ -1,4 +1,4 @@
-//! Keeps a queue of requests short by its measured delay. docs/overload.md states the rule.
+//! Keeps a queue of requests short by its measured delay. docs/internals/operations.md states the rule.
 //!
 //! The queue only observes the requests. They wait elsewhere, and are never reordered.
 

@@ -1,7 +1,7 @@
 //! Keeps some HTTP/2 connections timely on an event loop that cannot read all attempts of a retry storm.
 //!
 //! With equal shares of the loop, every connection falls behind, and each admitted call has aged in a socket. So the
-//! connections that lag and get refusals catch up one at a time. docs/overload.md states the rule.
+//! connections that lag and get refusals catch up one at a time. docs/internals/operations.md states the rule.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::{Arc, LazyLock};
