@@ -1,4 +1,4 @@
-//! Decides which entity classes get an instance per call. See docs/instances.md.
+//! Decides which entity classes get an instance per call. See docs/transactions.md#instances.
 //!
 //! The input is the evaluated application: the source text of each function on a class's prototype chain. Imports,
 //! mixins and decorators therefore need no analysis, and a bundle needs no annotation.
