@@ -2,7 +2,7 @@
 //! checks can fail.
 //!
 //! The `mutations` feature is off by default, because these lose data. Without it `is_active` is constantly false,
-//! and no mutation can be switched on. Turn it on only for that test (journal/simulation.md).
+//! and no mutation can be switched on. Turn it on only for tests (journal/simulation.md).
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mutation {
@@ -85,6 +85,12 @@ thread_local! {
     static ACTIVE_MUTATION: std::cell::Cell<Option<Mutation>> = const { std::cell::Cell::new(None) };
 }
 
+impl Mutation {
+    /// Whether `PINDB_MUTATIONS`, a comma-separated list of names, activates mutations on every thread of the process, as
+    /// the test of `pindb chaos` needs. A release build ignores the variable even if it has the feature.
+    pub const READS_ENVIRONMENT: bool = cfg!(all(feature = "mutations", debug_assertions));
+}
+
 #[cfg(feature = "mutations")]
 impl Mutation {
     /// Applies to the calling thread.
@@ -93,7 +99,13 @@ impl Mutation {
     }
 
     pub fn is_active(self) -> bool {
-        ACTIVE_MUTATION.get() == Some(self)
+        ACTIVE_MUTATION.get() == Some(self) || Self::READS_ENVIRONMENT && self.is_listed_in_environment()
+    }
+
+    fn is_listed_in_environment(self) -> bool {
+        static NAMES: std::sync::LazyLock<Option<String>> =
+            std::sync::LazyLock::new(|| std::env::var("PINDB_MUTATIONS").ok());
+        NAMES.as_ref().is_some_and(|names| names.split(',').any(|name| name == format!("{self:?}")))
     }
 }
 
