@@ -26,3 +26,5 @@ No real S3 bucket was used, so the time that a new one needs to scale is unknown
 
 A scenario failed once in CI and never locally. Two things made a seed's result vary: the simulated nodes ran their blocking work on real threads, and hash maps and tokio take
 seeds from the operating system. Replacing `getrandom` alone was the first guess, and still left a difference after 23 virtual seconds. The simulation now does both.
+
+The figures of the [simulated fleet](../docs/internals/placement.md#simulated-fleet) are from a draft of e65ea1dd.
