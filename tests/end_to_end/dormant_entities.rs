@@ -1,5 +1,7 @@
 //! Dormant entities and deleted names through the API, the commands and a failover.
 
+use futures::TryStreamExt;
+use object_store::ObjectStoreExt;
 use pindb_archive::connect_object_store;
 use pindb_client::Method;
 use pindb_node::NodeConfig;
@@ -37,8 +39,7 @@ async fn execute_sql(cluster: &TestCluster, index: usize, sql: &str) -> Value {
     .await
 }
 
-#[tokio::test]
-async fn dormant_entities_are_listed_called_and_erased_after_a_failover() {
+async fn start_cluster() -> TestCluster {
     let settings = SETTINGS.into_iter().flat_map(|setting| ["--set", setting]);
     let cluster =
         TestCluster::start(&Vec::from_iter(["--nodes", "5", "--sites", "5"].into_iter().chain(settings)))
@@ -51,12 +52,62 @@ async fn dormant_entities_are_listed_called_and_erased_after_a_failover() {
         )
         .await;
     }
-    let deletion = send_to_entity(&cluster, Method::DELETE, "00", Value::Null).await;
+    cluster
+}
+
+async fn wait_until_dormant(cluster: &TestCluster) {
     wait_until("every name is dormant", async || {
         let counts = NODE_IDS.map(|node_id| cluster.get_metric(node_id, "pindb_archive_demoted_names_total"));
         (futures::future::join_all(counts).await.iter().sum::<f64>() >= ENTITY_COUNT as f64).then_some(())
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_listing_names_a_lost_layer_until_it_is_put_back() {
+    let cluster = start_cluster().await;
+    wait_until_dormant(&cluster).await;
+    for node_id in NODE_IDS {
+        cluster.stop_process(node_id, Signal::KILL).await;
+    }
+    let config_path = cluster.get_data_directory().join("config/node-2.toml");
+    let config = NodeConfig::load_unvalidated(Some(&config_path), &[]).unwrap();
+    let (store, mut layers) = (connect_object_store(&config.object_store).unwrap(), Vec::new());
+    for object in store.list(Some(&"layers".into())).try_collect::<Vec<_>>().await.unwrap() {
+        if object.location.extension() == Some("dormant") {
+            let body = store.get(&object.location).await.unwrap().bytes().await.unwrap();
+            store.delete(&object.location).await.unwrap();
+            layers.push((object.location, body));
+        }
+    }
+    NODE_IDS.iter().for_each(|node_id| cluster.start_process(node_id));
+    cluster.wait_until_ready("node-2").await;
+
+    let list_entities =
+        async || send_request(cluster.build_request("node-2", Method::GET, "/v1/entities")).await;
+    let (status, body) = wait_until("the listing is not refused with 503", async || {
+        Some(list_entities().await).filter(|(status, _)| *status != 503)
+    })
+    .await;
+    assert_eq!((status, &body["error"]["reason"]), (500, &json!("damaged_data")), "{body}");
+    let message = body["error"]["message"].as_str().unwrap();
+    assert!(layers.iter().any(|(path, _)| message.contains(path.as_ref())), "{message}");
+
+    for (path, body) in layers {
+        store.put(&path, body.into()).await.unwrap();
+    }
+    let (_, body) = wait_until("the listing succeeds", async || {
+        Some(list_entities().await).filter(|(status, _)| *status == 200)
+    })
+    .await;
+    assert_eq!(body["entities"].as_array().unwrap().len(), ENTITY_COUNT);
+}
+
+#[tokio::test]
+async fn dormant_entities_are_listed_called_and_erased_after_a_failover() {
+    let cluster = start_cluster().await;
+    let deletion = send_to_entity(&cluster, Method::DELETE, "00", Value::Null).await;
+    wait_until_dormant(&cluster).await;
     cluster.stop_process("node-1", Signal::KILL).await;
 
     let listing = wait_until("a listing is complete", async || {

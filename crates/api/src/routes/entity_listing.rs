@@ -145,6 +145,9 @@ async fn collect_round(
         listings.extend(query_nodes(true).await.replies);
     }
     if !is_complete(&listings) {
+        if let Some(damage) = listings.values().find_map(|listing| listing.damage.as_ref()) {
+            return Err(CallError::from_damage(damage).into());
+        }
         return Err(ApiError::new(
             ErrorCode::NoOwner,
             "the list would be incomplete, because a partition has no reachable owner",

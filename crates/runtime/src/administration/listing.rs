@@ -133,6 +133,10 @@ pub struct EntityListing {
     pub entities: Vec<(EntityKey, ListedCommit)>,
     /// The partitions that were searched. A cluster's listing is complete if its hosts' partitions cover all keys.
     pub partitions: Vec<PartitionId>,
+    /// The error of a partition that could not be searched because its archive is damaged. Nodes of protocol version 3
+    /// neither send nor read it.
+    #[serde(default)]
+    pub damage: Option<String>,
 }
 
 /// Returns the identifier of `log` if a quorum of its relays confirms that it is not sealed (R6).
@@ -204,20 +208,25 @@ fn add_entity(
 
 async fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> EntityListing {
     let scans = Vec::from_iter(owned_partitions.iter().map(|partition| scan_partition(partition, query)));
-    let (mut entities, mut partitions) = (BTreeMap::new(), Vec::new());
-    for (partition, result) in
-        owned_partitions.iter().map(|owned| owned.owned.partition).zip(join_all(scans).await)
-    {
+    let (mut entities, mut partitions, mut damage) = (BTreeMap::new(), Vec::new(), None);
+    for (owned_partition, result) in owned_partitions.iter().zip(join_all(scans).await) {
+        let partition = owned_partition.owned.partition;
         match result {
             Ok(None) => {}
             Ok(Some(found)) => {
                 entities.extend(found);
                 partitions.push(partition);
             }
-            Err(error) => tracing::warn!(%partition, %error, "cannot list the dormant entities"),
+            Err(error) => {
+                tracing::warn!(%partition, %error, "cannot list the dormant entities");
+                // The next owner of a partition that has moved may have deleted the object.
+                if matches!(error, RestoreError::Corrupt(_)) && !owned_partition.is_closed() {
+                    damage = Some(format!("cannot list partition {partition}: {error}"));
+                }
+            }
         }
     }
-    EntityListing { entities: entities.into_iter().take(query.limit).collect(), partitions }
+    EntityListing { entities: entities.into_iter().take(query.limit).collect(), partitions, damage }
 }
 
 impl Runtime {

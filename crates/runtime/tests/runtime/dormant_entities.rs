@@ -103,7 +103,12 @@ async fn a_listing_merges_dormant_and_cached_entities_or_omits_the_partition() {
         ["Counter/b3"]
     );
     host.source.set_error(Some(RestoreError::Unavailable("injected".into())));
-    assert_eq!(host.runtime.list_entities(query).await.partitions, []);
+    let listing = host.runtime.list_entities(query.clone()).await;
+    assert_eq!((listing.partitions, listing.damage), (vec![], None));
+    host.source.set_error(Some(RestoreError::Corrupt("injected".into())));
+    let listing = host.runtime.list_entities(query).await;
+    assert_eq!(listing.partitions, []);
+    assert!(listing.damage.unwrap().ends_with("archived data is damaged: injected"));
 }
 
 #[tokio::test(start_paused = true)]
