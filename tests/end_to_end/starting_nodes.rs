@@ -44,6 +44,20 @@ async fn a_starting_node_applies_the_timeout_the_key_and_the_origin_of_a_request
 }
 
 #[tokio::test]
+async fn a_node_that_starts_while_isolated_becomes_ready_when_the_isolation_ends() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
+    cluster.stop_process("node-2", Signal::KILL).await;
+    cluster.set_node_faults("node-2", json!({ "isolated": true })).await;
+    cluster.start_process("node-2");
+    wait_until_listening(&cluster, "node-2").await;
+    let readiness = cluster.build_request("node-2", Method::GET, "/readyz").send().await.unwrap();
+    assert_eq!(readiness.text().await.unwrap(), "the node is starting\n");
+
+    cluster.set_node_faults("node-2", json!({})).await;
+    cluster.wait_until_ready("node-2").await;
+}
+
+#[tokio::test]
 async fn the_first_nodes_to_start_do_not_trust_their_wrong_clocks() {
     let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "6", "--sites", "6"]).await;
     let expiry_time_ms = UNIX_EPOCH.elapsed().unwrap().as_millis() as u64 + 3_600_000;

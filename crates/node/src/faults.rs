@@ -2,7 +2,7 @@
 
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Context;
@@ -19,6 +19,7 @@ use tokio::sync::watch;
 use crate::SimulationConfig;
 
 const MAX_DELAY_MS: f64 = 86_400_000.0;
+const STARTUP_RELOAD_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -65,7 +66,8 @@ fn read_optional_json<T: DeserializeOwned + Default>(path: &Path) -> anyhow::Res
 }
 
 pub(crate) struct FaultInjector {
-    fault_file: PathBuf,
+    /// The lock keeps a load from applying older contents after a concurrent load's newer ones.
+    fault_file: Mutex<PathBuf>,
     pub network_conditions: Arc<SimulatedConditions>,
     is_isolated: watch::Sender<bool>,
     environment: Arc<SystemEnvironment>,
@@ -86,7 +88,7 @@ impl FaultInjector {
             environment.install_test_clock(read_optional_json(&get_clock_path(&config.fault_file))?);
         }
         let injector = Self {
-            fault_file: config.fault_file.clone(),
+            fault_file: Mutex::new(config.fault_file.clone()),
             network_conditions: Arc::new(SimulatedConditions::new(round_trips.collect())?),
             is_isolated: watch::Sender::new(false),
             environment,
@@ -97,7 +99,8 @@ impl FaultInjector {
     }
 
     pub fn load_fault_file(&self) -> anyhow::Result<()> {
-        let faults: NodeFaults = read_optional_json(&self.fault_file)?;
+        let fault_file = self.fault_file.lock().expect("no load panics");
+        let faults: NodeFaults = read_optional_json(&fault_file)?;
         self.network_conditions.set_faults(NetworkFaults {
             is_isolated: faults.isolated,
             blocked_nodes: faults.blocked_nodes,
@@ -110,6 +113,16 @@ impl FaultInjector {
             disk.set_sync_delay(convert_milliseconds(faults.fsync_delay_ms));
         }
         Ok(())
+    }
+
+    /// A node serves `/simulation/reload` only after its start-up, which cannot end while it is isolated.
+    pub async fn poll_fault_file(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(STARTUP_RELOAD_INTERVAL).await;
+            if let Err(error) = self.load_fault_file() {
+                tracing::warn!("cannot reload the faults: {error:#}");
+            }
+        }
     }
 
     pub fn create_object_store_connector<C: HttpConnector>(

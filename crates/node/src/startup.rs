@@ -22,6 +22,7 @@ use pindb_replication::{RelayService, answer_as_lost_relay};
 use pindb_runtime::{Application, CallError, ErrorCode, HostConfig, Runtime};
 use pindb_transport::{NodeContext, PeerAddress, TcpNetwork, TcpNetworkOptions};
 use tokio::net::{TcpListener, TcpSocket};
+use tokio::task::JoinSet;
 
 use crate::crash_handler::CrashReporter;
 use crate::faults::FaultInjector;
@@ -88,14 +89,16 @@ pub(crate) async fn start_node(
         .simulation
         .as_ref()
         .map(|simulation| FaultInjector::new(simulation, system_environment.clone(), relay_disk.clone()));
-    let faults = faults.transpose()?;
+    let faults = faults.transpose()?.map(Arc::new);
+    // Dropping the set ends the task.
+    let _fault_poller = JoinSet::from_iter(faults.clone().map(FaultInjector::poll_fault_file));
     let clock = ClusterClock::new(system_environment);
     let environment: Arc<dyn Environment> = clock.clone();
 
     let connect_foreground =
-        |bucket: &ObjectStoreConfig| connect_bucket(bucket, faults.as_ref(), ReqwestConnector::default());
+        |bucket: &ObjectStoreConfig| connect_bucket(bucket, faults.as_deref(), ReqwestConnector::default());
     let connect_background =
-        |bucket: &ObjectStoreConfig| connect_bucket(bucket, faults.as_ref(), PacedConnector);
+        |bucket: &ObjectStoreConfig| connect_bucket(bucket, faults.as_deref(), PacedConnector);
     let replicated_store = (config.object_store.connect_buckets(connect_foreground)?)
         .map(|(set_id, clients)| ReplicatedStore::new(clients, set_id, environment.clone()));
     let [store, background_store]: [Arc<dyn ObjectStore>; 2] =
