@@ -5,10 +5,10 @@
 //
 // A reader ignores array elements that it does not expect. Three features use such optional elements, and change no
 // object's number: a third top-level element with the properties of errors and the non-index properties of arrays,
-// a marker on a `DOMException` and on a hole, and the position of a view in its buffer.
+// a marker on a `DOMException`, a `NonRetryableError` and a hole, and the position of a view in its buffer.
 
 import { currentSession } from "./context.ts";
-import { createError, listErrorFields } from "./errors.ts";
+import { createError, listErrorFields, NonRetryableError } from "./errors.ts";
 import { host, viewBytes } from "./host.ts";
 import { convertToOptions, isPlatformObject } from "./web-idl.ts";
 
@@ -131,7 +131,15 @@ function encodeNode(value: unknown, encoder: Encoder): Node {
   if (value instanceof RegExp) return ["RegExp", value.source, value.flags];
   if (value instanceof Error) {
     encoder.extensions.push([index, listErrorFields(value)]);
-    return ["Error", `${value.name}`, `${value.message}`, String(value.stack), value instanceof DOMException];
+    const node: Node = [
+      "Error",
+      `${value.name}`,
+      `${value.message}`,
+      String(value.stack),
+      value instanceof DOMException,
+    ];
+    if (value instanceof NonRetryableError) node.push(true);
+    return node;
   }
   if (value instanceof ArrayBuffer || ArrayBuffer.isView(value)) return encodeBytes(value, encoder);
   if ([Boolean, Number, String, BigInt].some((wrapperClass) => value instanceof wrapperClass))
@@ -191,7 +199,8 @@ function createValue(node: Node, objects: DecodedObjects, containers: OpenContai
     case "RegExp":
       return registerObject(new RegExp(first, second));
     case "Error": {
-      const error = fields[3] ? new DOMException(second, first) : createError(first, second);
+      const errorClass = fields[3] ? DOMException : fields[4] ? NonRetryableError : undefined;
+      const error = errorClass ? new errorClass(second, first) : createError(first, second);
       return registerObject(
         Object.defineProperty(error, "stack", { value: third, configurable: true, writable: true }),
       );

@@ -52,6 +52,14 @@ export function createError(name: string, message: string): Error {
   return error;
 }
 
+/** Returns a copy of `error` that has only its name, its message, its stack and its effect on a step's retries. */
+export function copyErrorWithoutFields(error: Error): Error {
+  const [name, message] = [String(error.name), String(error.message)];
+  const copy =
+    error instanceof NonRetryableError ? new NonRetryableError(message, name) : createError(name, message);
+  return Object.assign(copy, { stack: error.stack });
+}
+
 /** Lists the properties that a copy of `error` has besides its name, message and stack. */
 export function listErrorFields(error: Error): [string, unknown][] {
   const keys = new Set([

@@ -1,7 +1,7 @@
 // Carries an exception's name, own fields and cause to clients and to calling entities.
 
 import { deserializeValue, serializeValue } from "./clone.ts";
-import { createError, listErrorFields, parseError } from "./errors.ts";
+import { copyErrorWithoutFields, listErrorFields, parseError } from "./errors.ts";
 import { replaceValue } from "./json.ts";
 import { getSession } from "./session.ts";
 
@@ -63,9 +63,7 @@ function formatClonedFields(clone: string): string {
 /** Returns a copy of `exception` without the fields that cannot be cloned or do not fit into `budget`. */
 function selectFields(exception: object, budget: { length: number }, ancestors: object[] = []): object {
   const isError = exception instanceof Error;
-  const copy = isError
-    ? Object.assign(createError(exception.name, exception.message), { stack: exception.stack })
-    : {};
+  const copy = isError ? copyErrorWithoutFields(exception) : {};
   for (const [key, field] of isError ? listErrorFields(exception) : Object.entries(exception)) {
     if (field === exception || ancestors.includes(field as object)) continue;
     let value = field;

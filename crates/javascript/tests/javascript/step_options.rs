@@ -32,6 +32,30 @@ async fn a_non_retryable_error_ends_the_attempts_of_enclosing_steps_too() {
 }
 
 #[tokio::test]
+async fn a_renamed_non_retryable_error_is_final_in_nested_steps_and_across_entities() {
+    for error in [
+        "new NonRetryableError('revoked', 'Declined')",
+        "new (class extends NonRetryableError { name = 'Declined'; })('revoked')",
+        "Object.assign(new NonRetryableError('revoked', 'Declined'), { uncloneable() {} })",
+    ] {
+        for pay in ["this.ctx.step('pay', () => this.pay(), options)", "this.env.Test.getByName('b').pay()"] {
+            let host = start_durable_class(&format!(
+                "pay() {{ throw {error}; }}
+                 async run() {{
+                   const options = {{ maxAttempts: 3, retryDelayMs: 1 }};
+                   const book = () => {{ this.append('outer'); return {pay}; }};
+                   const error = await this.ctx.step('book', book, options).catch((error) => error);
+                   return [error.name, error.message, error instanceof NonRetryableError];
+                 }}"
+            ));
+            let result = call_method(&host, "a", "run").await.unwrap();
+            assert_eq!(read_log(&host).await, json!(["outer"]), "{error} in {pay}");
+            assert_eq!(result, json!(["Declined", "revoked", true]), "{error} in {pay}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn an_attempt_past_its_timeout_is_aborted_and_retried() {
     let host = start_durable_class(
         "async run() {
