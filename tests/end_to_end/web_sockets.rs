@@ -1,5 +1,6 @@
 //! What a WebSocket client receives when its handshake is refused, its handler fails, or its node stops serving it.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use pindb_client::Method;
@@ -117,6 +118,46 @@ async fn a_web_socket_works_over_http2_through_every_node() {
         assert_eq!(frames, expected_frames);
         assert_eq!((close[0], u16::from_be_bytes([close[2], close[3]])), (0x88, 1011));
     }
+}
+
+/// Header compression lets each of these requests of 48 KB take less than 100 bytes, so one read delivers dozens.
+#[tokio::test]
+async fn anonymous_http2_handshakes_are_charged_for_their_headers() {
+    const STREAM_COUNT: u32 = 200;
+    const HEADERS: u8 = 1;
+    const RST_STREAM: u8 = 3;
+    const REFUSED_STREAM: [u8; 4] = [0, 0, 0, 7];
+    let cluster = start_cluster().await;
+    let address = cluster.get_node("node-1").url.strip_prefix("http://").unwrap();
+    // The preface, and an empty SETTINGS frame.
+    let mut frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
+    for stream_id in (1..2 * STREAM_COUNT).step_by(2) {
+        let mut block =
+            b"\x02\x07CONNECT\x86\x01\x01a\x04\x1d/v1/entities/Room/a/websocket\0\x09:protocol\x09websocket"
+                .to_vec();
+        if stream_id == 1 {
+            // A header with 3,000 bytes enters the dynamic table, at the index 0xbe.
+            block.extend([&b"\x40\x05x-pad\x7f\xb9\x16"[..], &[b'a'; 3000]].concat());
+        }
+        block.extend([0xbe; 16]);
+        let length = (block.len() as u32).to_be_bytes();
+        frames.extend([&length[1..], &[HEADERS, 4], &stream_id.to_be_bytes(), &block].concat());
+    }
+    let mut socket = tokio::net::TcpStream::connect(address).await.unwrap();
+    socket.write_all(&frames).await.unwrap();
+    let mut refusals = BTreeMap::new();
+    while refusals.len() < STREAM_COUNT as usize {
+        let [length @ .., kind] = socket.read_u32().await.unwrap().to_be_bytes();
+        let (_flags, stream_id) = (socket.read_u8().await.unwrap(), socket.read_u32().await.unwrap());
+        let mut payload = vec![0; u16::from_be_bytes([length[1], length[2]]).into()];
+        socket.read_exact(&mut payload).await.unwrap();
+        if [HEADERS, RST_STREAM].contains(&kind) {
+            refusals.entry(stream_id).or_insert(kind == RST_STREAM && payload == REFUSED_STREAM);
+        }
+    }
+    assert!(!refusals[&1], "the first stream fits into the budget");
+    assert!(refusals.values().any(|is_refused| *is_refused));
+    assert_eq!(request_upgrade(&cluster, "node-1", 101).await.status(), 101);
 }
 
 #[tokio::test]

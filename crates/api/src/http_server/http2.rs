@@ -10,7 +10,7 @@ use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use axum::http::{HeaderValue, Method, Request, StatusCode, header};
+use axum::http::{HeaderName, HeaderValue, Method, Request, StatusCode, header};
 use axum::response::Response;
 use bytes::Bytes;
 use futures::stream::FuturesUnordered;
@@ -152,19 +152,26 @@ impl HttpServer {
         let is_refused = !is_anonymous
             && (connection.output.is_backlogged()
                 || (is_read && !connection.reads.has_read_space(REQUEST_BYTES)));
+        let is_handshake = !is_refused
+            && request.method() == Method::CONNECT
+            && request.extensions().get::<Protocol>().is_some();
         let request_charge = if is_anonymous || is_refused {
-            if !connection.anonymous.has_anonymous_space(REQUEST_BYTES) {
+            let head_bytes = count_head_bytes(&request);
+            let held_bytes = REQUEST_BYTES
+                + if is_handshake {
+                    extended_connect::estimate_handshake_bytes(head_bytes)
+                } else {
+                    head_bytes
+                };
+            if !connection.anonymous.has_anonymous_space(held_bytes) {
                 responder.send_reset(Reason::REFUSED_STREAM);
                 return Ok(());
             }
-            Some(connection.anonymous.charge_bytes(REQUEST_BYTES))
+            Some(connection.anonymous.charge_bytes(held_bytes))
         } else {
             is_read.then(|| connection.reads.charge_bytes(REQUEST_BYTES))
         };
-        if request.method() == Method::CONNECT
-            && request.extensions().get::<Protocol>().is_some()
-            && !is_refused
-        {
+        if is_handshake {
             let account = if is_anonymous { &connection.anonymous } else { &connection.output };
             let exchange =
                 self.serve_extended_connect(request, responder, connection, account, request_charge);
@@ -208,6 +215,15 @@ impl HttpServer {
         let stream = responder.send_response(Response::from_parts(head, ()), !has_body)?;
         if has_body { send_body(stream, body, account, is_paced).await } else { Ok(()) }
     }
+}
+
+/// The size of the target and the headers after decompression.
+fn count_head_bytes<B>(request: &Request<B>) -> usize {
+    let target_bytes = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    let count_field_bytes = |(name, value): (&HeaderName, &HeaderValue)| {
+        size_of::<(HeaderName, HeaderValue)>() + name.as_str().len() + value.len()
+    };
+    target_bytes + request.headers().iter().map(count_field_bytes).sum::<usize>()
 }
 
 /// Answers a lagging connection's call without a future, a route or an encoder of JSON.

@@ -28,6 +28,11 @@ const SMALL_FRAME_INTERVAL: Duration = Duration::from_millis(1);
 /// RFC 8441 has no key, and the accept value that this one yields is removed.
 const HANDSHAKE_KEY: HeaderValue = HeaderValue::from_static("AAAAAAAAAAAAAAAAAAAAAA==");
 
+/// The connection in memory has buffers, and each of its two ends copies the request's `head_bytes`.
+pub(super) fn estimate_handshake_bytes(head_bytes: usize) -> usize {
+    2 * BUFFER_BYTES + 3 * head_bytes
+}
+
 fn convert_request(request: Request<()>) -> anyhow::Result<Request<Body>> {
     let (mut parts, ()) = request.into_parts();
     let protocol = parts.extensions.remove::<Protocol>().expect("the caller checks for the protocol");
