@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
+use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::{StreamExt, TryStreamExt};
 use pindb_client::{EntityQuery, Method, SqlValue, Statement};
+use pindb_protocol::{PlacementGroup, encode_versioned};
 use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
 use serde_json::{Value, json};
 
@@ -94,6 +96,41 @@ async fn the_command_prints_and_reduces_rows_within_a_token_s_scope() {
     let body = json!({ "class": "Flight", "sql": seats, "prefix": "MF" });
     assert_eq!(send_with_token("c", limited.clone(), body).await, (403, None));
     assert_eq!(send_with_token("d", limited, json!({ "class": "Route", "sql": seats })).await, (403, None));
+}
+
+#[tokio::test]
+async fn a_forged_cursor_is_refused_or_selects_rows_of_the_request() {
+    let cluster = TestCluster::start(&["--nodes", "5", "--sites", "5"]).await;
+    create_flights(&cluster, 12).await;
+    let send_query = async |cursor: String| {
+        let body = json!({ "class": "Flight", "prefix": "MF1", "sql": "SELECT 1", "cursor": cursor });
+        let response =
+            cluster.build_request("node-1", Method::POST, "/v1/query").json(&body).send().await.unwrap();
+        let (status, text) = (response.status().as_u16(), response.text().await.unwrap());
+        (status, Vec::from_iter(text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap())))
+    };
+    let encode_cursor = |(first_hash, last_hash): (u64, u64), group_count: usize, entity_count: u64| {
+        let ranges = vec![(PlacementGroup::DEFAULT, first_hash, "", last_hash)];
+        BASE64_URL_SAFE_NO_PAD.encode(encode_versioned(1, &(ranges, group_count, None::<u64>, entity_count)))
+    };
+    for cursor in ["", "?", "AAAA", &encode_cursor((0, u64::MAX), 1, 0)[..8]] {
+        let (status, lines) = send_query(cursor.into()).await;
+        assert_eq!((status, &lines[0]["error"]["code"]), (400, &json!("bad_request")), "{cursor:?}");
+    }
+    for (hashes, group_count, entity_count, expected_row_count) in [
+        ((0, u64::MAX), 1, 0, 4),
+        ((0, u64::MAX), 1, u64::MAX, 4),
+        ((0, u64::MAX), 0, 0, 4),
+        ((u64::MAX, u64::MAX), usize::MAX, 0, 0),
+        ((u64::MAX, 0), 1, 0, 0),
+    ] {
+        let (status, lines) = send_query(encode_cursor(hashes, group_count, entity_count)).await;
+        let last_line = lines.last().unwrap();
+        assert_eq!((status, &last_line["done"]), (200, &json!(true)), "{hashes:?}: {lines:?}");
+        assert_eq!(last_line["entity_count"], entity_count.saturating_add(expected_row_count));
+        let row_count = lines.iter().map(|line| line["rows"].as_array().unwrap().len() as u64).sum::<u64>();
+        assert_eq!(row_count, expected_row_count, "{hashes:?}");
+    }
 }
 
 /// Each host runs at most four statements at a time, so the last query ends only if the others have stopped.
