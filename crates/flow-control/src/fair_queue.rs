@@ -30,33 +30,41 @@ struct HandlerQueue<T> {
 }
 
 pub struct FairQueue<T> {
-    /// The handlers that have tasks, in the order of their next turns.
-    handlers: VecDeque<HandlerQueue<T>>,
+    /// The ids of the handlers that have tasks, in the order of their next turns.
+    handler_ids: VecDeque<u64>,
+    /// Keyed by handler id. There can be thousands, since each client of the Worker is a handler.
+    queues: BTreeMap<u64, Box<HandlerQueue<T>>>,
     /// An empty queue is kept, so that a task that arrives alone needs no allocation.
-    spare_queue: Option<HandlerQueue<T>>,
+    spare_queue: Option<Box<HandlerQueue<T>>>,
     task_count: usize,
     arrival_count: u64,
 }
 
 impl<T> Default for FairQueue<T> {
     fn default() -> Self {
-        Self { handlers: VecDeque::new(), spare_queue: None, task_count: 0, arrival_count: 0 }
+        Self {
+            handler_ids: VecDeque::new(),
+            queues: BTreeMap::new(),
+            spare_queue: None,
+            task_count: 0,
+            arrival_count: 0,
+        }
     }
 }
 
 impl<T> FairQueue<T> {
     pub fn push_task(&mut self, flow: Flow, task: T) {
-        let index = self.handlers.iter().position(|queue| queue.flow.handler_id == flow.handler_id);
-        let index = index.unwrap_or_else(|| {
-            self.handlers.push_back(self.spare_queue.take().unwrap_or_else(|| HandlerQueue {
-                flow,
-                tasks: BTreeMap::new(),
-                last_rounds: BTreeMap::new(),
-                current_round: 0,
-            }));
-            self.handlers.len() - 1
+        let queue = self.queues.entry(flow.handler_id).or_insert_with(|| {
+            self.handler_ids.push_back(flow.handler_id);
+            self.spare_queue.take().unwrap_or_else(|| {
+                Box::new(HandlerQueue {
+                    flow,
+                    tasks: BTreeMap::new(),
+                    last_rounds: BTreeMap::new(),
+                    current_round: 0,
+                })
+            })
         });
-        let queue = &mut self.handlers[index];
         let round = queue.last_rounds.entry(flow.client_id).or_insert(queue.current_round);
         *round += 1;
         queue.flow = flow;
@@ -77,25 +85,25 @@ impl<T> FairQueue<T> {
 
     /// Removes the next task whose handler is below its limit. `count_long_tasks` takes a handler id.
     pub fn pop_task(&mut self, count_long_tasks: impl Fn(u64) -> usize) -> Option<T> {
-        let mut queue = self.handlers.remove(self.find_startable_handler(count_long_tasks)?)?;
+        let handler_id = self.handler_ids.remove(self.find_startable_handler(count_long_tasks)?)?;
+        let queue = self.queues.get_mut(&handler_id)?;
         let ((round, _), (client_id, task)) = queue.tasks.pop_first()?;
         queue.current_round = round;
         if queue.last_rounds.get(&client_id) == Some(&round) {
             queue.last_rounds.remove(&client_id);
         }
         if queue.tasks.is_empty() {
-            self.spare_queue = Some(queue);
+            self.spare_queue = self.queues.remove(&handler_id);
         } else {
-            self.handlers.push_back(queue);
+            self.handler_ids.push_back(handler_id);
         }
         self.task_count -= 1;
         Some(task)
     }
 
+    /// It skips only handlers that have long tasks, which are few.
     fn find_startable_handler(&self, count_long_tasks: impl Fn(u64) -> usize) -> Option<usize> {
-        self.handlers
-            .iter()
-            .position(|HandlerQueue { flow, .. }| flow.can_start_task(count_long_tasks(flow.handler_id)))
+        self.handler_ids.iter().position(|id| self.queues[id].flow.can_start_task(count_long_tasks(*id)))
     }
 }
 
@@ -116,6 +124,16 @@ mod tests {
         }
         assert_eq!(std::iter::from_fn(|| queue.pop_task(|_| 0)).collect::<String>(), "aedbc");
         assert_eq!(queue.count_tasks(), 0);
+    }
+
+    /// A search through the handlers for each task would take 10^11 steps.
+    #[test]
+    fn hundreds_of_thousands_of_handlers_take_turns() {
+        const HANDLER_COUNT: u64 = 200_000;
+        let mut queue = FairQueue::default();
+        (0..5 * HANDLER_COUNT)
+            .for_each(|task| queue.push_task(create_flow(!(task % HANDLER_COUNT), 0), task));
+        assert!(std::iter::from_fn(|| queue.pop_task(|_| 0)).eq(0..5 * HANDLER_COUNT));
     }
 
     #[test]

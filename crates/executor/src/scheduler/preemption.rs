@@ -154,7 +154,7 @@ impl Scheduler {
         if slice.counted_handler_id.is_none() {
             state.queue.add_long_slice(*slice.counted_handler_id.insert(slice.handler_id));
         }
-        slice.queue_index = QueueIndex::for_long_slice(cpu_time);
+        slice.queue_index = slice.queue_index.select_level(cpu_time);
         state.queue.push_suspended(slice.queue_index, slice.id, thread.clone());
         if let Some(index) = held_index.filter(|index| self.is_loop(*index)) {
             self.assign_other_thread(&mut state, index);

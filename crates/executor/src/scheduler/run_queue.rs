@@ -31,6 +31,8 @@ const LEVEL_SHARE: u32 = 2;
 /// Each level ends at this multiple of the CPU time at which it begins.
 const LEVEL_RATIO: u128 = 4;
 const LEVEL_COUNT: usize = 10;
+/// The slices of [`Group::Public`] have levels of their own, which follow the others.
+const FIRST_PUBLIC_LEVEL_INDEX: usize = TASK_GROUP_COUNT + LEVEL_COUNT;
 
 /// A task group, or a level of long slices.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,9 +45,12 @@ impl From<Group> for QueueIndex {
 }
 
 impl QueueIndex {
-    pub fn for_long_slice(cpu_time: Duration) -> Self {
+    /// Returns the level of a slice that came from this queue, and has used `cpu_time`.
+    pub fn select_level(self, cpu_time: Duration) -> Self {
+        let is_public = self == Group::Public.into() || self.0 >= FIRST_PUBLIC_LEVEL_INDEX;
+        let first_index = if is_public { FIRST_PUBLIC_LEVEL_INDEX } else { TASK_GROUP_COUNT };
         let level = (cpu_time.as_nanos() / LONG_SLICE_DURATION.as_nanos()).max(1).ilog(LEVEL_RATIO);
-        Self(TASK_GROUP_COUNT + (level as usize).min(LEVEL_COUNT - 1))
+        Self(first_index + (level as usize).min(LEVEL_COUNT - 1))
     }
 
     pub fn is_level(self) -> bool {
@@ -59,9 +64,9 @@ pub(super) struct RunQueue<T, S> {
     /// The long slices of each handler that has any, whether they are suspended or running.
     long_slice_counts: BTreeMap<u64, usize>,
     /// Keyed by slice id, which rises with the start time.
-    levels: [BTreeMap<u64, S>; LEVEL_COUNT],
+    levels: [BTreeMap<u64, S>; 2 * LEVEL_COUNT],
     /// The CPU time that each queue has used, divided by its share.
-    virtual_times: [Duration; TASK_GROUP_COUNT + LEVEL_COUNT],
+    virtual_times: [Duration; TASK_GROUP_COUNT + 2 * LEVEL_COUNT],
     /// The virtual time of the latest selection. An empty queue cannot save up time from before it.
     current_virtual_time: Duration,
 }
@@ -155,9 +160,12 @@ impl<T, S> RunQueue<T, S> {
         self.levels[index.0 - TASK_GROUP_COUNT].pop_first().expect("select_queue returns a non-empty queue").1
     }
 
-    /// Removes the newest slice of the fullest level, which would otherwise wait the longest for its size.
+    /// Removes the newest slice of the fullest level, which would otherwise wait the longest for its size. Public
+    /// slices go first.
     pub fn evict_suspended(&mut self) -> Option<S> {
-        Some(self.levels.iter_mut().max_by_key(|level| level.len())?.pop_last()?.1)
+        let evict_slice =
+            |levels: &mut [BTreeMap<u64, S>]| levels.iter_mut().max_by_key(|level| level.len())?.pop_last();
+        Some(self.levels.rchunks_mut(LEVEL_COUNT).find_map(evict_slice)?.1)
     }
 
     pub fn remove_suspended(&mut self, slice_id: u64) -> Option<S> {
@@ -196,7 +204,7 @@ mod tests {
     #[test]
     fn levels_share_a_worker_while_an_event_loop_runs_tasks() {
         let mut queue = RunQueue::default();
-        let levels = [1, 1000].map(|factor| QueueIndex::for_long_slice(QUANTUM * factor));
+        let levels = [1, 1000].map(|factor| QueueIndex::from(Group::Short).select_level(QUANTUM * factor));
         levels.iter().for_each(|level| queue.push_suspended(*level, 0, 0));
         queue.push_task(Group::Busy, Flow::default(), ());
         let mut selection_count = 0;
@@ -213,11 +221,24 @@ mod tests {
     #[test]
     fn the_oldest_slice_of_a_level_runs_and_the_newest_of_the_fullest_is_evicted() {
         let mut queue = RunQueue::<(), u64>::default();
-        let [low, high] = [1, 100].map(|factor| QueueIndex::for_long_slice(QUANTUM * factor));
+        let [low, high] =
+            [1, 100].map(|factor| QueueIndex::from(Group::Short).select_level(QUANTUM * factor));
         for (index, slice_id) in [(high, 2), (high, 1), (high, 3), (low, 4)] {
             queue.push_suspended(index, slice_id, slice_id);
         }
         assert_eq!(queue.evict_suspended(), Some(3));
         assert_eq!([high, high, low].map(|index| queue.pop_suspended(index)), [1, 2, 4]);
+    }
+
+    #[test]
+    fn public_slices_stay_in_their_own_levels_and_are_evicted_first() {
+        let mut queue = RunQueue::<(), u64>::default();
+        let [private, public] = [Group::Short, Group::Public]
+            .map(|group| QueueIndex::from(group).select_level(QUANTUM).select_level(Duration::from_hours(1)));
+        for (index, slice_id) in [(public, 1), (private, 2), (private, 3)] {
+            queue.push_suspended(index, slice_id, slice_id);
+        }
+        assert_eq!(count_selections(&mut queue, 100, private), 50);
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| queue.evict_suspended())), [1, 3, 2]);
     }
 }

@@ -86,6 +86,32 @@ fn endless_slices_past_the_limit_are_evicted() {
     is_finished.store(true, Ordering::Relaxed);
 }
 
+#[test]
+fn endless_public_slices_neither_evict_nor_hold_up_the_long_slice_of_an_entity() {
+    let (scheduler, _) = start_scheduler(4);
+    let (is_finished, (sender, receiver)) = (Arc::new(AtomicBool::new(false)), channel());
+    let submit_slice = |group, cpu_time: Duration| {
+        let (is_finished, sender) = (is_finished.clone(), sender.clone());
+        scheduler.submit_closure(group, move || {
+            let has_ended = |progress: &SliceProgress| progress.is_evicted || progress.cpu_time >= cpu_time;
+            while !is_finished.load(Ordering::Relaxed) {
+                if let Some(progress) = yield_if_long().filter(has_ended) {
+                    _ = sender.send((group, progress.is_evicted));
+                    return;
+                }
+            }
+        });
+    };
+    for _ in 0..20 {
+        (0..10).for_each(|_| submit_slice(Group::Public, Duration::MAX));
+        assert_eq!(receive_value(&receiver), (Group::Public, true));
+        submit_slice(Group::Short, 5 * LONG_SLICE_DURATION);
+        let mut results = std::iter::repeat_with(|| receive_value(&receiver));
+        assert_eq!(results.find(|(group, _)| *group == Group::Short), Some((Group::Short, false)));
+    }
+    is_finished.store(true, Ordering::Relaxed);
+}
+
 struct MixedTask {
     remaining_slices: AtomicUsize,
     finished: std::sync::mpsc::Sender<()>,
