@@ -157,11 +157,6 @@ impl RelayService {
     pub fn is_running(&self) -> bool {
         !self.relay.has_failed.load(Ordering::Relaxed)
     }
-
-    /// The number of logs that the relay serves.
-    pub fn get_log_count(&self) -> usize {
-        self.relay.core.lock().get_active_log_count() as usize
-    }
 }
 
 struct DiskListener(Arc<Relay>);

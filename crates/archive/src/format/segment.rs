@@ -14,9 +14,9 @@ use bytes::Bytes;
 use pindb_protocol::{Batch, BatchIndex, DecodeError, Entry, Epoch, PartitionId};
 use serde::{Deserialize, Serialize};
 
-use super::block::{Piece, PieceKind, decode_block};
+use super::block::{Piece, PieceKind};
 use super::frame::{decode_value, encode_value, has_valid_checksum, report_malformed, take_frame};
-use super::run::{RunIndex, RunWriter, get_sort_key};
+use super::run::{RunWriter, get_sort_key};
 
 const FORMAT_VERSION: u8 = 1;
 /// Indexes up to this total size are read with the directory, which saves a serial request.
@@ -154,7 +154,11 @@ pub(crate) fn split_segment(segment: &Bytes) -> Result<Vec<EncodedSection>, Deco
 }
 
 /// Decodes every block of a whole segment.
+#[cfg(test)]
 pub(crate) fn decode_entries(segment: &Bytes) -> Result<Vec<Entry>, DecodeError> {
+    use super::block::decode_block;
+    use super::run::RunIndex;
+
     let mut entries = Vec::new();
     for section in split_segment(segment)? {
         let SectionHeader { partition, epoch, .. } = section.header;

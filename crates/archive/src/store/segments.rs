@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use object_store::PutPayload;
-use pindb_protocol::{Batch, Entry, LogId, LogManifest, PartitionId, SegmentReference};
+use pindb_protocol::{Batch, LogId, LogManifest, PartitionId, SegmentReference};
 
 use crate::Archive;
 use crate::disk_cache::PartContent;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::format_segment_path;
-use crate::format::segment::{EncodedSegment, Section, decode_entries};
+use crate::format::segment::{EncodedSegment, Section};
 
 /// A segment of this uncompressed size waits for checkpoints that are behind, and is not merged.
 const MIN_LARGE_SEGMENT_BYTES: usize = 4 << 20;
@@ -57,19 +57,6 @@ impl Archive {
         }
         self.put_segment(log_id, encoded, SegmentReference { first_batch, last_batch, ..Default::default() })
             .await
-    }
-
-    /// Reads a whole segment. The entries are grouped by partition, and each entity's are in log order.
-    pub async fn read_segment_entries(
-        &self,
-        log_id: LogId,
-        segment: &SegmentReference,
-    ) -> Result<Vec<Entry>> {
-        let path = format_segment_path(log_id, segment);
-        let content = self.get_object(&path).await?;
-        self.run_decoder(move || decode_entries(&content))
-            .await
-            .map_err(|error| ArchiveError::from_damage(path, error))
     }
 
     /// The partitions with records in the log's segments. Segments that were deleted meanwhile are skipped.

@@ -162,11 +162,6 @@ impl RelayCore {
         })
     }
 
-    /// The number of logs whose writers are sending to this relay.
-    pub fn get_active_log_count(&self) -> u64 {
-        self.active_log_count
-    }
-
     /// The time since the log's writer was last heard. It is `Duration::MAX` for a sealed or unknown log.
     pub fn get_silence(&self, now: Duration, log_id: LogId) -> Duration {
         let log = self.logs.get(&log_id).filter(|log| !log.detector.is_sealed);

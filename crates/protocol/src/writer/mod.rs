@@ -28,8 +28,8 @@ use self::pacing::Pacer;
 pub use self::sending::{EncodedBatch, UnencodedBatch};
 use self::tail::Tail;
 use crate::{
-    Batch, BatchBuilder, BatchIndex, Ensemble, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId,
-    LogManifest, Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
+    Batch, BatchBuilder, BatchIndex, EntityKey, HeartbeatRound, LogChange, LogEnded, LogId, LogManifest,
+    Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
 };
 
 /// What a [`LogWriter`] asks its caller to do.
@@ -160,11 +160,6 @@ impl<T> LogWriter<T> {
             actions: VecDeque::new(),
             config,
         }
-    }
-
-    /// The latest ensemble that is known to be recorded.
-    pub fn get_ensemble(&self) -> &Ensemble {
-        &self.membership.recorded
     }
 
     pub fn get_archived_index(&self) -> BatchIndex {
