@@ -23,7 +23,7 @@ use super::quota::QuotaShare;
 use super::revocable_body::{BodyGuard, create_revocable_body};
 use super::{Client, PublicServer};
 use crate::draining_body::DrainingBody;
-use crate::routes::spawn_web_socket;
+use crate::routes::{create_upgrade_headers, spawn_web_socket};
 
 /// A body of a known length up to this is read before the Worker starts, which saves it a turn.
 const MAX_BUFFERED_BODY_BYTES: u64 = 64 << 10;
@@ -294,13 +294,7 @@ impl PublicServer {
                     None::<std::future::Pending<_>>,
                 );
                 let Some(key) = key else { return Ok((StatusCode::OK, response).into_response()) };
-                let accept_key = tungstenite::handshake::derive_accept_key(key.as_bytes());
-                let connection_headers = [
-                    (header::CONNECTION, "upgrade"),
-                    (header::UPGRADE, "websocket"),
-                    (header::SEC_WEBSOCKET_ACCEPT, &accept_key),
-                ];
-                return Ok((connection_headers, response).into_response());
+                return Ok((create_upgrade_headers(&key), response).into_response());
             }
         }
         Ok(response)

@@ -17,7 +17,7 @@ use tokio::sync::OnceCell;
 
 use super::entity_listing::restrict_names;
 use super::error::{ApiError, ApiResult};
-use super::extractors::{Caller, QueryParameters};
+use super::extractors::{Caller, QueryParameters, check_limit};
 use super::request_body::JsonBody;
 use crate::Scope;
 use crate::node::Node;
@@ -75,10 +75,7 @@ async fn read_changes(
 ) -> ApiResult<Response> {
     permissions.require_scope(Scope::SqlRead)?;
     let (class, name_prefix) = restrict_names(&permissions, parameters.class, parameters.prefix)?;
-    let limit = parameters.limit.unwrap_or(MAX_LIMIT);
-    if !(1..=MAX_LIMIT).contains(&limit) {
-        return Err(create_bad_request(format!("limit must be 1 to {MAX_LIMIT}, but is {limit}")));
-    }
+    let limit = check_limit(parameters.limit.unwrap_or(MAX_LIMIT), MAX_LIMIT)?;
     let shard: Option<Shard> =
         parameters.shard.map(|text| text.parse()).transpose().map_err(create_bad_request)?;
     let read_identity = async || {

@@ -273,6 +273,13 @@ pub(super) fn check_path_encoding<B>(request: &axum::http::Request<B>) -> ApiRes
     Ok(())
 }
 
+pub(super) fn check_limit(limit: usize, max_limit: usize) -> ApiResult<usize> {
+    if (1..=max_limit).contains(&limit) {
+        return Ok(limit);
+    }
+    Err(ApiError::new(ErrorCode::BadRequest, format!("limit must be 1 to {max_limit}, but is {limit}")))
+}
+
 pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
     Ok(parse_header(headers, "pindb-timeout-ms", "a positive integer")?.map(limit_timeout_ms))
 }

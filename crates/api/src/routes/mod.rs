@@ -17,6 +17,7 @@ pub(crate) use self::extractors::{Caller, ClientId};
 pub(crate) use self::startup_wait::{
     lacks_cluster_state, subtract_waiting_time, wait_for_cluster_state, wait_for_startup_step,
 };
+pub(crate) use self::web_socket_handshake::create_upgrade_headers;
 pub(crate) use self::web_sockets::spawn_web_socket;
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest;

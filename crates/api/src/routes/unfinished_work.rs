@@ -18,7 +18,7 @@ use serde_json::{Value, json};
 use super::entities::{encode_response, execute_operation};
 use super::entity_listing::{ListParameters, read_page};
 use super::error::{ApiError, ApiResult};
-use super::extractors::{Caller, EntityTarget, QueryParameters};
+use super::extractors::{Caller, EntityTarget, QueryParameters, check_limit};
 use crate::call_router::Forwarding;
 use crate::node::Node;
 use crate::{Permissions, Scope};
@@ -46,16 +46,6 @@ fn check_cluster_version(node: &Node) -> ApiResult<()> {
         ErrorCode::BadRequest,
         "durable calls and messages can be listed only once every node is upgraded",
     ))
-}
-
-fn check_limit(limit: Option<usize>) -> ApiResult<usize> {
-    match limit.unwrap_or(DEFAULT_LIMIT) {
-        limit @ 1..=MAX_LIMIT => Ok(limit),
-        limit => Err(ApiError::new(
-            ErrorCode::BadRequest,
-            format!("limit must be 1 to {MAX_LIMIT}, but is {limit}"),
-        )),
-    }
 }
 
 /// Returns `None` if the entity's work has ended since it was listed.
@@ -92,7 +82,7 @@ async fn list_work(
 ) -> ApiResult<Json<Value>> {
     permissions.require_scope(Scope::SqlRead)?;
     check_cluster_version(node)?;
-    parameters.limit = Some(check_limit(parameters.limit)?);
+    parameters.limit = Some(check_limit(parameters.limit.unwrap_or(DEFAULT_LIMIT), MAX_LIMIT)?);
     let (entities, next_cursor) = read_page(node, permissions, parameters, headers, Some(work)).await?;
     let descriptions = Vec::from_iter(entities.into_keys().map(|key| describe_work(node.clone(), key, work)));
     let entities: Vec<_> = stream::iter(descriptions).buffered(MAX_CONCURRENT_INSPECTIONS).collect().await;
@@ -141,7 +131,12 @@ async fn list_messages(
     QueryParameters(LimitParameter { limit }): QueryParameters<LimitParameter>,
 ) -> ApiResult<Response> {
     target.permissions.require_scope(Scope::SqlRead)?;
-    respond_with_request(&node, &target, MessageRequest::List { limit: check_limit(limit)? }).await
+    respond_with_request(
+        &node,
+        &target,
+        MessageRequest::List { limit: check_limit(limit.unwrap_or(DEFAULT_LIMIT), MAX_LIMIT)? },
+    )
+    .await
 }
 
 #[derive(Deserialize)]

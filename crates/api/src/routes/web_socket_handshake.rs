@@ -93,12 +93,15 @@ impl HandshakeResponse {
         if let Some(protocol) = upgrade.protocols([DEFAULT_PROTOCOL]).selected_protocol() {
             self.headers.entry(header::SEC_WEBSOCKET_PROTOCOL).or_insert(protocol.clone());
         }
-        let accept_key = tungstenite::handshake::derive_accept_key(key.as_bytes());
-        let connection_headers = [
-            (header::CONNECTION, "upgrade"),
-            (header::UPGRADE, "websocket"),
-            (header::SEC_WEBSOCKET_ACCEPT, &accept_key),
-        ];
-        (self.status, self.headers, connection_headers).into_response()
+        (self.status, self.headers, create_upgrade_headers(key)).into_response()
     }
+}
+
+/// Returns the response headers that accept a handshake whose `Sec-WebSocket-Key` is `key`.
+pub(crate) fn create_upgrade_headers(key: &HeaderValue) -> [(HeaderName, String); 3] {
+    [
+        (header::CONNECTION, "upgrade".to_owned()),
+        (header::UPGRADE, "websocket".to_owned()),
+        (header::SEC_WEBSOCKET_ACCEPT, tungstenite::handshake::derive_accept_key(key.as_bytes())),
+    ]
 }

@@ -86,16 +86,12 @@ pub(crate) fn compute_replay_bytes(view: &View) -> u64 {
     view.log_runs.iter().map(|log_run| log_run.run.summary.content_bytes).sum()
 }
 
-fn get_start_position(run: &LogRun) -> LogPosition {
-    LogPosition { epoch: run.header.epoch, batch: run.header.first_batch }
-}
-
 /// Returns the number of log runs to read and the new replay start, or `None` if the start cannot advance.
 fn plan_checkpoint(view: &View) -> Option<(usize, LogPosition)> {
     let (&epoch, own_range) = view.ranges.last_key_value()?;
     let end_position = LogPosition { epoch, batch: own_range.log.archived_index.next() };
     let runs = &view.log_runs;
-    let Some(first_position) = runs.first().map(get_start_position) else {
+    let Some(first_position) = runs.first().map(LogRun::get_start_position) else {
         return (view.ranges.len() > 1).then_some((0, end_position));
     };
     let mut incomplete_commits = BTreeMap::new();
@@ -110,8 +106,8 @@ fn plan_checkpoint(view: &View) -> Option<(usize, LogPosition)> {
             incomplete_commits.remove(commit);
         }
         incomplete_commits
-            .extend(summary.started_commits.iter().map(|commit| (commit, get_start_position(log_run))));
-        let next_position = runs.get(index + 1).map_or(end_position, get_start_position);
+            .extend(summary.started_commits.iter().map(|commit| (commit, log_run.get_start_position())));
+        let next_position = runs.get(index + 1).map_or(end_position, LogRun::get_start_position);
         // A commit that is incomplete at the end of its epoch never happened (R8).
         if next_position.epoch != log_run.header.epoch {
             incomplete_commits.clear();

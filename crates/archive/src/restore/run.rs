@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pindb_protocol::partition_manifest::{LayerReference, LogRange};
+use pindb_protocol::partition_manifest::{LayerReference, LogPosition, LogRange};
 use pindb_protocol::{DecodeError, EntityKey, EntityMetadata, LogId, SegmentReference, Sequence};
 
 use super::fingerprint_filter::FingerprintFilter;
@@ -125,6 +125,12 @@ pub(crate) struct Run {
 pub(crate) struct LogRun {
     pub header: SectionHeader,
     pub run: Run,
+}
+
+impl LogRun {
+    pub fn get_start_position(&self) -> LogPosition {
+        LogPosition { epoch: self.header.epoch, batch: self.header.first_batch }
+    }
 }
 
 #[derive(Clone, Debug)]

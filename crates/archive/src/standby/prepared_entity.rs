@@ -54,10 +54,6 @@ struct Progress {
     position: LogPosition,
 }
 
-fn get_start_position(run: &LogRun) -> LogPosition {
-    LogPosition { epoch: run.header.epoch, batch: run.header.first_batch }
-}
-
 fn get_end_position(run: &LogRun) -> LogPosition {
     LogPosition { epoch: run.header.epoch, batch: run.header.last_batch.next() }
 }
@@ -184,7 +180,7 @@ impl PreparedEntity {
 
     async fn apply_log_runs(&self, archive: &Archive, view: &View, progress: &mut Progress) -> Result<()> {
         let key = &self.key;
-        let first_index = view.log_runs.partition_point(|run| get_start_position(run) < progress.position);
+        let first_index = view.log_runs.partition_point(|run| run.get_start_position() < progress.position);
         let runs = &view.log_runs[first_index..];
         let blocks = PieceQuery::new(key, 0..=0, runs.iter().map(|log_run| &log_run.run)).blocks;
         let mut replay = Replay::resume(key, progress.metadata);
@@ -205,7 +201,7 @@ impl PreparedEntity {
         let starting_run =
             runs.iter().rfind(|log_run| log_run.run.summary.started_commits.contains(&next_commit));
         let end = runs.last().map(get_end_position);
-        progress.position = starting_run.map(get_start_position).or(end).unwrap_or(progress.position);
+        progress.position = starting_run.map(LogRun::get_start_position).or(end).unwrap_or(progress.position);
         Ok(())
     }
 

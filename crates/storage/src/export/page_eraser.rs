@@ -10,8 +10,8 @@ use pindb_protocol::page_delta::{Page, ZERO_PAGE};
 
 use crate::Snapshot;
 use crate::btree::{
-    BtreePage, FIRST_TRUNK_OFFSET, LINK_BYTES, LastEntry, OVERFLOW_PAYLOAD_BYTES, Payload,
-    create_corruption_error, lower_dividers, read_u32,
+    BtreePage, FIRST_TRUNK_OFFSET, FreelistTrunk, LINK_BYTES, LastEntry, OVERFLOW_PAYLOAD_BYTES, Payload,
+    create_corruption_error, lower_dividers,
 };
 use crate::error::Result;
 use crate::layout::read_header_field;
@@ -66,19 +66,15 @@ impl PageEraser {
         }
     }
 
-    /// A trunk page holds the number of the next trunk, a count, and that many numbers of free pages.
     fn mark_freelist(&mut self, snapshot: &Snapshot) -> Result<()> {
         let mut trunk_page = read_header_field(&snapshot.peek_page(0)?, FIRST_TRUNK_OFFSET);
         while trunk_page != 0 {
-            let trunk = snapshot.peek_page(trunk_page - 1)?;
-            let used_bytes = 8 + 4 * read_header_field(&trunk, 4) as usize;
-            for offset in (8..used_bytes).step_by(4) {
-                let leaf_page =
-                    read_u32(&trunk, offset).ok_or_else(|| create_corruption_error(trunk_page))?;
+            let trunk = FreelistTrunk::parse(&snapshot.peek_page(trunk_page - 1)?, trunk_page)?;
+            for leaf_page in trunk.leaf_pages {
                 self.mark_page(leaf_page, PageUse::Prefix { used_bytes: 0 })?;
             }
-            self.mark_page(trunk_page, PageUse::Prefix { used_bytes: used_bytes as u16 })?;
-            trunk_page = read_header_field(&trunk, 0);
+            self.mark_page(trunk_page, PageUse::Prefix { used_bytes: trunk.used_bytes as u16 })?;
+            trunk_page = trunk.next_trunk_page;
         }
         Ok(())
     }

@@ -10,8 +10,8 @@ use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE};
 
 use crate::btree::{
-    BtreePage, FIRST_TRUNK_OFFSET, LINK_BYTES, OVERFLOW_PAYLOAD_BYTES, Payload, create_corruption_error,
-    lower_dividers, read_u32,
+    BtreePage, FIRST_TRUNK_OFFSET, FreelistTrunk, LINK_BYTES, OVERFLOW_PAYLOAD_BYTES, Payload,
+    create_corruption_error, lower_dividers,
 };
 use crate::cache::convert_to_bytes;
 use crate::error::Result;
@@ -94,25 +94,18 @@ impl PageEditor<'_> {
         self.transaction.write(convert_to_bytes(page_index), page)
     }
 
-    /// Returns the used bytes of each page of the freelist that `is_needed`. A trunk page holds the number of the next
-    /// trunk, a count, and that many numbers of free pages.
+    /// Returns the used bytes of each page of the freelist that `is_needed`.
     fn find_free_pages(&mut self, is_needed: impl Fn(u32) -> bool) -> Result<BTreeMap<u32, usize>> {
         let mut free_pages = BTreeMap::new();
         let mut trunk_page = read_header_field(&self.read_page(0)?, FIRST_TRUNK_OFFSET);
         // The bound ends the walk if trunk pages form a cycle.
         for _ in 0..self.page_count {
             let Some(trunk_index) = trunk_page.checked_sub(1) else { return Ok(free_pages) };
-            let trunk = self.read_page(trunk_index)?;
-            let used_bytes = 8 + 4 * read_header_field(&trunk, 4) as usize;
-            for offset in (8..used_bytes).step_by(4) {
-                let leaf_page =
-                    read_u32(&trunk, offset).ok_or_else(|| create_corruption_error(trunk_page))?;
-                free_pages.extend(
-                    leaf_page.checked_sub(1).filter(|&index| is_needed(index)).map(|index| (index, 0)),
-                );
-            }
-            free_pages.insert(trunk_index, used_bytes);
-            trunk_page = read_header_field(&trunk, 0);
+            let trunk = FreelistTrunk::parse(&self.read_page(trunk_index)?, trunk_page)?;
+            let leaf_indexes = trunk.leaf_pages.iter().filter_map(|leaf_page| leaf_page.checked_sub(1));
+            free_pages.extend(leaf_indexes.filter(|&index| is_needed(index)).map(|index| (index, 0)));
+            free_pages.insert(trunk_index, trunk.used_bytes);
+            trunk_page = trunk.next_trunk_page;
         }
         Err(create_corruption_error(trunk_page))
     }
