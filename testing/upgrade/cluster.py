@@ -199,11 +199,14 @@ class Cluster:
                 is_failure = any(text in line for text in ("panicked", "cannot decode", "malformed", "not supported"))
                 require_condition(not is_failure, f"{node.node_id} has logged: {line}")
 
+    def read_gauges(self, name: str) -> list[int]:
+        """Return the value of the gauge `name` on each running node."""
+        metrics = b"".join(self.send_request(node.port, "GET", "/metrics").body for node in self.nodes)
+        return [int(line.split()[-1]) for line in metrics.decode().splitlines() if line.startswith(name)]
+
     def read_protocol_versions(self) -> set[int]:
         """Return the cluster's protocol version, as each running node reports it."""
-        metrics = b"".join(self.send_request(node.port, "GET", "/metrics").body for node in self.nodes)
-        lines = metrics.decode().splitlines()
-        return {int(line.split()[-1]) for line in lines if line.startswith("pindb_cluster_protocol_version")}
+        return set(self.read_gauges("pindb_cluster_protocol_version"))
 
     def verify_archive(self, binary: Path) -> None:
         self.run_command(binary, "archive", "verify", "--config=node-1.toml")

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Upgrades a cluster of a release before the previous one, which must stop completely (docs/upgrades.md)."""
+"""Upgrades a cluster of an earlier release after a crash of every node, and after a shutdown (docs/upgrades.md)."""
 
 import argparse
 import time
@@ -18,19 +18,25 @@ def upgrade_cluster(cluster: Cluster, earlier: Path, current: Path, is_crash: bo
     for name in LEDGER_NAMES:
         workload.append_value(name, "first")
     # The first release reports no protocol version, and has no durable methods.
-    has_durable_methods = bool(cluster.read_protocol_versions())
+    earlier_versions = cluster.read_protocol_versions()
+    has_durable_methods, is_previous_release = bool(earlier_versions), PREVIOUS_VERSION in earlier_versions
     operations = [workload.append_with_key, workload.append_without_key, workload.schedule_alarm]
     operations += [workload.call_durable_method] if has_durable_methods else []
+    operations += [workload.read_unwritten_name, workload.delete_entity] if is_previous_release else []
     unfinished_calls = [UnfinishedCall(workload, "unfinished")] if has_durable_methods else []
     with workload.run_clients(operations):
         workload.import_database("imported")
         workload.wait_for_operations("started the earlier release")
         cluster.stop_nodes(nodes[:1])
-        cluster.require_refused_start(nodes[0], current, "Stop every node")
+        if not is_previous_release:
+            cluster.require_refused_start(nodes[0], current, "Stop every node")
         cluster.start_node(nodes[0], earlier)
         cluster.wait_until_ready(nodes[0])
-        workload.wait_for_operations("this build has refused to join, and the earlier one has started again")
+        workload.wait_for_operations("a node of the earlier release has started again")
 
+    unarchived_bytes = sum(cluster.read_gauges("pindb_log_unarchived_bytes"))
+    require_condition(unarchived_bytes > 0, "expected an unarchived tail, but every log is archived")
+    print_progress(f"stopping every node with {unarchived_bytes} unarchived bytes")
     cluster.stop_nodes(nodes, is_crash)
     start_time = time.monotonic()
     # After a crash of all nodes, a recovery waits for every relay (R7). After a shutdown, one node can stay away.
@@ -45,7 +51,8 @@ def upgrade_cluster(cluster: Cluster, earlier: Path, current: Path, is_crash: bo
             workload.wait_for_operations("the last node's registration still has the earlier version")
             versions = cluster.read_protocol_versions()
             require_condition(versions == {PREVIOUS_VERSION}, f"the cluster has the protocol versions {versions}")
-            cluster.require_refused_start(nodes[-1], earlier, "upgrade pindb")
+            if not is_previous_release:
+                cluster.require_refused_start(nodes[-1], earlier, "upgrade pindb")
             cluster.start_node(nodes[-1], current)
             cluster.wait_until_ready(nodes[-1])
         wait_until(lambda: cluster.read_protocol_versions() == {CURRENT_VERSION}, "the new protocol version")
