@@ -18,7 +18,8 @@ use crate::nesting::run_on_parser_stack;
 const METHODS: [(&str, ProtocolVersion); 2] =
     [("getCall", ProtocolVersion::V4), ("withStorage", ProtocolVersion::V4)];
 /// Those whose names other objects have too, so that they count only on a receiver named `ctx`.
-const AMBIGUOUS_METHODS: [(&str, ProtocolVersion); 1] = [("send", ProtocolVersion::V4)];
+const AMBIGUOUS_METHODS: [(&str, ProtocolVersion); 2] =
+    [("send", ProtocolVersion::V4), ("eraseResults", ProtocolVersion::V4)];
 /// The exports of "pindb:runtime", likewise.
 const EXPORTS: [(&str, ProtocolVersion); 2] =
     [("storage", ProtocolVersion::V4), ("NonRetryableError", ProtocolVersion::V4)];

@@ -295,6 +295,8 @@ fn features_that_older_nodes_lack_are_found() {
         (format_class("run() {\nthis.ctx.getCall(); }"), Some("getCall (index.js:2:1)")),
         (format_class("run() { this.ctx.withStorage(f); }"), Some("withStorage")),
         (format_class("run() { this.ctx.send(stub, 'run', []); }"), Some("send")),
+        (format_class("run() { this.ctx.eraseResults(); }"), Some("eraseResults")),
+        (format_class("run() { this.eraseResults(); }"), None),
         (format_class("run(socket) { socket.send('text'); }"), None),
         (format_class("") + "import { storage as s } from 'pindb:runtime';", Some("storage")),
         (format_class("") + "export { storage } from 'pindb:runtime';", Some("storage")),
