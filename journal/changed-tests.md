@@ -464,3 +464,8 @@ The input is unchanged. The removed assertions applied only to an accepted copy.
 
 `node-libraries.test.ts` hung once. The test process's stack showed Node.js 20 waiting for a key's mutex in `~KeyGenJob`, during a garbage collection inside the JWK export of that key.
 The test now generates its keys asynchronously, with the same parameters and assertions. No other model has checked this change.
+
+## The stopped upgrade from the previous release
+
+`testing/upgrade/stopped_upgrade.py` was extended to the previous release. Its first run failed, because it expected that binary to exit on a cluster that still had protocol version 3.
+docs/upgrades.md promises the opposite, so that assertion now applies only to the earlier releases, as before the extension. `rolling_upgrade.py` checks the refusal at version 4. No other model has checked this change.
