@@ -27,6 +27,7 @@ use pindb_runtime::{CallError, ErrorCode};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::time::Instant;
 
+use self::exchanges::Exchanges;
 use self::read_lag::{CallIdentity, CatchUpQueue, ReadLag};
 use super::admission::{Account, is_repeatable};
 use super::connection::Connection;
@@ -38,6 +39,7 @@ use crate::draining_body::DrainingBody;
 use crate::request_log::{REQUEST_ID, RequestIdentity};
 use crate::routes::{ApiError, count_error};
 
+mod exchanges;
 mod extended_connect;
 mod read_lag;
 
@@ -46,8 +48,6 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 32_768;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// A connection looks at the clock once it has read this much, which is a few dozen calls.
 const READ_QUOTA_BYTES: usize = 4 << 10;
-/// It also does so after this many responses.
-const RESPONSE_QUOTA: usize = 16;
 /// Responses wait this long for those that are still to be encoded. A client takes a long pause for a failure.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(30);
 
@@ -75,7 +75,7 @@ impl HttpServer {
         ]);
         let has_exchanges = &has_exchanges;
         let lag = &Mutex::new(ReadLag::new(connection.client_id, CatchUpQueue::get_for_current_loop()));
-        let (mut exchanges, mut write_deadline) = (FuturesUnordered::new(), Instant::now());
+        let (mut exchanges, mut write_deadline) = (Exchanges::new(), Instant::now());
         // Is ready with true when the connection has used its share of the event loop, and with false when it has ended.
         let mut poll_session = |context: &mut Context<'_>| {
             has_exchanges.store(!exchanges.is_empty(), Relaxed);
@@ -89,7 +89,7 @@ impl HttpServer {
             let start_time = Instant::now();
             let end_time = start_time + SLICE_DURATION;
             loop {
-                if !advance_exchanges(&mut exchanges, end_time, context) && end_time < write_deadline {
+                if !exchanges.advance(end_time, context) && end_time < write_deadline {
                     return Poll::Ready(true);
                 }
                 write_deadline = end_time + MAX_WRITE_DELAY;
@@ -109,7 +109,7 @@ impl HttpServer {
                 let is_drained = connection.read_quota.load(Relaxed) > 0;
                 let byte_count = connection.read_bytes.load(Relaxed) - initial_bytes;
                 lag.lock().record_read(start_time, byte_count, is_drained);
-                if !advance_exchanges(&mut exchanges, end_time, context) {
+                if !exchanges.advance(end_time, context) {
                     return Poll::Ready(true);
                 }
                 if is_drained || !can_read {
@@ -265,21 +265,6 @@ async fn wait_until_silent(connection: &Connection, has_exchanges: &AtomicBool) 
             return;
         }
     }
-}
-
-/// Returns whether all woken exchanges were polled before `end_time`. One batch can confirm thousands of a hot entity's
-/// calls, whose responses must not hold up other connections.
-fn advance_exchanges(
-    exchanges: &mut FuturesUnordered<impl Future>,
-    end_time: Instant,
-    context: &mut Context<'_>,
-) -> bool {
-    while (0..RESPONSE_QUOTA).all(|_| matches!(exchanges.poll_next_unpin(context), Poll::Ready(Some(_)))) {
-        if Instant::now() >= end_time {
-            return false;
-        }
-    }
-    true
 }
 
 async fn send_body(
