@@ -13,7 +13,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 
 use super::error::{ApiError, ApiResult};
-use super::extractors::{Caller, QueryParameters};
+use super::extractors::{Caller, QueryParameters, check_limit};
 use super::opaque_token;
 use crate::node::Node;
 use crate::node_queries::NodeQuery;
@@ -84,13 +84,7 @@ pub(super) async fn read_page(
     work: Option<UnfinishedWork>,
 ) -> ApiResult<(BTreeMap<EntityKey, Value>, Option<String>)> {
     let (class, name_prefix) = restrict_names(permissions, parameters.class, parameters.prefix)?;
-    let limit = parameters.limit.unwrap_or(DEFAULT_LIMIT);
-    if !(1..=MAX_LIMIT).contains(&limit) {
-        return Err(ApiError::new(
-            ErrorCode::BadRequest,
-            format!("limit must be 1 to {MAX_LIMIT}, but is {limit}"),
-        ));
-    }
+    let limit = check_limit(parameters.limit.unwrap_or(DEFAULT_LIMIT), MAX_LIMIT)?;
     let after = parameters.cursor.map(|cursor| opaque_token::decode_token("cursor", &cursor)).transpose()?;
     let host_limit = (MAX_ENTRIES_PER_ROUND / node.cluster.list_nodes().len().max(1)).clamp(1, limit + 1);
     let mut query = ListQuery { class, name_prefix, after, limit: host_limit, work };
