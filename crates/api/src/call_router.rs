@@ -103,12 +103,12 @@ fn decode_request(payload: &[u8]) -> Result<ForwardedRequest<Request>, DecodeErr
 
 /// Whether a request for an entity on another node is sent there, or fails with `not_owner`.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Forwarding {
+pub enum Forwarding {
     Enabled,
     Disabled,
 }
 
-pub(crate) struct CallRouter {
+pub struct CallRouter {
     context: NodeContext,
     cluster: Arc<Cluster>,
     runtime: Option<Arc<Runtime>>,

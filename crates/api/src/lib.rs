@@ -31,7 +31,7 @@ mod web_socket_codec;
 
 pub use application_logs::create_application_log_layer;
 pub use archive_lag::{ArchiveLag, query_archive_lag};
-pub use call_router::refuse_forwarded_requests;
+pub use call_router::{CallRouter, Forwarding, refuse_forwarded_requests};
 pub use config::{HttpConfig, SecurityConfig};
 pub use deployments::Deployments;
 pub use http_server::{HttpServer, StartupServer, create_tls_acceptor};

@@ -39,9 +39,9 @@ pub use object_store::StoreFaults;
 pub use process::Process;
 pub use run::{
     Report, run_bucket_seed, run_deletion_seed, run_dormancy_seed, run_manifest_damage_seed,
-    run_message_seed, run_runtime_seed, run_scenario, run_seed,
+    run_message_seed, run_runtime_seed, run_scenario, run_seed, run_stale_read_seed,
 };
-pub use runtime::RuntimeSettings;
+pub use runtime::{Catalog, RuntimeSettings};
 pub use settings::Settings;
 pub use simulator::{Simulator, Step};
 pub use standby_faults::StandbyFault;

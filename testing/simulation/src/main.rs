@@ -9,7 +9,7 @@ use indicatif::ProgressBar;
 use parking_lot::Mutex;
 use pindb_simulation::{
     Report, enable_tracing, run_bucket_seed, run_deletion_seed, run_dormancy_seed, run_manifest_damage_seed,
-    run_message_seed, run_runtime_seed, run_seed,
+    run_message_seed, run_runtime_seed, run_seed, run_stale_read_seed,
 };
 
 const SEED_TIMEOUT: Duration = Duration::from_secs(60);
@@ -41,6 +41,9 @@ struct Arguments {
     /// Like `--runtime`, while further entities send messages.
     #[arg(long, conflicts_with_all = ["runtime", "deletions", "manifest_damage", "upgrade", "three_buckets", "dormancy"])]
     messages: bool,
+    /// Like `--runtime`, while further entities are read with bounded staleness on every host.
+    #[arg(long, conflicts_with_all = ["runtime", "deletions", "messages", "manifest_damage", "upgrade", "three_buckets", "dormancy"])]
+    stale_reads: bool,
     /// Also overwrites manifests, which an operator puts back.
     #[arg(long, conflicts_with = "runtime")]
     manifest_damage: bool,
@@ -68,6 +71,7 @@ fn run_seed_with_timeout(seed: u64, arguments: &Arguments) -> Report {
         Arguments { runtime: true, .. } => run_runtime_seed,
         Arguments { deletions: true, .. } => |seed, _| run_deletion_seed(seed),
         Arguments { messages: true, .. } => |seed, _| run_message_seed(seed),
+        Arguments { stale_reads: true, .. } => |seed, _| run_stale_read_seed(seed),
         Arguments { manifest_damage: true, .. } => |seed, _| run_manifest_damage_seed(seed),
         _ => run_seed,
     };

@@ -6,8 +6,8 @@ use metrics::{Counter, CounterFn, Gauge, Histogram, Key, KeyName, Metadata, Reco
 
 use crate::run::CURRENT_SIMULATOR;
 
-/// Each metric with the name of its counter in the run.
-const RECORDED_METRICS: [(&str, &str); 9] = [
+/// Each metric, followed by the value of one of its labels if that matters, with the name of its counter in the run.
+const RECORDED_METRICS: &[(&str, &str)] = &[
     ("pindb_bucket_preempted_rounds_total", "preempted_rounds"),
     ("pindb_relay_corruptions_total", "relay_corruptions"),
     ("pindb_host_dropped_databases_total", "dropped_databases"),
@@ -17,6 +17,12 @@ const RECORDED_METRICS: [(&str, &str); 9] = [
     ("pindb_standby_failures_total", "standby_failures"),
     ("pindb_archive_disk_cache_failures_total", "disk_cache_failures"),
     ("pindb_host_resumed_durable_calls_total", "resumed_durable_calls"),
+    ("pindb_host_stale_reads_total replica", "replica_reads"),
+    ("pindb_host_stale_reads_total owner", "snapshot_reads"),
+    ("pindb_host_stale_reads_total writer", "stale_reads_on_writers"),
+    ("pindb_host_replica_misses_total too_old", "outdated_replica_misses"),
+    ("pindb_host_replica_misses_total min_sequence", "min_sequence_replica_misses"),
+    ("pindb_host_replica_misses_total incomplete", "incomplete_replica_misses"),
 ];
 
 pub(crate) struct MetricRecorder;
@@ -35,7 +41,10 @@ impl CounterFn for RunCounter {
 
 impl Recorder for MetricRecorder {
     fn register_counter(&self, key: &Key, _: &Metadata<'_>) -> Counter {
-        let entry = RECORDED_METRICS.iter().find(|(metric, _)| *metric == key.name());
+        let entry = RECORDED_METRICS.iter().find(|(metric, _)| match metric.split_once(' ') {
+            Some((name, value)) => name == key.name() && key.labels().any(|label| label.value() == value),
+            None => *metric == key.name(),
+        });
         entry.map_or_else(Counter::noop, |(_, name)| Counter::from_arc(Arc::new(RunCounter(name))))
     }
 

@@ -146,6 +146,9 @@ impl Process {
                     },
                     log_config: settings.log.clone(),
                 });
+                if let Some(host) = self.runtime_host.as_ref().filter(|_| settings.has_call_routers) {
+                    host.start_call_router(&self.context, &self.archive, cluster.clone());
+                }
                 if settings.is_upgrading {
                     let cluster = cluster.clone();
                     self.context.tasks.spawn(async move {

@@ -14,7 +14,8 @@ use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
 use crate::manifest_faults::inject_manifest_damage;
 use crate::metric_recorder::MetricRecorder;
-use crate::runtime::{MessageClients, inject_runtime_faults, run_deletion_clients};
+use crate::runtime::{MessageClients, inject_runtime_faults, run_deletion_clients, run_stale_read_clients};
+use crate::settings::choose;
 use crate::upgrade::upgrade_nodes;
 use crate::{Settings, Simulator, World};
 
@@ -94,6 +95,33 @@ pub fn run_message_seed(seed: u64) -> Report {
                 world.simulator.report_result(clients.check_deliveries(&world.simulator).await)
             })
             .await;
+    })
+}
+
+/// Like [`run_runtime_seed`], while further entities are read with bounded staleness on every host. Of four seeds, one has
+/// dormant entities and one is an upgrade.
+pub fn run_stale_read_seed(seed: u64) -> Report {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    let mut settings = Settings {
+        has_call_routers: true,
+        is_upgrading: seed % 4 == 3,
+        ..Settings::generate_with_runtime(&mut random)
+    };
+    let host = &mut settings.runtime.as_mut().expect("the settings have a runtime").host;
+    // With 1%, the replicas have no space for the largest entity.
+    (host.cache_mib, host.replica_cache_percent) = (64, choose(&mut random, &[1, 33]));
+    host.replica_idle_seconds = choose(&mut random, &[1, 4]);
+    if seed % 4 == 1 {
+        settings.enable_dormancy(&mut random);
+    }
+    run_scenario(seed, settings, async |world| {
+        let clients = tokio::spawn(run_stale_read_clients(world.simulator.clone()));
+        run_faults(world, random, || ()).await;
+        // The reads go on after the last fault, so that they meet the owners that its recovery has left.
+        world.heal_and_check().await;
+        sleep(Duration::from_secs(2)).await;
+        clients.abort();
+        world.heal_until(async { world.simulator.report_result(world.check_replicas().await) }).await;
     })
 }
 

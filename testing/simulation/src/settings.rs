@@ -33,6 +33,8 @@ pub struct Settings {
     pub has_manifest_damage: bool,
     /// Whether further clients delete entities and retry keyed requests. It needs `runtime`.
     pub has_deletions: bool,
+    /// Whether each host runs the production call router, which stale reads take. It needs `runtime`.
+    pub has_call_routers: bool,
     /// Whether the archive is on three buckets, whose round trips are 0, 30 and 60 ms longer than that of one.
     pub has_three_buckets: bool,
     pub traffic: Traffic,
@@ -62,6 +64,7 @@ impl Default for Settings {
             is_upgrading: false,
             has_manifest_damage: false,
             has_deletions: false,
+            has_call_routers: false,
             has_three_buckets: false,
             traffic: Traffic::default(),
             log: LogConfig::default(),
@@ -97,6 +100,7 @@ impl Settings {
             is_upgrading: false,
             has_manifest_damage: false,
             has_deletions: false,
+            has_call_routers: false,
             has_three_buckets: false,
             traffic: Traffic {
                 mean_interval_ms: choose(random, &[8, 20, 20, 100]),

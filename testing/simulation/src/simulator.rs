@@ -19,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::Process;
 use crate::checkers::{
-    CallChecker, HistoryChecker, ObjectChecker, ObjectEvent, ReplicationChecker, Violation,
+    CallChecker, HistoryChecker, ObjectChecker, ObjectEvent, ReplicationChecker, StalenessChecker, Violation,
 };
 use crate::trace::TRACE_POSITION;
 
@@ -44,6 +44,7 @@ pub struct Simulator {
     random: Mutex<Rng>,
     pub(crate) histories: Mutex<BTreeMap<EntityKey, HistoryChecker>>,
     pub(crate) calls: Mutex<CallChecker>,
+    pub(crate) staleness: Mutex<BTreeMap<EntityKey, StalenessChecker>>,
     pub objects: Mutex<ObjectChecker>,
     pub(crate) replication: Mutex<ReplicationChecker>,
     /// By log and relay.
@@ -72,6 +73,7 @@ impl Simulator {
             random: Mutex::new(Rng::with_seed(seed)),
             histories: Mutex::default(),
             calls: Mutex::default(),
+            staleness: Mutex::default(),
             objects: Mutex::default(),
             replication: Mutex::default(),
             link_decoders: Mutex::default(),

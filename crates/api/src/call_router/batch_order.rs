@@ -38,7 +38,7 @@ pub(crate) struct BatchOrder {
 }
 
 /// Dropping it ends the call, so that later ones no longer wait for it.
-pub(crate) struct BatchPosition {
+pub struct BatchPosition {
     batch: Arc<BatchOrder>,
     index: usize,
     entity_hash: u64,

@@ -10,7 +10,7 @@ use crate::method_metrics::{METHOD_TABLE, MethodMetrics, UNKNOWN_NAME};
 
 impl CallRouter {
     /// A caller can send any names, so only those of the deployed code become labels.
-    pub fn get_method_metrics(&self, request: &Request) -> &'static MethodMetrics {
+    pub(crate) fn get_method_metrics(&self, request: &Request) -> &'static MethodMetrics {
         let (key, name) = (&request.key, request.operation.get_handler_name());
         METHOD_TABLE.find_method(key.class(), name).unwrap_or_else(|| {
             if !self.deployments.has_application() || self.deployments.check_class(key.class()).is_err() {

@@ -159,7 +159,7 @@ impl CallChecker {
         self.sources.push(Arc::downgrade(source));
     }
 
-    fn is_durable(&self, key: &EntityKey, sequence: Sequence) -> bool {
+    pub fn is_durable(&self, key: &EntityKey, sequence: Sequence) -> bool {
         let mut archived = self.sources.iter().filter_map(|source| source.upgrade()?.get_metadata(key));
         sequence <= self.durable_sequences.get(key).copied().unwrap_or_default()
             || archived.any(|metadata| sequence <= metadata.sequence)

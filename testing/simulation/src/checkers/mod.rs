@@ -4,11 +4,13 @@ mod calls;
 mod history;
 mod objects;
 mod replication;
+mod staleness;
 
 pub use calls::{AttemptOutcome, CallChecker, LedgerEntry};
 pub use history::{CallStart, HistoryChecker, Version};
 pub use objects::{ObjectChecker, ObjectEvent};
 pub use replication::{ReplicationChecker, RequiredBatches};
+pub use staleness::{BoundedRead, ReadAnswer, StalenessChecker};
 
 /// Describes a broken promise or rule.
 pub type Violation = String;

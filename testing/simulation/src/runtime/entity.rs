@@ -31,7 +31,8 @@ pub(super) fn create_application(observer: &Arc<HostObserver>) -> Arc<dyn Applic
     let observer = observer.clone();
     let application = NativeApplication::default()
         .with_class(super::deletions::create_class(&observer.simulator))
-        .with_class(super::messages::create_class(&observer.simulator));
+        .with_class(super::messages::create_class(&observer.simulator))
+        .with_class(super::stale_reads::create_class(&observer.simulator));
     Arc::new(application.with_entity_factory(definition, move |_| {
         Box::new(LedgerEntity { observer: observer.clone(), waiting_calls: BTreeMap::new() })
     }))

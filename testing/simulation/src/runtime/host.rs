@@ -8,6 +8,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use pindb_api::{CallRouter, Deployments};
+use pindb_archive::Archive;
+use pindb_cluster::Cluster;
 use pindb_executor::{Scheduler, TaskGate, TaskScope};
 use pindb_flow_control::MemoryBudget;
 use pindb_protocol::{
@@ -34,6 +37,8 @@ pub(crate) struct RuntimeHost {
     memory: Arc<MemoryBudget>,
     /// With the directory of its cache. `None` once the process has ended.
     runtime: Mutex<Option<(Arc<Runtime>, TempDir)>>,
+    /// `None` before `start_call_router`, and once the process has ended.
+    call_router: Mutex<Option<Arc<CallRouter>>>,
     partitions: Arc<Mutex<BTreeMap<PartitionId, OwnedPartition>>>,
 }
 
@@ -83,10 +88,46 @@ impl RuntimeHost {
                 .expect("cannot start the runtime");
         runtime.set_application(create_application(&observer));
         runtime.set_router(Arc::new(SimulatedRouter(world.simulator.clone())));
-        Self { observer, memory, runtime: Mutex::new(Some((runtime, directory))), partitions: Arc::default() }
+        Self {
+            observer,
+            memory,
+            runtime: Mutex::new(Some((runtime, directory))),
+            call_router: Mutex::default(),
+            partitions: Arc::default(),
+        }
+    }
+
+    /// Lets the host forward requests, keep replicas and answer pulls.
+    pub fn start_call_router(&self, context: &NodeContext, archive: &Archive, cluster: Arc<Cluster>) {
+        let Some(runtime) = self.get_runtime() else { return };
+        let deployments = Deployments::new(
+            context.clone(),
+            archive.clone(),
+            Default::default(),
+            Default::default(),
+            Default::default(),
+            Some(runtime.clone()),
+            Some(create_application(&self.observer)),
+        );
+        let settings = self.observer.settings.runtime.as_ref().expect("the settings have a runtime");
+        *self.call_router.lock() = Some(CallRouter::start(
+            context.clone(),
+            cluster,
+            Some(runtime.clone()),
+            Arc::new(deployments),
+            self.memory.clone(),
+            settings.host.default_timeout_ms,
+        ));
+        // The calls of entities keep the route that checks their outputs.
+        runtime.set_router(Arc::new(SimulatedRouter(self.observer.simulator.clone())));
+    }
+
+    pub(super) fn get_call_router(&self) -> Option<Arc<CallRouter>> {
+        self.call_router.lock().clone()
     }
 
     pub fn stop(&self) {
+        *self.call_router.lock() = None;
         let runtime = self.runtime.lock().take();
         runtime.inspect(|(runtime, _)| runtime.discard_all_partitions());
         self.observer.fail_pending_callbacks();

@@ -9,6 +9,7 @@ mod host;
 mod messages;
 mod observer;
 mod script;
+mod stale_reads;
 
 use fastrand::Rng;
 use pindb_runtime::HostConfig;
@@ -17,6 +18,8 @@ pub(crate) use self::clients::inject_runtime_faults;
 pub(crate) use self::deletions::run_deletion_clients;
 pub(crate) use self::host::RuntimeHost;
 pub(crate) use self::messages::MessageClients;
+pub use self::stale_reads::Catalog;
+pub(crate) use self::stale_reads::run_stale_read_clients;
 use crate::settings::choose;
 
 #[derive(Clone, Debug)]

@@ -17,6 +17,7 @@ mod relay_faults;
 mod runtime;
 mod seeds;
 mod slow_nodes;
+mod stale_reads;
 mod stalled_claims;
 mod stalled_moves;
 mod standby_support;

@@ -118,6 +118,31 @@ fn each_broken_rule_of_messages_is_caught_by_a_random_seed() {
 }
 
 #[test]
+fn each_broken_rule_of_stale_reads_is_caught_by_a_random_seed() {
+    use Mutation::*;
+    let mut missed = Vec::new();
+    for mutation in [
+        L1SkipPreservedPages,
+        L1ServeUnconfirmedSnapshot,
+        L1KeepPagesWithoutHistory,
+        L2IgnoreMinSequence,
+        L3IgnoreQuorumAge,
+        L3IgnoreLaterCommits,
+        L3IgnoreTransitTime,
+        L4KeepUnusedReplicas,
+    ] {
+        Mutation::set_active(Some(mutation));
+        let expected = format!("{}: ", &format!("{mutation:?}")[..2]);
+        let mut violations =
+            (0..40).filter_map(|seed| Some((seed, pindb_simulation::run_stale_read_seed(seed).violation?)));
+        let violation = violations.find(|(_, violation)| violation.contains(&expected));
+        println!("{mutation:?}: {violation:?}");
+        missed.extend(violation.is_none().then_some(mutation));
+    }
+    assert_eq!(missed, []);
+}
+
+#[test]
 fn a_deletion_that_loses_keys_or_keeps_results_is_caught_by_a_random_seed() {
     for (mutation, expected) in
         [(Mutation::ForgetDeletedKeys, "idempotency: "), (Mutation::KeepKeyStoreResults, "erasure: ")]
