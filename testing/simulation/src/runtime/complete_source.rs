@@ -1,5 +1,5 @@
 //! Restores every database whole. A page fault blocks its worker thread until the read ends, and a simulation has no other
-//! thread that could run that read.
+//! thread that could run that read. It also reports the archived commits that the runtime reads to the checker.
 
 use std::ops::{Bound, Range};
 use std::sync::Arc;
@@ -13,11 +13,20 @@ use pindb_protocol::{
     RestoredEntity, RestoredPages, Sequence,
 };
 
+use crate::Simulator;
 use crate::database::Database;
 
 type RestoreResult = Result<RestoredEntity, RestoreError>;
 
-pub(super) struct CompleteSource(pub Arc<dyn PartitionSource>);
+pub(super) struct CompleteSource(pub Arc<dyn PartitionSource>, pub Arc<Simulator>);
+
+impl CompleteSource {
+    /// The checker learns of a dormant entity's commit in no other way if only a recovery has made it durable.
+    fn create_recorder(&self) -> impl Fn(&RestoredEntity) + use<> {
+        let simulator = self.1.clone();
+        move |entity| simulator.calls.lock().record_durable_commit(&entity.key, entity.metadata.sequence)
+    }
+}
 
 /// The runtime discards the result if the entity is written meanwhile, since its sequence is then outdated.
 async fn read_all_pages(entity: RestoredEntity) -> RestoreResult {
@@ -31,7 +40,7 @@ async fn read_all_pages(entity: RestoredEntity) -> RestoreResult {
 
 impl PartitionSource for CompleteSource {
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, RestoreResult> {
-        self.0.restore_entity(key).and_then(read_all_pages).boxed()
+        self.0.restore_entity(key).inspect_ok(self.create_recorder()).and_then(read_all_pages).boxed()
     }
 
     fn restore_entity_at(&self, key: &EntityKey, sequence: Sequence) -> BoxFuture<'static, RestoreResult> {
@@ -40,12 +49,17 @@ impl PartitionSource for CompleteSource {
 
     fn restore_cached_entity(&self, key: &EntityKey) -> Option<RestoreResult> {
         let result = self.0.restore_cached_entity(key);
+        result.iter().flatten().for_each(self.create_recorder());
         result
             .filter(|result| !matches!(result, Ok(RestoredEntity { pages: RestoredPages::OnDemand(_), .. })))
     }
 
     fn prefetch_entities(&self, is_needed: EntityFilter) -> BoxStream<'static, RestoreResult> {
-        self.0.prefetch_entities(is_needed).and_then(read_all_pages).boxed()
+        self.0
+            .prefetch_entities(is_needed)
+            .inspect_ok(self.create_recorder())
+            .and_then(read_all_pages)
+            .boxed()
     }
 
     fn pin_entity(&self, key: &EntityKey) -> EntityPin {
@@ -61,7 +75,9 @@ impl PartitionSource for CompleteSource {
     }
 
     fn get_metadata(&self, key: &EntityKey) -> Option<EntityMetadata> {
-        self.0.get_metadata(key)
+        let metadata = self.0.get_metadata(key)?;
+        self.1.calls.lock().record_durable_commit(key, metadata.sequence);
+        Some(metadata)
     }
 
     fn visit_active_entities(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata)) {

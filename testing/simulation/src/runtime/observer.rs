@@ -84,7 +84,11 @@ impl HostObserver {
             .visit_active_entities(&mut |key, metadata| calls.record_durable_commit(key, metadata.sequence));
         calls.record_source(&owned.source);
         let log = Arc::new(ObservedLog { log: owned.log, observer: self.clone() });
-        OwnedPartition { log, source: Arc::new(CompleteSource(owned.source)), ..owned }
+        OwnedPartition {
+            log,
+            source: Arc::new(CompleteSource(owned.source, self.simulator.clone())),
+            ..owned
+        }
     }
 }
 

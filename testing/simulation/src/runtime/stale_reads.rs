@@ -117,17 +117,24 @@ impl Catalog {
         None
     }
 
-    /// Does not end by itself.
-    async fn run_writer(self, simulator: &Simulator, mut random: Rng) {
+    /// Does not end by itself. A write that waits at a superseded owner does not delay those to its successor.
+    async fn run_writer(self, simulator: &Arc<Simulator>, mut random: Rng) {
         loop {
-            for _ in 0..random.usize(..60) {
+            for _ in 0..random.usize(..100) {
                 let row_count = choose(&mut random, &[1, 1, 1, 1, 1, 1, 1, 4, 4, 40]);
-                _ = match random.u16(..400) {
-                    0 => self.send_change(simulator, Operation::Delete).await,
-                    1..10 => self.write_rows(simulator, self.list_rows()).await,
-                    _ => self.write_rows(simulator, self.choose_rows(&mut random, 16, row_count)).await,
+                let rows = match random.u16(..400) {
+                    0 => None,
+                    1..10 => Some(self.list_rows()),
+                    _ => Some(self.choose_rows(&mut random, 16, row_count)),
                 };
-                sleep(Duration::from_millis(choose(&mut random, &[1, 5, 30, 100]))).await;
+                let simulator = simulator.clone();
+                tokio::spawn(async move {
+                    match rows {
+                        Some(rows) => self.write_rows(&simulator, rows).await,
+                        None => self.send_change(&simulator, Operation::Delete).await,
+                    }
+                });
+                sleep(Duration::from_millis(choose(&mut random, &[0, 5, 30, 100]))).await;
             }
             // After the longest pause, the owner can drop the database while replicas follow it.
             sleep(Duration::from_millis(choose(&mut random, &[0, 300, 4000]))).await;
@@ -199,8 +206,7 @@ async fn run_readers(simulator: &Arc<Simulator>, mut random: Rng) {
 
 /// Runs until the future is dropped.
 pub(crate) async fn run_stale_read_clients(simulator: Arc<Simulator>) {
-    let catalogs = Catalog::ALL.into_iter().chain(Catalog::ALL);
-    let writers = catalogs.map(|catalog| catalog.run_writer(&simulator, simulator.fork_random()));
+    let writers = Catalog::ALL.map(|catalog| catalog.run_writer(&simulator, simulator.fork_random()));
     futures::join!(join_all(writers), run_readers(&simulator, simulator.fork_random()));
 }
 

@@ -8,6 +8,7 @@ use crate::known_bugs::*;
 use crate::manifest_rollbacks::*;
 use crate::relay_faults::*;
 use crate::runtime::*;
+use crate::stale_reads::*;
 use crate::standbys::*;
 
 /// Each mutation, a scenario that catches it, and the promise or rule that the violation names. Where there
@@ -52,6 +53,7 @@ const CASES: &[(Mutation, fn(), &str)] = &[
         "P5",
     ),
     (Mutation::R6AnswerWithoutLease, superseded_runtime_answers_no_read, "P2"),
+    (Mutation::L3IgnoreQuorumAge, superseded_owner_answers_no_read_past_its_bound, "L3"),
     (Mutation::S1TrustDiskCache, standby_with_a_corrupt_disk_restores_from_the_archive, "P4"),
     (Mutation::S2ApplyPredictedTail, recovery_ends_the_log_before_its_predicted_end, "P4"),
     (
@@ -126,7 +128,6 @@ fn each_broken_rule_of_stale_reads_is_caught_by_a_random_seed() {
         L1ServeUnconfirmedSnapshot,
         L1KeepPagesWithoutHistory,
         L2IgnoreMinSequence,
-        L3IgnoreQuorumAge,
         L3IgnoreLaterCommits,
         L3IgnoreTransitTime,
         L4KeepUnusedReplicas,
@@ -198,7 +199,11 @@ fn each_rule_has_a_mutation_that_random_seeds_catch() {
     const SEED_COUNT: u64 = 1000;
     let find_failing_seed = |mutation| {
         Mutation::set_active(Some(mutation));
-        let run = if mutation == Mutation::R6AnswerWithoutLease { run_runtime_seed } else { run_seed };
+        let run = match mutation {
+            Mutation::R6AnswerWithoutLease => run_runtime_seed,
+            Mutation::L3IgnoreQuorumAge => |seed, _| pindb_simulation::run_stale_read_seed(seed),
+            _ => run_seed,
+        };
         (0..SEED_COUNT).find(|&seed| run(seed, false).violation.is_some())
     };
     let mut caught_rules = std::collections::BTreeSet::new();
@@ -213,7 +218,7 @@ fn each_rule_has_a_mutation_that_random_seeds_catch() {
             caught_rules.extend(seed.map(|_| name.trim_end_matches(char::is_alphabetic).to_owned()));
         }
     }
-    assert_eq!(caught_rules.len(), 15, "only the rules {caught_rules:?} are caught");
+    assert_eq!(caught_rules.len(), 16, "only the rules {caught_rules:?} are caught");
 }
 
 #[test]

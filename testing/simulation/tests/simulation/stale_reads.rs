@@ -127,3 +127,20 @@ fn replicas_answer_during_a_failover_that_does_not_wait_for_them() {
         }
     });
 }
+
+#[test]
+pub fn superseded_owner_answers_no_read_past_its_bound() {
+    check_scenario_once(0, create_settings(), async |world, _| {
+        *world.traffic.lock() = None;
+        let old_sequence = write_until_confirmed(world).await;
+        let (owner, ..) = world.find_owner(&CATALOG.get_key()).unwrap();
+        assert_eq!(read_on_nodes(world, &[owner]).await, [Some(old_sequence)]);
+        world.get_process(owner).set_paused(true);
+        sleep_ms(2000).await;
+        write_until_confirmed(world).await;
+        sleep_ms(MAX_STALENESS_MS + 1).await;
+        world.isolate_nodes(&[owner]);
+        world.get_process(owner).set_paused(false);
+        assert_eq!(read_on_nodes(world, &[owner]).await, [None]);
+    });
+}
