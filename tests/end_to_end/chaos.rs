@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use pindb_protocol::Mutation;
 use pindb_test_support::{TestCluster, create_command, run_command, wait_until};
 use serde_json::Value;
 use tempfile::TempDir;
@@ -46,6 +47,20 @@ async fn check_random_faults(options: &[&str]) {
     let first_fault = report["faults"][0].as_str().unwrap().split(' ').next().unwrap();
     assert!(std::fs::read_to_string(directory.join("timeline.svg")).unwrap().contains(first_fault));
     std::fs::remove_dir_all(directory).unwrap();
+}
+
+/// The nodes inherit the variable. A binary that must ignore it passes the same run.
+#[tokio::test(flavor = "multi_thread")]
+async fn broken_stale_reads_and_deliveries_are_caught() {
+    let directory = TempDir::with_prefix("pindb-chaos-").unwrap();
+    let mut command = create_command(&["chaos", "--scenario=paused-owner", "--duration-seconds=1"]);
+    command.args(["--rate=200", "--ledgers=5", "--output-directory"]).arg(directory.path());
+    command.env("PINDB_MUTATIONS", "L2IgnoreMinSequence,IgnoreDeliveryReports,RepeatMessages");
+    assert_eq!(command.status().await.unwrap().success(), !Mutation::READS_ENVIRONMENT);
+    let violations = read_report(directory.path())["violations"].to_string();
+    for expected in ["L2: it lacks its min_sequence", "has run twice"] {
+        assert_eq!(violations.contains(expected), Mutation::READS_ENVIRONMENT, "{expected}: {violations}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

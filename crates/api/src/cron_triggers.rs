@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, OptionFuture, maybe_done};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use pindb_cluster::Route;
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, Mutation};
 use pindb_runtime::{ErrorCode, WORKER_CLASS};
 use serde::{Deserialize, Serialize};
 use tokio::time::MissedTickBehavior;
@@ -109,6 +109,7 @@ async fn run_ticks(host: &impl CronHost) {
         };
         if finished_ticks.is_none() && !due_ticks.is_empty() {
             match host.read_ticks().await {
+                Ok(_) if Mutation::IgnoreTickRecord.is_active() => finished_ticks = Some(Ticks::new()),
                 Ok(ticks) => (stored_ticks, finished_ticks) = (ticks.clone(), Some(ticks)),
                 Err(error) => tracing::warn!(%error, "cannot read the finished cron ticks"),
             }
@@ -118,6 +119,9 @@ async fn run_ticks(host: &impl CronHost) {
         for (cron, time_ms) in due_ticks {
             // A new expression begins with its next tick.
             if time_ms > *ticks.entry(cron.clone()).or_insert(time_ms) && running_crons.insert(cron.clone()) {
+                if Mutation::RecordStartedTicks.is_active() {
+                    ticks.insert(cron.clone(), time_ms);
+                }
                 runs.push(async move {
                     let is_finished = host.run_tick(&cron, time_ms).await;
                     (cron, time_ms, is_finished)

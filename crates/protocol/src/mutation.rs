@@ -82,6 +82,16 @@ pub enum Mutation {
     TrustUnknownSenders,
     ForgetQueuedSenders,
     ForgetArchivedMessages,
+    /// Harmless by itself: the sender repeats half of its deliveries, as it would after lost responses.
+    IgnoreDeliveryReports,
+    ForgetNearAlarms,
+    KeepDistantAlarms,
+    SendUnconfirmedChunks,
+    RecordStartedTicks,
+    IgnoreTickRecord,
+    DedicateWorkerWithoutBusyTask,
+    DedicateWorkerDuringBacklog,
+    NeverDedicateWorker,
 }
 
 #[cfg(feature = "mutations")]

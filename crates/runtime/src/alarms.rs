@@ -227,7 +227,9 @@ pub(crate) fn forget_distant_alarms(partition: &Partition, key: &EntityKey) {
         let index = &mut *(kind.get_queue)(partition).index.lock();
         let Some(alarm) = index.by_key.get(key) else { continue };
         let time_ms = alarm.due_time_ms;
-        if index.horizon_ms.is_some_and(|horizon_ms| time_ms >= horizon_ms)
+        if (index.horizon_ms.is_some_and(|horizon_ms| time_ms >= horizon_ms)
+            || Mutation::ForgetNearAlarms.is_active())
+            && !Mutation::KeepDistantAlarms.is_active()
             && alarm.dispatch_count == 0
             && alarm.attempts.is_none()
             && (partition.owned.source.get_metadata(key))

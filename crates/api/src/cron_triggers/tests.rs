@@ -107,19 +107,32 @@ impl Simulation {
     }
 }
 
+/// Fails nodes during the run of each tick, and returns the finished ticks.
+async fn run_ticks_with_failures(seed: u64) -> BTreeSet<u64> {
+    let mut simulation = Simulation::start(seed, 0.2);
+    for tick_index in 1..=TICK_COUNT {
+        for offset_ms in [100, 1_000, 2_500, 4_000] {
+            simulation.advance_to(tick_index, offset_ms).await;
+            simulation.inject_failure();
+        }
+    }
+    simulation.advance_to(TICK_COUNT, TICK_INTERVAL_MS - 1).await;
+    BTreeSet::from_iter(simulation.cluster.lock().finished_ticks.clone())
+}
+
 #[tokio::test(start_paused = true)]
 async fn each_tick_finishes_although_nodes_fail_during_its_run() {
     for seed in 0..20 {
-        let mut simulation = Simulation::start(seed, 0.2);
-        for tick_index in 1..=TICK_COUNT {
-            for offset_ms in [100, 1_000, 2_500, 4_000] {
-                simulation.advance_to(tick_index, offset_ms).await;
-                simulation.inject_failure();
-            }
-        }
-        simulation.advance_to(TICK_COUNT, TICK_INTERVAL_MS - 1).await;
-        let finished_ticks = BTreeSet::from_iter(simulation.cluster.lock().finished_ticks.clone());
-        assert_eq!(finished_ticks, BTreeSet::from_iter(1..=TICK_COUNT), "seed {seed}");
+        assert_eq!(run_ticks_with_failures(seed).await, BTreeSet::from_iter(1..=TICK_COUNT), "seed {seed}");
+    }
+}
+
+#[cfg(feature = "mutations")]
+#[tokio::test(start_paused = true)]
+async fn each_mutation_of_the_tick_record_loses_a_tick() {
+    for mutation in [Mutation::RecordStartedTicks, Mutation::IgnoreTickRecord] {
+        Mutation::set_active(Some(mutation));
+        assert!(run_ticks_with_failures(0).await.len() < TICK_COUNT as usize, "{mutation:?}");
     }
 }
 

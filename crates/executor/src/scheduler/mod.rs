@@ -20,6 +20,7 @@ use std::time::Duration;
 
 use parking_lot::{Condvar, Mutex};
 use pindb_flow_control::Flow;
+use pindb_protocol::Mutation;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -30,7 +31,7 @@ pub use self::preemption::{
 };
 use self::processors::{Processors, ThreadHandle};
 pub use self::run_queue::Group;
-use self::run_queue::RunQueue;
+use self::run_queue::{QueueIndex, RunQueue};
 use crate::TaskScope;
 use crate::runtime_thread::build_event_loop;
 
@@ -262,10 +263,20 @@ impl Scheduler {
     /// Whether a busy task should stay on one worker, whose caches have its data, because the loops keep up with the
     /// short ones.
     fn can_dedicate_worker(&self, state: &State) -> bool {
-        state.queue.has_startable_tasks(Group::Busy)
-            && state.queue.count_tasks(Group::Short) <= self.config.loop_count
+        (state.queue.has_startable_tasks(Group::Busy) || Mutation::DedicateWorkerWithoutBusyTask.is_active())
+            && (state.queue.count_tasks(Group::Short) <= self.config.loop_count
+                || Mutation::DedicateWorkerDuringBacklog.is_active())
+            && !Mutation::NeverDedicateWorker.is_active()
+    }
+
+    fn select_worker_queue(&self, state: &mut State) -> Option<QueueIndex> {
+        let can_start_slice = self.can_start_slice(state);
+        let excluded_group = self.can_dedicate_worker(state).then_some(Group::Short);
+        state.queue.select_other_queue(excluded_group, can_start_slice, true)
     }
 }
 
+#[cfg(test)]
+mod dedication_tests;
 #[cfg(test)]
 mod tests;

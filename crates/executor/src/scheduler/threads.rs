@@ -114,9 +114,7 @@ impl Scheduler {
         let mut backlog_time = now;
         state.is_worker_waking = false;
         while state.processors.find_processor(thread) == Some(index) {
-            let can_start_slice = self.can_start_slice(state);
-            let excluded_group = self.can_dedicate_worker(state).then_some(Group::Short);
-            match state.queue.select_other_queue(excluded_group, can_start_slice, true) {
+            match self.select_worker_queue(state) {
                 None => state.processors.set_idle(index),
                 Some(level) if level.is_level() => {
                     let suspended_thread = state.queue.pop_suspended(level);

@@ -4,6 +4,7 @@ use std::cell::RefCell;
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
+use pindb_protocol::Mutation;
 use pindb_runtime::{BodyError, BodySink, BodyStream, TransferMemory, create_body_pipe};
 use rquickjs::class::{JsClass, Readable, Trace, Tracer};
 use rquickjs::convert::List;
@@ -210,7 +211,8 @@ fn start_write<'js>(
     let chunk = (memory.reserve_bytes(chunk.len()))
         .map(|()| Bytes::from_owner(CountedBytes { bytes: copy_bytes(&chunk), _memory: memory }))
         .map_err(|error| TaskError::from_refusal("a chunk of the body was not sent", &error));
-    start_task(&ctx, TaskKind::Read, async move {
+    let kind = if Mutation::SendUnconfirmedChunks.is_active() { TaskKind::Wait } else { TaskKind::Read };
+    start_task(&ctx, kind, async move {
         let chunk = chunk?;
         let has_reader = chunk.is_empty() || sink.write(chunk).await.is_ok();
         if is_last {

@@ -93,8 +93,8 @@ async fn receiver_gets_only_committed_chunks_and_an_end_only_after_all() {
     assert!((10..65).contains(&failure_count));
 }
 
-#[tokio::test]
-async fn chunk_waits_until_the_preceding_write_is_durable() {
+/// Returns whether a chunk arrives within `timeout` while the write before it is unconfirmed.
+async fn is_chunk_sent_early(start_host: fn(&str) -> TestHost, timeout: Duration) -> bool {
     let members = "
         async upload(url) {
           const { readable, writable } = new IdentityTransformStream();
@@ -105,8 +105,8 @@ async fn chunk_waits_until_the_preceding_write_is_durable() {
           await writer.write('<2>');
           await writer.close();
         }";
-    let (host, (listener, url)) = (start_class(members), start_listener().await);
-    let (result, ()) = tokio::join!(host.call_method("Test", "a", "upload", json!([url])), async {
+    let (host, (listener, url)) = (start_host(members), start_listener().await);
+    let (result, is_early) = tokio::join!(host.call_method("Test", "a", "upload", json!([url])), async {
         let (mut connection, mut received) = (listener.accept().await.unwrap().0, String::new());
         assert!(read_until(&mut connection, &mut received, "<1>\r\n").await);
         host.log.set_paused(true);
@@ -114,11 +114,29 @@ async fn chunk_waits_until_the_preceding_write_is_durable() {
         while host.log.get_unconfirmed_count() == 0 {
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        tokio::time::timeout(Duration::from_millis(100), connection.read_u8()).await.unwrap_err();
+        let is_early = tokio::time::timeout(timeout, connection.peek(&mut [0])).await.is_ok();
         host.log.set_paused(false);
         assert!(read_until(&mut connection, &mut received, "<2>").await);
+        is_early
     });
     result.unwrap();
+    is_early
+}
+
+#[tokio::test]
+async fn chunk_waits_until_the_preceding_write_is_durable() {
+    assert!(!is_chunk_sent_early(start_class, Duration::from_millis(100)).await);
+}
+
+#[cfg(feature = "mutations")]
+#[tokio::test]
+async fn chunk_that_skips_the_output_gate_is_caught() {
+    pindb_protocol::Mutation::set_active(Some(pindb_protocol::Mutation::SendUnconfirmedChunks));
+    // A mutation applies to one thread, on which a simulated host runs its turns.
+    let start_host = |members: &str| {
+        TestHost::start_simulated(load_class(members, &JavaScriptConfig::default()), Default::default())
+    };
+    assert!(is_chunk_sent_early(start_host, Duration::from_secs(60)).await);
 }
 
 #[tokio::test]

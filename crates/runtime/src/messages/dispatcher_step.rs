@@ -34,7 +34,8 @@ const LOGGED_UNANSWERED_COUNT: u32 = 8;
 impl Store<'_> {
     /// Returns the delay before the receiver's next delivery.
     fn record_delivery(&mut self, report: &DeliveryReport, now_ms: i64) -> Result<Duration, CallError> {
-        if let Some(index) = report.last_delivered_index {
+        let is_ignored = Mutation::IgnoreDeliveryReports.is_active() && now_ms % 2 == 0;
+        if let Some(index) = report.last_delivered_index.filter(|_| !is_ignored) {
             let state = self.transaction.outbox.as_mut().expect("the outbox is open");
             outbox::delete_delivered_rows(&self.session, &report.receiver, index, &mut state.backlog)?;
         }

@@ -5,6 +5,8 @@ use pindb_protocol::PartitionSource;
 
 use crate::fixtures::*;
 
+mod horizon;
+
 async fn wait_for_cleared_alarm(host: &TestHost) {
     wait_until(async || {
         host.archive_log();

@@ -1,0 +1,82 @@
+//! Which queue a worker selects under random loads. The schedulers have no threads, so a seed determines each step.
+
+use rand::prelude::*;
+
+use super::*;
+
+const SEED_COUNT: u64 = 50;
+const PHASE_STEP_COUNT: usize = 120;
+
+fn push_task(state: &mut State, group: Group) {
+    state.queue.push_task(
+        group,
+        Flow::default(),
+        Arc::new(ClosureTask(Mutex::new(Some(|| ())), Flow::default())),
+    );
+}
+
+/// In each step, short tasks arrive, the worker runs one slice, and each event loop runs one short task.
+fn run_seed(seed: u64) -> Result<(), &'static str> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let loop_count = random.random_range(0..4);
+    let scheduler =
+        Scheduler::new(SchedulerConfig { loop_count, worker_count: 1, max_waiting_slices: 8 }, Vec::new());
+    let state = &mut *scheduler.state.lock();
+    for _ in 0..12 {
+        let (has_busy_task, is_overloaded) = (random.random_bool(0.7), random.random_bool(0.4));
+        if has_busy_task {
+            push_task(state, Group::Busy);
+        }
+        let mut short_slice_count = 0;
+        for _ in 0..PHASE_STEP_COUNT {
+            let arrival_count =
+                if is_overloaded { loop_count + 2 } else { random.random_range(0..=loop_count) };
+            (0..arrival_count).for_each(|_| push_task(state, Group::Short));
+            if let Some(index) = scheduler.select_worker_queue(state) {
+                state.queue.pop_task(index);
+                state.queue.charge_time(index, SLICE_DURATION);
+                if index == Group::Busy.into() {
+                    push_task(state, Group::Busy);
+                } else {
+                    short_slice_count += 1;
+                }
+            } else if state.queue.has_tasks() {
+                return Err("the worker is idle while a task waits");
+            }
+            for _ in 0..loop_count.min(state.queue.count_tasks(Group::Short)) {
+                state.queue.pop_task(Group::Short.into());
+            }
+        }
+        if is_overloaded && short_slice_count < PHASE_STEP_COUNT / 2 {
+            return Err("short tasks lack their share of the worker while the event loops fall behind");
+        }
+        if !is_overloaded && has_busy_task && short_slice_count > 0 {
+            return Err("the worker leaves its busy task although the event loops keep up");
+        }
+        for group in [Group::Short, Group::Busy] {
+            (0..state.queue.count_tasks(group)).for_each(|_| drop(state.queue.pop_task(group.into())));
+        }
+    }
+    Ok(())
+}
+
+#[test]
+fn a_worker_stays_with_a_busy_task_only_while_the_loops_keep_up() {
+    for seed in 0..SEED_COUNT {
+        assert_eq!(run_seed(seed), Ok(()), "seed {seed}");
+    }
+}
+
+#[cfg(feature = "mutations")]
+#[test]
+fn random_loads_catch_each_mutation_of_the_dedicated_worker() {
+    for (mutation, expected) in [
+        (Mutation::DedicateWorkerWithoutBusyTask, "is idle"),
+        (Mutation::DedicateWorkerDuringBacklog, "lack their share"),
+        (Mutation::NeverDedicateWorker, "leaves its busy task"),
+    ] {
+        Mutation::set_active(Some(mutation));
+        let mut violations = (0..SEED_COUNT).filter_map(|seed| run_seed(seed).err());
+        assert!(violations.any(|violation| violation.contains(expected)), "no seed catches {mutation:?}");
+    }
+}
