@@ -65,6 +65,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [archive-interference](archive-interference.md) | Uploads, checkpoints and compactions beside calls on a 2-core host, and their bytes |
 | | [three-buckets](three-buckets.md) | Failover during an outage of a bucket: Paxos over conditional puts, contention, and emptied buckets |
 | | [bucket-replacement](bucket-replacement.md) | Replacing one of three buckets without a restart: generations in markers and ballots |
+| | [bucket-conversion](bucket-conversion.md) | Converting a running cluster to three buckets: fences, and a run on MinIO |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
 | | [queries-across-entities](queries-across-entities.md) | Scans by hash range, private copies, and what resumes a query |

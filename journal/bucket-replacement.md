@@ -41,16 +41,10 @@ generation first repeats the uploads that no read of the markers has followed. T
 `UploadModel` has no counterexample in 23,235 states, and one for each of three flaws. The guess that the seeded test would catch the two new mutations was wrong: 200 seeds caught neither, since
 a process learns the new generation within a round trip. A scripted schedule catches both.
 
-## Conversion of a running cluster
-
-It is not built. Generations cannot refuse a node that is configured with one bucket, since that reads no marker: it can still create a manifest that the other two buckets already have.
-A conversion therefore needs a rolling restart into a mode that uses only the first bucket and reads its marker, and a refusal of every process without that mode. The first bucket's objects would also stay outside
-`replicated/`, where the marker has the path of the cluster's identity, and the identity's location would change under the running nodes.
-
 ## Checks
 
 The table is of 1bdec9c3. The present version passes 150 further seeds of `--three-buckets` with 37 replacements, a site's loss during a replacement in the fleet simulation,
-and two replacements under load on a local cluster. It has not run on MinIO.
+and two replacements under load on a local cluster. [The conversion](bucket-conversion.md) has its run on MinIO.
 
 | Check | Result |
 |---|---|

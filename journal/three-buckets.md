@@ -16,7 +16,7 @@ The first three were analysed, not built.
 
 `testing/model/src/buckets` checks 12 configurations of up to 13 million states, and finds a counterexample for each of 24 mutations. It also covers a rule Q6,
 which converts a running cluster or replaces one bucket: restart every node so that it needs both of two buckets, run a round on every manifest, copy every
-immutable object, and restart with the new three. [A replacement](bucket-replacement.md) needs no restart, and the conversion is not built. The model does not cover markers; the simulation and `crates/archive/tests/archive/three_buckets.rs` do.
+immutable object, and restart with the new three. [A replacement](bucket-replacement.md) needs no restart, and [the conversion](bucket-conversion.md) needs one. The model does not cover markers; the simulation and `crates/archive/tests/archive/three_buckets.rs` do.
 
 ## Contention
 

@@ -1,6 +1,7 @@
-//! `pindb cluster init`, `certificate`, `backup`, `fork` and `replace-bucket`.
+//! `pindb cluster init`, `certificate`, `backup`, `fork`, `convert` and `replace-bucket`.
 
 mod bucket_replacement;
+mod conversion;
 mod copies;
 mod files;
 mod other_buckets;
@@ -40,6 +41,15 @@ pub enum Command {
     /// The copy is changed in place. After an interruption, run the command again. The copy's credentials are read from
     /// AWS_ACCESS_KEY_ID, AWS_SECRET_ACCESS_KEY and AWS_SESSION_TOKEN, and default to the original's.
     Fork(copies::ForkArguments),
+    /// Convert a cluster from one bucket to three
+    ///
+    /// The cluster may be running. Every node must have started with the three buckets and
+    /// object_store.converts_first_bucket. After an interruption, run the command again.
+    Convert {
+        /// A node's configuration file, which names the three buckets
+        #[arg(long, value_name = "FILE")]
+        config: PathBuf,
+    },
     /// Replace one of three buckets with an empty one
     ///
     /// The cluster may be running, and needs both other buckets until the command ends. After an interruption, run the
@@ -82,6 +92,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Init(arguments) => initialize_cluster(arguments).await,
         Command::Backup(arguments) => copies::back_up_cluster(arguments).await,
         Command::Fork(arguments) => copies::fork_cluster(arguments).await,
+        Command::Convert { config } => conversion::convert_cluster(&config).await,
         Command::ReplaceBucket(arguments) => bucket_replacement::replace_bucket(arguments).await,
         Command::Certificate { config } => {
             let security = NodeConfig::load_unvalidated(Some(&config), &[])?.security;

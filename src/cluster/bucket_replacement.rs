@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use anyhow::bail;
 use indicatif::{HumanBytes, ProgressBar};
-use pindb_archive::{ArchiveError, ReplacementReport};
+use pindb_archive::{ArchiveError, TransferReport};
 use pindb_node::NodeConfig;
 
 #[derive(clap::Args)]
@@ -17,7 +17,7 @@ pub struct ReplaceBucketArguments {
     index: u8,
 }
 
-fn format_progress(report: &ReplacementReport) -> String {
+pub(super) fn format_progress(report: &TransferReport) -> String {
     format!(
         "{} manifests, and copied {} objects ({})",
         report.manifest_count,
@@ -32,7 +32,7 @@ pub async fn replace_bucket(
     let store_config = NodeConfig::load_unvalidated(Some(&config), &[])?.object_store;
     let spinner = ProgressBar::new_spinner();
     let report_progress =
-        |report: &ReplacementReport| spinner.set_message(format!("rewrote {}", format_progress(report)));
+        |report: &TransferReport| spinner.set_message(format!("rewrote {}", format_progress(report)));
     let result = store_config.replace_bucket(index.into(), report_progress).await;
     spinner.finish_and_clear();
     let report = match result {

@@ -1,9 +1,11 @@
-//! A local cluster on three buckets, of which one is down, hanging, emptied or replaced.
+//! A local cluster on three buckets, of which one is down, hanging, emptied or replaced, and the conversion to three.
 
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use futures::StreamExt;
 use object_store::ObjectStoreExt;
+use pindb_archive::ConvertingStore;
 use pindb_test_support::{Signal, TestCluster, create_command, run_command, wait_until};
 use serde_json::json;
 
@@ -216,6 +218,88 @@ async fn a_bucket_moves_to_another_location_under_load() {
         cluster.stop_process(TestCluster::OBJECT_STORES[1], Signal::KILL).await;
     })
     .await;
+    check_operations(&cluster, &mut event_count).await;
+    verify_archive(&config_path).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cluster_with_one_bucket_is_converted_under_load() {
+    let arguments = Vec::from_iter(ARGUMENTS.into_iter().filter(|&argument| argument != "--buckets=3"));
+    let (cluster, mut event_count) = (TestCluster::start_with_source(APPLICATION, &arguments).await, 0);
+    let (directory, config_path) = (cluster.get_data_directory(), get_config_path(&cluster));
+    let old_config_path = directory.join("one-bucket.toml");
+    std::fs::copy(&config_path, &old_config_path).unwrap();
+    let create_conversion =
+        || create_command(&["cluster", "convert", "--config", config_path.to_str().unwrap()]);
+    run_command(&mut create_conversion(), "").await.expect_failure("set object_store.converts_first_bucket");
+
+    let endpoint = start_object_store(&directory);
+    for node in &cluster.file.nodes {
+        let path = directory.join(format!("config/{}.toml", node.id));
+        let mut config: toml::Table = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        let store = config["object_store"].as_table_mut().unwrap();
+        store.extend(toml::toml! { bucket_set_id = "converted" converts_first_bucket = true });
+        for name in ["second", "third"] {
+            let bucket = toml::toml! {
+                endpoint = (endpoint.as_str()) bucket = "bookings" prefix = name
+                access_key_id = "access" secret_access_key = "secret"
+            };
+            store.insert(name.into(), bucket.into());
+        }
+        std::fs::write(path, config.to_string()).unwrap();
+    }
+    let store_config =
+        pindb_node::NodeConfig::load_unvalidated(Some(&config_path), &[]).unwrap().object_store;
+    let store = ConvertingStore::new(store_config.connect_replicated_store().unwrap().unwrap());
+    let restart_node = async |node_id: &str| {
+        cluster.stop_process(node_id, Signal::TERM).await;
+        cluster.start_process(node_id);
+        cluster.wait_until_ready(node_id).await;
+    };
+    add_events(&cluster, &mut event_count).await;
+    wait_for_archived_events(&cluster, event_count).await;
+
+    run_under_load(&cluster, &mut event_count, async {
+        let (last_node, other_nodes) = cluster.file.nodes.split_last().unwrap();
+        for node in other_nodes {
+            restart_node(&node.id).await;
+        }
+        let refusal = format!("node {} has not started with these three buckets", last_node.id);
+        run_command(&mut create_conversion(), "").await.expect_failure(&refusal);
+        restart_node(&last_node.id).await;
+
+        // The command is killed after it has fenced the identity, and a node completes the conversion.
+        cluster.set_object_store_faults(json!({ "latency_ms": 100 })).await;
+        let mut interrupted_run = create_conversion().spawn().unwrap();
+        wait_until("the identity is fenced", async || {
+            // A node records its preparation in the background, so an early command is refused.
+            if interrupted_run.try_wait().unwrap().is_some_and(|status| !status.success()) {
+                interrupted_run = create_conversion().spawn().unwrap();
+            }
+            store.is_fenced().await.unwrap().then_some(())
+        })
+        .await;
+        if interrupted_run.try_wait().unwrap().is_none() {
+            interrupted_run.kill().await.unwrap();
+        }
+        cluster.set_object_store_faults(json!({})).await;
+        wait_until("the set has the identity", async || store.is_converted().await.unwrap().then_some(()))
+            .await;
+
+        // An upload can arrive after a run has deleted the originals.
+        wait_until("the single bucket has no segment", async || {
+            let output = run_command(&mut create_conversion(), "").await.expect_success();
+            assert!(output.contains("The cluster uses three buckets"), "{output}");
+            store.get_single_bucket().list(Some(&"segments".into())).next().await.is_none().then_some(())
+        })
+        .await;
+    })
+    .await;
+    let old_config = old_config_path.to_str().unwrap();
+    let mut old_tool = create_command(&["archive", "verify", "--config", old_config]);
+    run_command(&mut old_tool, "").await.expect_failure("cannot be used alone");
+
+    wipe_bucket(&cluster, TestCluster::OBJECT_STORE).await;
     check_operations(&cluster, &mut event_count).await;
     verify_archive(&config_path).await;
 }

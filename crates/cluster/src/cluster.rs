@@ -81,6 +81,14 @@ pub struct Cluster {
 impl Cluster {
     /// Joins the cluster in the background, retrying for as long as the object store fails.
     pub fn start(options: ClusterOptions) -> Arc<Self> {
+        Self::start_with_confirmation(options, std::future::ready(true))
+    }
+
+    /// Awaits `confirmation` once the node is registered. If it yields `false`, the process counts as superseded.
+    pub fn start_with_confirmation(
+        options: ClusterOptions,
+        confirmation: impl Future<Output = bool> + Send + 'static,
+    ) -> Arc<Self> {
         let ClusterOptions { context, clock, archive, description, host, relay, config, log_config } =
             options;
         let context = NodeContext { tasks: context.tasks.child(), ..context };
@@ -108,7 +116,7 @@ impl Cluster {
             joined: SetOnce::new(),
         });
         register_service(&cluster);
-        cluster.membership.context.tasks.spawn(cluster.clone().join(description, host, relay));
+        cluster.membership.context.tasks.spawn(cluster.clone().join(description, host, relay, confirmation));
         cluster.membership.context.tasks.spawn(cluster.clone().wake_route_waiters());
         cluster.membership.context.tasks.spawn(cluster.clone().stop_when_superseded());
         cluster
@@ -119,12 +127,13 @@ impl Cluster {
         description: NodeDescription,
         host: Option<Arc<dyn PartitionHost>>,
         relay: Option<RelayService>,
+        confirmation: impl Future<Output = bool>,
     ) {
         let membership = &self.membership;
         let NodeContext { instance, site, tasks, .. } = &membership.context;
         let register = || register_node(membership, &self.archive, &description);
         let registration = retry_until_success(membership, "register this node", register).await;
-        if registration.is_removed {
+        if registration.is_removed || !confirmation.await {
             return membership.mark_superseded();
         }
         self.drain_reasons.lock().is_drained_by_operator = registration.is_drained;

@@ -48,6 +48,7 @@ pub use membership::acceptance::{
 };
 pub use membership::registration::{
     format_registration_path, is_node_removed, list_registered_nodes, read_registered_address,
+    read_registered_process,
 };
 pub use membership::{delete_membership, read_coordinator_addresses};
 pub use node_record::{NodeDescription, NodeState, Role};

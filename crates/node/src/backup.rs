@@ -12,7 +12,7 @@ use pindb_replication::DECISIONS_PATH;
 use serde::de::IgnoredAny;
 
 use crate::NodeConfig;
-use crate::identity::{CopyState, IDENTITY_PATH, read_identity, update_identity};
+use crate::identity::{BucketIdentity, CopyState, IDENTITY_PATH, read_identity, update_identity};
 
 /// Each pass copies less than the one before, so the cluster changes less during it.
 const MAX_COPY_PASSES: usize = 4;
@@ -55,7 +55,11 @@ pub async fn ignore_unordered_records(archive: &Archive) -> bool {
 pub(crate) async fn is_copied_bucket(archive: &Archive, config: &NodeConfig) -> bool {
     let identity =
         read_identity(archive).await.ok().flatten().filter(|identity| identity.copy_state.is_none());
-    let location = identity.and_then(|identity| identity.location);
+    // The nodes of a converted cluster record either of two locations, and a copy of one of its buckets is refused.
+    let is_converted = |identity: &BucketIdentity| {
+        identity.conversion.as_ref().is_some_and(|target| target.is_configured(&config.object_store))
+    };
+    let location = identity.filter(|identity| !is_converted(identity)).and_then(|identity| identity.location);
     archive.has_relaxed_records()
         || location.is_some_and(|location| location != config.object_store.format_location())
 }

@@ -14,6 +14,7 @@ use pindb_protocol::{NodeInstance, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 
 use crate::bucket_probe::BucketProbe;
+use crate::conversion::{ConversionTarget, check_conversion_target};
 use crate::data_directory::{DiskIdentity, LastBoot, read_record, write_record};
 use crate::stopped_upgrade::raise_to_minimum_version;
 use crate::supersession::check_supersession;
@@ -46,6 +47,9 @@ pub(crate) struct BucketIdentity {
     /// before 0.5.0 has forked. Those versions send no messages between entities, whose order depends on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub fork_count: Option<u32>,
+    /// The set to which a conversion moves the cluster, or has moved it. No node may start without that set.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub conversion: Option<ConversionTarget>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -71,6 +75,7 @@ impl BucketIdentity {
             copy_nonce: None,
             location: None,
             fork_count: None,
+            conversion: None,
         }
     }
 
@@ -254,6 +259,7 @@ async fn verify_cluster(
         }
         Some(_) => bail!("the bucket holds a backup; `pindb cluster fork` turns it into a cluster"),
     }
+    check_conversion_target(&bucket, &config.object_store)?;
     if let Some(disk) = disk {
         ensure!(
             disk.cluster_id == bucket.cluster_id,

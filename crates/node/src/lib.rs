@@ -8,6 +8,7 @@ mod bucket_probe;
 mod config;
 mod config_loader;
 mod config_ranges;
+mod conversion;
 mod crash_handler;
 mod data_directory;
 mod disk_budget;
@@ -34,6 +35,7 @@ pub use backup::{
 };
 pub use config::{NodeConfig, ProcessConfig, SimulationConfig};
 pub use config_loader::{ConfigError, SECRET_KEYS};
+pub use conversion::convert_cluster;
 pub use faults::{NodeFaults, get_clock_path};
 pub use fork::BucketFork;
 pub use identity::{check_bucket_version, initialize_bucket};

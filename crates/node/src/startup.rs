@@ -11,7 +11,9 @@ use pindb_api::{
     Deployments, FaultReloader, HttpServer, Node, NodeOptions, OwnerProxy, SharedManifest, StartupServer,
     TokenCache, create_tls_acceptor, install_recorder, refuse_forwarded_requests, start_public_server,
 };
-use pindb_archive::{Archive, ArchiveError, LocalCacheDisk, ObjectStoreConfig, ReplicatedStore};
+use pindb_archive::{
+    Archive, ArchiveError, ConvertingStore, LocalCacheDisk, ObjectStoreConfig, ReplicatedStore,
+};
 use pindb_cluster::{
     Cluster, ClusterClock, ClusterOptions, NodeDescription, Role, create_accepted_peers, is_node_removed,
 };
@@ -24,6 +26,7 @@ use pindb_transport::{NodeContext, PeerAddress, TcpNetwork, TcpNetworkOptions};
 use tokio::net::{TcpListener, TcpSocket};
 use tokio::task::JoinSet;
 
+use crate::conversion::{confirm_registration, follow_conversion};
 use crate::crash_handler::CrashReporter;
 use crate::faults::FaultInjector;
 use crate::paced_uploads::PacedConnector;
@@ -101,10 +104,22 @@ pub(crate) async fn start_node(
         |bucket: &ObjectStoreConfig| connect_bucket(bucket, faults.as_deref(), PacedConnector);
     let replicated_store = (config.object_store.connect_buckets(connect_foreground)?)
         .map(|(set_id, clients)| ReplicatedStore::new(clients, set_id, environment.clone()));
+    let converting_store = replicated_store
+        .clone()
+        .filter(|_| config.object_store.converts_first_bucket)
+        .map(ConvertingStore::new);
+    let replicated_store = replicated_store.filter(|_| converting_store.is_none());
+    let background_clients =
+        config.object_store.connect_buckets(connect_background)?.map(|(_, clients)| clients);
     let [store, background_store]: [Arc<dyn ObjectStore>; 2] =
-        match replicated_store.as_ref().zip(config.object_store.connect_buckets(connect_background)?) {
-            Some((store, (_, clients))) => [Arc::new(store.clone()), Arc::new(store.with_clients(clients))],
-            None => [connect_foreground(&config.object_store)?, connect_background(&config.object_store)?],
+        match (&replicated_store, &converting_store, background_clients) {
+            (Some(store), _, Some(clients)) => {
+                [Arc::new(store.clone()), Arc::new(store.with_clients(clients))]
+            }
+            (_, Some(store), Some(clients)) => {
+                [Arc::new(store.clone()), Arc::new(store.with_clients(clients))]
+            }
+            _ => [connect_foreground(&config.object_store)?, connect_background(&config.object_store)?],
         };
     let archive_tasks = crate::archive_runtime::start_archive_runtime(tasks.clone())?;
     if let Some(store) = replicated_store.clone() {
@@ -115,10 +130,11 @@ pub(crate) async fn start_node(
         background_store,
         config.archive.clone(),
         environment.clone(),
-        archive_tasks,
+        archive_tasks.clone(),
     );
     // A bucket that has passed the checks before is checked again during the next steps, which saves half a second.
-    let mut store_checks = Some(start_store_checks(&tasks, &archive, replicated_store, &clock));
+    let mut store_checks =
+        Some(start_store_checks(&tasks, &archive, replicated_store, converting_store.is_some(), &clock));
     let is_bucket_new = !identity::has_used_bucket(&config)?;
     if let Some(checks) = store_checks.take_if(|_| is_bucket_new) {
         close_connections_during(&peer_listener, checks).await?;
@@ -220,7 +236,7 @@ pub(crate) async fn start_node(
 
     tracing::info!(node_id = config.node.id, boot_id = %context.instance.boot_id, url = description.url, "the node has started");
     let url = description.url.as_str().into();
-    let cluster = Cluster::start(ClusterOptions {
+    let cluster_options = ClusterOptions {
         context: context.clone(),
         clock,
         archive: archive.clone(),
@@ -229,7 +245,12 @@ pub(crate) async fn start_node(
         relay,
         config: config.cluster.clone(),
         log_config: config.log.clone(),
-    });
+    };
+    let confirmation = confirm_registration(archive.clone(), config.object_store.clone());
+    let cluster = Cluster::start_with_confirmation(cluster_options, confirmation);
+    if let Some(store) = converting_store {
+        archive_tasks.spawn(follow_conversion(store, cluster.clone(), context.instance.boot_id));
+    }
     cluster.set_application_failed(deployments.has_failed());
     let node_id = context.instance.node_id.clone();
     context.tasks.spawn(raise_version_records(cluster.clone(), archive.clone(), node_id));
@@ -284,6 +305,7 @@ fn start_store_checks(
     tasks: &TaskScope,
     archive: &Archive,
     replicated_store: Option<ReplicatedStore>,
+    converts_first_bucket: bool,
     clock: &Arc<ClusterClock>,
 ) -> impl Future<Output = anyhow::Result<()>> + use<> {
     let (checked_archive, archive, clock) = (archive.clone(), archive.clone(), clock.clone());
@@ -292,6 +314,8 @@ fn start_store_checks(
             match &replicated_store {
                 // The capabilities of three buckets were checked before they got their markers.
                 Some(store) => Ok(store.check_quorum().await?),
+                // The first bucket has served the cluster before, and a conversion would change the probe's ETag.
+                None if converts_first_bucket => Ok(()),
                 None => Ok(checked_archive.check_object_store().await?),
             }
         })

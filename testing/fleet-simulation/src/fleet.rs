@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
-use pindb_archive::{Archive, ArchiveConfig, ReplacementReport};
+use pindb_archive::{Archive, ArchiveConfig, TransferReport};
 use pindb_cluster::{
     Cluster, ClusterClock, ClusterConfig, ClusterOptions, NodeDescription, Role, Route,
     create_accepted_peers, record_boot,
@@ -237,7 +237,7 @@ impl Fleet {
     }
 
     /// Empties bucket `index` of three, and replaces it in place (Q6).
-    pub fn replace_bucket(&self, index: usize) -> impl Future<Output = ReplacementReport> + use<> {
+    pub fn replace_bucket(&self, index: usize) -> impl Future<Output = TransferReport> + use<> {
         let buckets = self.bucket_set.clone().expect("the fleet has three buckets");
         async move {
             buckets[index].delete_all_objects().await;

@@ -19,7 +19,7 @@ use super::registers::Registers;
 use super::{ReplicatedStore, create_error, create_quorum_error};
 
 /// The size of S3's pages.
-const PAGE_LENGTH: usize = 1000;
+pub(super) const PAGE_LENGTH: usize = 1000;
 const CONCURRENT_READS: usize = 32;
 /// The `version` of a listed immutable object that only one bucket has shown.
 const SINGLE_COPY_VERSION: &str = "pindb-single-copy";

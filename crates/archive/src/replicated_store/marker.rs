@@ -1,6 +1,9 @@
 //! The object that shows which set a bucket belongs to (Q5), and which buckets that set has (Q6).
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+
+use super::create_error;
 
 /// The path of a single bucket's identity. A process that is configured with only this bucket reads it first, and refuses
 /// it for its format version. It sorts before every object directory, so a deletion in key order removes it first.
@@ -45,6 +48,9 @@ pub(super) struct Marker {
     /// Whether the bucket is a replacement that has no vote yet.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_pending: bool,
+    /// In a *fence*, which is a marker at the path of a single bucket's manifest, that manifest's last content in hex (Q7).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub fenced_value: Option<String>,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -77,6 +83,11 @@ impl Marker {
             )),
             Err(_) => Err("holds a cluster with one bucket, or a damaged marker".into()),
         }
+    }
+
+    pub fn decode_fenced_value(&self) -> object_store::Result<Option<Bytes>> {
+        let value = self.fenced_value.as_ref().map(hex::decode).transpose();
+        Ok(value.map_err(|error| create_error(format!("a fence is damaged: {error}")))?.map(Bytes::from))
     }
 
     /// Returns why the marker's bucket has no vote in `membership`, if it has none.
@@ -125,5 +136,13 @@ mod tests {
         assert!(Marker::decode(content.as_bytes(), "set", 1) == Ok(marker));
         assert_eq!(format_directory(255), "objects-00000000000000ff");
         assert_eq!(membership.get_first_ballot(), 0x3000_0000_0001);
+    }
+
+    #[test]
+    fn a_fence_is_read_and_written() {
+        let content = r#"{"format_version":2,"bucket_set_id":"set","bucket_index":0,"updates_missing_objects":false,"fenced_value":"7b7d"}"#;
+        let fence = Marker::decode(content.as_bytes(), "set", 0).unwrap();
+        assert_eq!(fence.decode_fenced_value().unwrap().unwrap(), "{}");
+        assert_eq!(fence.encode(), content.as_bytes());
     }
 }

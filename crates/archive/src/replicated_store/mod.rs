@@ -1,4 +1,4 @@
-//! One linearizable object store on three buckets, of which any one may be down, slow or lost (Q1 to Q6).
+//! One linearizable object store on three buckets, of which any one may be down, slow or lost (Q1 to Q7).
 //!
 //! | Module | Job |
 //! |---|---|
@@ -7,9 +7,12 @@
 //! | `registers` | Reads and conditional puts of mutable objects (Q1 to Q3) |
 //! | `immutable_objects`, `listing` | Q4 |
 //! | `marker`, `setup`, `replacement`, `unconfirmed_uploads` | Which buckets the set has (Q5, Q6) |
+//! | `conversion`, `converting_store` | The move from a single bucket (Q7) |
 
 mod bucket;
 mod cell;
+mod conversion;
+mod converting_store;
 mod immutable_objects;
 mod listing;
 mod marker;
@@ -37,11 +40,12 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use self::bucket::BucketSet;
 use self::cell::Cell;
+pub use self::converting_store::ConvertingStore;
 pub(crate) use self::immutable_objects::is_immutable;
 pub(crate) use self::listing::has_single_copy;
 pub(crate) use self::marker::is_marker;
 use self::registers::Registers;
-pub use self::replacement::ReplacementReport;
+pub use self::replacement::TransferReport;
 use self::unconfirmed_uploads::UnconfirmedUploads;
 
 /// S3 deletes this many objects with one request.

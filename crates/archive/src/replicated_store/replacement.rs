@@ -22,14 +22,14 @@ use super::setup::updates_missing_objects;
 use super::{ReplicatedStore, create_error};
 use crate::error::{ArchiveError, Result};
 
-const CONCURRENT_OBJECTS: usize = 16;
+pub(super) const CONCURRENT_OBJECTS: usize = 16;
 const MAX_ATTEMPTS: u32 = 5;
-const STEP_TIMEOUT: Duration = Duration::from_secs(60);
+pub(super) const STEP_TIMEOUT: Duration = Duration::from_secs(60);
 /// A copy's timeout grows with its size, at this rate.
 const MIN_COPY_BYTES_PER_SECOND: u64 = 64 << 10;
 
 #[derive(Debug, Default)]
-pub struct ReplacementReport {
+pub struct TransferReport {
     pub manifest_count: u64,
     pub copied_object_count: u64,
     pub copied_bytes: u64,
@@ -38,14 +38,14 @@ pub struct ReplacementReport {
 }
 
 /// A bucket's marker, with the precondition of the put that replaces it.
-struct StoredMarker<'a> {
+pub(super) struct StoredMarker<'a> {
     bucket: &'a Bucket,
-    marker: Option<Marker>,
+    pub marker: Option<Marker>,
     precondition: PutMode,
 }
 
 impl<'a> StoredMarker<'a> {
-    async fn read(bucket: &'a Bucket) -> Result<Self> {
+    pub async fn read(bucket: &'a Bucket) -> Result<Self> {
         let Some((content, version)) = bucket.read_marker().await? else {
             return Ok(Self { bucket, marker: None, precondition: PutMode::Create });
         };
@@ -55,10 +55,10 @@ impl<'a> StoredMarker<'a> {
         Ok(Self { bucket, marker: Some(marker), precondition: PutMode::Update(version) })
     }
 
-    async fn write(&mut self, marker: Marker) -> Result<()> {
+    pub async fn write(&mut self, marker: Marker) -> Result<()> {
         let (bucket, path) = (self.bucket, MARKER_PATH.into());
         let conflict = ArchiveError::Unavailable(format!(
-            "the marker of bucket {} has changed: the bucket was emptied, or another replacement is running",
+            "the marker of bucket {} has changed: the bucket was emptied, or another command is running",
             bucket.get_index()
         ));
         // The precondition alone would give an emptied bucket that updates missing objects its marker back.
@@ -76,7 +76,7 @@ impl<'a> StoredMarker<'a> {
         Ok(())
     }
 
-    async fn update(&mut self, change_marker: impl FnOnce(&mut Marker)) -> Result<()> {
+    pub async fn update(&mut self, change_marker: impl FnOnce(&mut Marker)) -> Result<()> {
         let mut marker = self.marker.clone().expect("the marker was read or written before");
         change_marker(&mut marker);
         self.write(marker).await
@@ -102,7 +102,7 @@ fn check_survivors(survivors: &[StoredMarker; 2]) -> Result<(Membership, u64)> {
 }
 
 /// Returns the directories of incarnations in `bucket`, and fails if it holds anything that a set does not write.
-async fn list_directories(bucket: &Bucket) -> Result<BTreeSet<String>> {
+pub(super) async fn list_directories(bucket: &Bucket) -> Result<BTreeSet<String>> {
     let (mut directories, mut objects) = (BTreeSet::new(), bucket.get_root().list(None));
     while let Some(object) = apply_timeout(STEP_TIMEOUT, objects.try_next()).await? {
         let path = object.location.as_ref();
@@ -118,7 +118,7 @@ async fn list_directories(bucket: &Bucket) -> Result<BTreeSet<String>> {
     Ok(directories)
 }
 
-async fn apply_timeout<T>(
+pub(super) async fn apply_timeout<T>(
     duration: Duration,
     request: impl Future<Output = object_store::Result<T>>,
 ) -> object_store::Result<T> {
@@ -126,7 +126,7 @@ async fn apply_timeout<T>(
     result.unwrap_or_else(|_| Err(create_error(format!("no response within {duration:?}"))))
 }
 
-async fn retry_step<T, F: Future<Output = object_store::Result<T>>>(
+pub(super) async fn retry_step<T, F: Future<Output = object_store::Result<T>>>(
     duration: Duration,
     run_step: impl Fn() -> F,
 ) -> object_store::Result<T> {
@@ -137,6 +137,10 @@ async fn retry_step<T, F: Future<Output = object_store::Result<T>>>(
         }
     }
     apply_timeout(duration, run_step()).await
+}
+
+pub(super) fn compute_copy_timeout(size_bytes: u64) -> Duration {
+    STEP_TIMEOUT + Duration::from_secs(size_bytes / MIN_COPY_BYTES_PER_SECOND)
 }
 
 /// Returns whether the object still existed. A copy that follows its deletion is like a late put (R11).
@@ -163,9 +167,9 @@ async fn transfer_objects(
     registers: &Registers,
     index: usize,
     pass: TransferPass,
-    mut report: ReplacementReport,
-    report_progress: &(impl Fn(&ReplacementReport) + Sync),
-) -> object_store::Result<ReplacementReport> {
+    mut report: TransferReport,
+    report_progress: &(impl Fn(&TransferReport) + Sync),
+) -> object_store::Result<TransferReport> {
     let (target, mut offset) = (buckets.get(index), None);
     let survivors = [1, 2].map(|distance| buckets.get((index + distance) % 3));
     loop {
@@ -195,7 +199,7 @@ async fn transfer_objects(
         });
         let transfers = Vec::from_iter(objects.iter().map(|(path, &(size, source, _))| async move {
             if is_immutable(path.as_ref()) {
-                let duration = STEP_TIMEOUT + Duration::from_secs(size / MIN_COPY_BYTES_PER_SECOND);
+                let duration = compute_copy_timeout(size);
                 let is_copied = u64::from(retry_step(duration, || copy_object(source, target, path)).await?);
                 Ok((0, is_copied, is_copied * size))
             } else {
@@ -223,8 +227,8 @@ impl ReplicatedStore {
         &self,
         index: usize,
         check_capabilities: impl Future<Output = Result<()>>,
-        report_progress: impl Fn(&ReplacementReport) + Sync,
-    ) -> Result<Option<ReplacementReport>> {
+        report_progress: impl Fn(&TransferReport) + Sync,
+    ) -> Result<Option<TransferReport>> {
         let (buckets, _) = self.get_current_set();
         let read_marker = |distance| StoredMarker::read(buckets.get((index + distance) % 3));
         let mut target = read_marker(0).await?;
@@ -259,7 +263,7 @@ impl ReplicatedStore {
         }
 
         let registers = Registers::new(self.environment.clone());
-        let (new_buckets, mut report) = (buckets.with_membership(membership), ReplacementReport::default());
+        let (new_buckets, mut report) = (buckets.with_membership(membership), TransferReport::default());
         let mut passes = [TransferPass::Manifests, TransferPass::Copies];
         if Mutation::Q6CopyBeforeRounds.is_active() {
             passes.reverse();
@@ -270,6 +274,6 @@ impl ReplicatedStore {
         }
         target.update(|marker| marker.is_pending = false).await?;
         unused_directories.remove(&format_directory(membership.incarnations[index]));
-        Ok(Some(ReplacementReport { unused_directories, ..report }))
+        Ok(Some(TransferReport { unused_directories, ..report }))
     }
 }

@@ -76,7 +76,7 @@ impl ReplicatedStore {
         self.write_markers().await
     }
 
-    pub(crate) async fn check_capabilities(&self, index: usize) -> Result<()> {
+    pub async fn check_capabilities(&self, index: usize) -> Result<()> {
         let (client, environment) = (self.clients[index].clone(), Arc::new(SystemEnvironment::default()));
         let archive = Archive::new(client, ArchiveConfig::default(), environment, TaskScope::new());
         archive.check_object_store().await.map_err(|error| name_bucket(index, error))

@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::credentials::{CredentialSource, RetainingProvider};
 use super::listing_check::ListingCheckConnector;
 use crate::error::{ArchiveError, Result};
-use crate::{ReplacementReport, ReplicatedStore};
+use crate::{ConvertingStore, ReplicatedStore, TransferReport};
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -41,6 +41,9 @@ pub struct ObjectStoreConfig {
     /// The random id of a set of [three buckets](three-buckets.md), which `pindb cluster init` generates.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub bucket_set_id: Option<String>,
+    /// Whether this section's bucket holds the cluster alone until a [conversion](three-buckets.md#convert-a-cluster).
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub converts_first_bucket: bool,
     /// A section with the keys `endpoint` to `secret_access_key`, for the second of three buckets.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub second: Option<Box<Self>>,
@@ -61,6 +64,7 @@ impl Default for ObjectStoreConfig {
             secret_access_key: String::new(),
             session_token: None,
             bucket_set_id: None,
+            converts_first_bucket: false,
             second: None,
             third: None,
         }
@@ -107,11 +111,11 @@ impl ObjectStoreConfig {
     }
 
     /// The bucket and prefix, which unlike the endpoint are the same for every client. For three buckets it is the set's
-    /// id, which a replacement keeps.
+    /// id, which a replacement keeps. Around a conversion it stays the first bucket's, since nodes then differ.
     pub fn format_location(&self) -> String {
         match &self.bucket_set_id {
-            Some(set_id) => format!("bucket set {set_id}"),
-            None => format!("{}/{}", self.bucket.trim_matches('/'), self.prefix.trim_matches('/')),
+            Some(set_id) if !self.converts_first_bucket => format!("bucket set {set_id}"),
+            _ => format!("{}/{}", self.bucket.trim_matches('/'), self.prefix.trim_matches('/')),
         }
     }
 
@@ -127,6 +131,11 @@ impl ObjectStoreConfig {
     ) -> Result<Option<(&str, [Client; 3])>> {
         let reject = |problem: &str| Err(ArchiveError::Invalid(problem.into()));
         let (set_id, second, third) = match (&self.bucket_set_id, &self.second, &self.third) {
+            (None, None, None) if self.converts_first_bucket => {
+                return reject(
+                    "object_store.converts_first_bucket needs object_store.bucket_set_id, object_store.second and object_store.third",
+                );
+            }
             (None, None, None) => return Ok(None),
             (Some(set_id), Some(second), Some(third)) => (set_id, second, third),
             _ => {
@@ -135,12 +144,11 @@ impl ObjectStoreConfig {
                 );
             }
         };
-        if [second, third]
-            .iter()
-            .any(|other| other.bucket_set_id.is_some() || other.iter_buckets().count() > 1)
-        {
+        if [second, third].iter().any(|other| {
+            other.bucket_set_id.is_some() || other.converts_first_bucket || other.iter_buckets().count() > 1
+        }) {
             return reject(
-                "object_store.second and object_store.third cannot have bucket_set_id, second or third",
+                "object_store.second and object_store.third cannot have bucket_set_id, converts_first_bucket, second or third",
             );
         }
         let urls = [self, second, third].map(Self::format_url);
@@ -187,8 +195,8 @@ impl ObjectStoreConfig {
     pub async fn replace_bucket(
         &self,
         index: usize,
-        report_progress: impl Fn(&ReplacementReport) + Sync,
-    ) -> Result<Option<ReplacementReport>> {
+        report_progress: impl Fn(&TransferReport) + Sync,
+    ) -> Result<Option<TransferReport>> {
         let store = self.connect_replicated_store()?.ok_or_else(|| {
             ArchiveError::Invalid(
                 "object_store.bucket_set_id is not set; only one of three buckets can be replaced".into(),
@@ -198,7 +206,7 @@ impl ObjectStoreConfig {
     }
 
     /// Returns `None` for a single bucket.
-    fn connect_replicated_store(&self) -> Result<Option<ReplicatedStore>> {
+    pub fn connect_replicated_store(&self) -> Result<Option<ReplicatedStore>> {
         let buckets = self.connect_buckets(Self::connect_bucket)?;
         Ok(buckets.map(|(set_id, clients)| {
             ReplicatedStore::new(clients, set_id, Arc::new(SystemEnvironment::default()))
@@ -281,6 +289,7 @@ impl ObjectStoreConfig {
 /// Creates a client. It sends no request.
 pub fn connect_object_store(config: &ObjectStoreConfig) -> Result<Arc<dyn ObjectStore>> {
     match config.connect_replicated_store()? {
+        Some(store) if config.converts_first_bucket => Ok(Arc::new(ConvertingStore::new(store))),
         Some(store) => Ok(Arc::new(store)),
         None => config.connect_bucket(),
     }

@@ -7,7 +7,7 @@ use object_store::memory::InMemory;
 use object_store::path::Path;
 use object_store::throttle::{ThrottleConfig, ThrottledStore};
 use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
-use pindb_archive::{Archive, ArchiveConfig, ArchiveError, ReplacementReport, ReplicatedStore};
+use pindb_archive::{Archive, ArchiveConfig, ArchiveError, ReplicatedStore, TransferReport};
 use pindb_executor::{SeededEnvironment, TaskScope};
 
 type Buckets = [Arc<dyn ObjectStore>; 3];
@@ -230,7 +230,7 @@ async fn an_interrupted_replacement_keeps_its_copies_and_covers_every_page() {
         ThrottleConfig { wait_put_per_call: std::time::Duration::from_millis(1), ..Default::default() };
     let buckets = replace_bucket(&buckets, 0, Arc::new(ThrottledStore::new(create_bucket(), delays)));
     let (store, interruption) = (open_store(&buckets, "set"), tokio::sync::Notify::new());
-    let report_progress = |report: &ReplacementReport| {
+    let report_progress = |report: &TransferReport| {
         if report.copied_object_count == 100 {
             interruption.notify_one();
         }

@@ -91,6 +91,18 @@ pub async fn read_registered_address(
     Ok(registration.filter(|current| !current.is_removed).and_then(|current| current.peer_address))
 }
 
+/// The node's latest process unless the node was removed, and the node's logs that may be open.
+pub async fn read_registered_process(
+    archive: &Archive,
+    node_id: &NodeId,
+) -> Result<(Option<BootId>, Vec<LogId>), ArchiveError> {
+    let registration: Option<Registration> =
+        archive.read_checked_manifest(&format_registration_path(node_id)).await?;
+    Ok(registration
+        .map(|current| ((!current.is_removed).then_some(current.boot_id), current.log_ids))
+        .unwrap_or_default())
+}
+
 /// Makes this process the latest incarnation of its node.
 pub(crate) async fn register_node(
     membership: &Membership,

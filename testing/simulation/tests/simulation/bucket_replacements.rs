@@ -1,5 +1,7 @@
 //! Replacements of buckets under processes that need no restart (Q6), on the replicated store alone.
 
+mod conversions;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -149,7 +151,17 @@ fn connect_process(
     fractions: [(f64, f64); 3],
     process: &Arc<Process>,
 ) -> ReplicatedStore {
-    let clients = std::array::from_fn(|index| {
+    let clients = connect_clients(buckets, random, fractions, process);
+    ReplicatedStore::new(clients, "set", Arc::new(SeededEnvironment::new(random.u64(..))))
+}
+
+fn connect_clients(
+    buckets: &Buckets,
+    random: &mut fastrand::Rng,
+    fractions: [(f64, f64); 3],
+    process: &Arc<Process>,
+) -> [Arc<dyn ObjectStore>; 3] {
+    std::array::from_fn(|index| {
         let ((error_fraction, slow_fraction), random) =
             (fractions[index], Arc::new(Mutex::new(random.fork())));
         Arc::new(Connection {
@@ -160,8 +172,7 @@ fn connect_process(
             process: process.clone(),
             bucket_index: index,
         }) as _
-    });
-    ReplicatedStore::new(clients, "set", Arc::new(SeededEnvironment::new(random.u64(..))))
+    })
 }
 
 /// Each put of a manifest appends to it, so every read must start with the longest content that was returned before.
@@ -186,7 +197,7 @@ impl History {
 
 /// Returns the content, and the precondition of a put on top of it.
 async fn check_object(
-    store: &ReplicatedStore,
+    store: &impl ObjectStore,
     history: &Mutex<History>,
     path: &str,
 ) -> Result<(String, PutMode)> {
@@ -204,7 +215,8 @@ async fn check_object(
 }
 
 /// Uploads objects and records each in a manifest. The process often crashes, and then starts again.
-async fn run_process(
+async fn run_process<S: ObjectStore>(
+    wrap_store: fn(ReplicatedStore) -> S,
     buckets: Buckets,
     fractions: [(f64, f64); 3],
     history: Arc<Mutex<History>>,
@@ -213,7 +225,7 @@ async fn run_process(
 ) {
     loop {
         let process = Process::new(|_, _, _| 0);
-        let store = connect_process(&buckets, &mut random, fractions, &process);
+        let store = wrap_store(connect_process(&buckets, &mut random, fractions, &process));
         for _ in 0..[1, 2, 100][random.usize(0..3)] {
             sleep(Duration::from_millis(random.u64(1..300))).await;
             let token = format!("{:08x},", random.u32(..));
@@ -244,6 +256,7 @@ async fn run_replacements(mut random: fastrand::Rng) -> Option<String> {
             let fractions =
                 [0, 1, 2].map(|index| (error_fraction * f64::from(index == faulty_index), slow_fraction));
             processes.push(tokio::spawn(run_process(
+                std::convert::identity,
                 buckets.clone(),
                 fractions,
                 history.clone(),
@@ -286,6 +299,16 @@ async fn run_replacements(mut random: fastrand::Rng) -> Option<String> {
     }
     sleep(Duration::from_secs(3)).await;
     processes.iter().for_each(|process| process.abort());
+    check_history(&buckets, &history, &mut random, &[0, 1, 2]).await
+}
+
+/// Reads every manifest, and every upload that one records, without each of `lost_indexes`. Returns the first violation.
+async fn check_history(
+    buckets: &Buckets,
+    history: &Mutex<History>,
+    random: &mut fastrand::Rng,
+    lost_indexes: &[usize],
+) -> Option<String> {
     let manifests = history.lock().contents.clone();
     for token in manifests.values().flat_map(|content| content.split_inclusive(',')) {
         history.lock().record_content(&format!("segments/{token}"), "", token);
@@ -293,11 +316,13 @@ async fn run_replacements(mut random: fastrand::Rng) -> Option<String> {
     let paths = Vec::from_iter(history.lock().contents.keys().cloned());
     assert!(paths.len() > 20, "only {} objects were written", paths.len());
     let first_index = random.usize(0..3);
-    for lost_index in (0..3).map(|distance| (first_index + distance) % 3) {
+    for lost_index in
+        (0..3).map(|distance| (first_index + distance) % 3).filter(|index| lost_indexes.contains(index))
+    {
         let fractions = [0, 1, 2].map(|index| (f64::from(index == lost_index), 0.0));
-        let store = connect_store(&buckets, &mut random, fractions);
+        let store = connect_store(buckets, random, fractions);
         for path in &paths {
-            if let Err(error) = check_object(&store, &history, path).await {
+            if let Err(error) = check_object(&store, history, path).await {
                 return Some(format!("{path} is unreadable without bucket {lost_index}: {error}"));
             }
         }

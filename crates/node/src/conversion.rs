@@ -1,0 +1,220 @@
+//! Converts a running cluster from one bucket to three, once no process that knows only one can own a partition (Q7).
+//!
+//! The command records its target in the identity, and then reads the registrations. A node with one bucket registers, and
+//! then reads the identity. So either the command refuses, or the node exits before it opens a log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use pindb_archive::{Archive, ArchiveError, ConvertingStore, ObjectStoreConfig, TransferReport};
+use pindb_cluster::{Cluster, list_registered_nodes, read_registered_process};
+use pindb_executor::{SystemEnvironment, TaskScope};
+use pindb_protocol::{BootId, NodeId, ProtocolVersion};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::NodeConfig;
+use crate::backup::SETTING_PATHS;
+use crate::identity::{BucketIdentity, read_identity, update_identity};
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// A node completes a conversion that has paused the cluster for this long, in case the command has stopped.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
+/// The checks before the first copy read a few objects for each node.
+const RECORDING_TIMEOUT: Duration = Duration::from_secs(300);
+const CONCURRENT_READS: usize = 16;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ConversionTarget {
+    bucket_set_id: String,
+    /// Those of the second and third bucket. One id must not name two sets, whose quorums need not intersect.
+    bucket_urls: Vec<String>,
+}
+
+impl ConversionTarget {
+    pub fn is_configured(&self, config: &ObjectStoreConfig) -> bool {
+        config.bucket_set_id.as_ref() == Some(&self.bucket_set_id)
+    }
+}
+
+pub(crate) fn check_conversion_target(
+    identity: &BucketIdentity,
+    config: &ObjectStoreConfig,
+) -> Result<(), ArchiveError> {
+    match &identity.conversion {
+        Some(target) if !target.is_configured(config) => Err(ArchiveError::Invalid(format!(
+            "`pindb cluster convert` has begun to move the cluster to three buckets; set object_store.bucket_set_id = \
+             {:?}, object_store.converts_first_bucket, object_store.second and object_store.third",
+            target.bucket_set_id
+        ))),
+        _ => Ok(()),
+    }
+}
+
+/// Returns whether a node that has just registered may join the cluster.
+pub(crate) async fn confirm_registration(archive: Archive, config: ObjectStoreConfig) -> bool {
+    if config.bucket_set_id.is_some() && !config.converts_first_bucket {
+        return true;
+    }
+    loop {
+        let identity = read_identity(&archive).await;
+        match identity
+            .and_then(|identity| identity.map_or(Ok(()), |own| check_conversion_target(&own, &config)))
+        {
+            Ok(()) => return true,
+            Err(error @ ArchiveError::Invalid(_)) => {
+                tracing::error!(%error, "this node cannot join the cluster");
+                return false;
+            }
+            Err(error) => tracing::warn!(%error, "cannot read the cluster's identity; retrying"),
+        }
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
+/// Runs on each node with `store`. After the conversion it monitors the buckets.
+pub(crate) async fn follow_conversion(store: ConvertingStore, cluster: Arc<Cluster>, boot_id: BootId) {
+    let mut is_recorded = false;
+    loop {
+        if matches!(timeout(REQUEST_TIMEOUT, store.is_fenced()).await, Ok(Ok(false))) {
+            if !is_recorded {
+                let result = store.record_preparation(boot_id).await;
+                is_recorded = result
+                    .inspect_err(|error| tracing::warn!(%error, "cannot write to the second or third bucket"))
+                    .is_ok();
+            }
+            sleep(CHECK_INTERVAL).await;
+            continue;
+        }
+        if store.is_converted().await.unwrap_or(false) {
+            tracing::info!("the cluster uses three buckets");
+            return store.get_set().clone().monitor_buckets().await;
+        }
+        sleep(TAKEOVER_DELAY).await;
+        if cluster.is_first_running_node()
+            && matches!(timeout(REQUEST_TIMEOUT, store.is_fenced()).await, Ok(Ok(true)))
+            && let Err(error) =
+                store.complete_conversion(&SETTING_PATHS, &mut TransferReport::default(), &|_| {}).await
+        {
+            tracing::warn!(%error, "cannot complete the conversion to three buckets; retrying");
+        }
+    }
+}
+
+/// Returns why the node prevents the conversion, if it does.
+async fn find_node_problem(
+    archive: &Archive,
+    store: &ConvertingStore,
+    node_id: NodeId,
+) -> Result<Option<String>, ArchiveError> {
+    let (boot_id, log_ids) = read_registered_process(archive, &node_id).await?;
+    if let Some(boot_id) = boot_id
+        && !store.is_process_prepared(boot_id).await?
+    {
+        return Ok(Some(format!(
+            "node {node_id} has not started with these three buckets, or cannot write to them"
+        )));
+    }
+    for log_id in log_ids {
+        let log = archive.read_log_manifest(log_id).await?;
+        if log.is_some_and(|log| !log.is_closed() && Some(log.writer.boot_id) != boot_id) {
+            return Ok(Some(format!(
+                "log {log_id} of an earlier process of node {node_id} is not recovered yet"
+            )));
+        }
+    }
+    Ok(None)
+}
+
+async fn check_nodes(archive: &Archive, store: &ConvertingStore) -> Result<(), ArchiveError> {
+    let checks = stream::iter(list_registered_nodes(archive).await?)
+        .map(|node_id| find_node_problem(archive, store, node_id));
+    let problems: Vec<_> = checks.buffered(CONCURRENT_READS).try_collect().await?;
+    match Vec::from_iter(problems.into_iter().flatten()).join("; ") {
+        problems if problems.is_empty() => Ok(()),
+        problems => Err(ArchiveError::Invalid(format!(
+            "the cluster still uses one bucket: {problems}. Restart each node with this object_store section, remove \
+             those that are gone for good, and run the command again"
+        ))),
+    }
+}
+
+async fn read_convertible_identity(
+    archive: &Archive,
+    config: &NodeConfig,
+) -> Result<BucketIdentity, ArchiveError> {
+    let problem = match read_identity(archive).await? {
+        None => "the first bucket holds no cluster".into(),
+        Some(identity) => match identity.check_access(&config.security) {
+            Err(error) => error.to_string(),
+            Ok(()) if identity.copy_state.is_some() => {
+                "the first bucket holds a backup or an incomplete fork".into()
+            }
+            Ok(()) if identity.protocol_version < ProtocolVersion::V4 => {
+                "a conversion needs protocol version 4; upgrade every node to pindb 0.5.0 first".into()
+            }
+            Ok(()) => return Ok(identity),
+        },
+    };
+    Err(ArchiveError::Invalid(problem))
+}
+
+/// Converts the cluster whose configuration is `config`, or completes an earlier call.
+pub async fn convert_cluster(
+    config: &NodeConfig,
+    report_progress: impl Fn(&TransferReport) + Sync,
+) -> Result<TransferReport, ArchiveError> {
+    let store_config = &config.object_store;
+    let (Some(set), Some(bucket_set_id), true) = (
+        store_config.connect_replicated_store()?,
+        store_config.bucket_set_id.clone(),
+        store_config.converts_first_bucket,
+    ) else {
+        return Err(ArchiveError::Invalid(
+            "set object_store.converts_first_bucket = true, object_store.bucket_set_id, object_store.second and \
+             object_store.third"
+                .into(),
+        ));
+    };
+    let bucket_urls = store_config.iter_buckets().skip(1).map(ObjectStoreConfig::format_url).collect();
+    let (store, target) = (ConvertingStore::new(set), ConversionTarget { bucket_set_id, bucket_urls });
+    let (single_bucket, environment) =
+        (store.get_single_bucket().clone(), Arc::new(SystemEnvironment::default()));
+    let archive = Archive::new(single_bucket, config.archive.clone(), environment, TaskScope::new());
+    let check_processes = async || {
+        if read_convertible_identity(&archive, config).await?.conversion.as_ref() != Some(&target) {
+            return Err(ArchiveError::Invalid(format!(
+                "a conversion to other buckets has begun with this bucket_set_id or concurrently; to use {}, give every \
+                 node a new object_store.bucket_set_id",
+                target.bucket_urls.join(" and ")
+            )));
+        }
+        check_nodes(&archive, &store).await
+    };
+    let record_target = async {
+        if !store.is_fenced().await? {
+            read_convertible_identity(&archive, config).await?;
+            check_nodes(&archive, &store).await?;
+            update_identity(&archive, |identity| {
+                if identity.conversion.as_ref().is_none_or(|earlier| !earlier.is_configured(store_config)) {
+                    identity.conversion = Some(target.clone());
+                }
+            })
+            .await?;
+            check_processes().await?;
+        }
+        Ok(())
+    };
+    let timeout_error = |_| ArchiveError::Unavailable(format!("no response within {RECORDING_TIMEOUT:?}"));
+    timeout(RECORDING_TIMEOUT, record_target).await.map_err(timeout_error).flatten()?;
+    store
+        .convert_bucket(
+            |index| store.get_set().check_capabilities(index),
+            check_processes,
+            &SETTING_PATHS,
+            report_progress,
+        )
+        .await
+}
