@@ -469,3 +469,10 @@ The test now generates its keys asynchronously, with the same parameters and ass
 
 `testing/upgrade/stopped_upgrade.py` was extended to the previous release. Its first run failed, because it expected that binary to exit on a cluster that still had protocol version 3.
 docs/upgrades.md promises the opposite, so that assertion now applies only to the earlier releases, as before the extension. `rolling_upgrade.py` checks the refusal at version 4. No other model has checked this change.
+
+## The simulation's record of durable commits
+
+With the first, closed-loop workload of `--stale-reads`, seed 561 reported that a read's sequence 59 was not confirmed. A trace showed that the new owner had restored exactly that sequence from the
+archive, where a recovery had put it. The checker asked the owner's archive index only when the response arrived, 3 ms after that owner had lost power, and the record that it makes when a partition opens
+has only active entities. It now also records each commit that the runtime reads from the archive, in every run with the runtime. The seed then passed with its workload unchanged, and the mutations
+`L1ServeUnconfirmedSnapshot`, `R1ReleaseUnconfirmedOutputs` and `R1ReleaseGroupEarly` are still caught. No other model has checked this change.

@@ -61,3 +61,18 @@ The guess was 200 µs for a pull, and it took about 700 µs before the merges we
 
 `crates/runtime/tests/stale_reads` runs three real runtimes in virtual time, with superseded owners, stalled logs, slow and lost pulls, deletions, restores and deploys. It compares each read with a replay of the
 confirmed records. 200 seeds with 126,000 reads found no violation, and the first seed catches each of eight mutations. `pindb chaos` checks L1 to L3 on real processes.
+
+`pindb-simulation --stale-reads` adds real logs, recoveries, moves and upgrades. It starts the production `CallRouter` on each host, because a copy of its three steps would have left the forwarding unchecked.
+Writes bypass that router, since the simulated network duplicates requests and a connection does not. Replicas age by tokio's clock, so only the log's part of an age drifts.
+
+| Seeds | Reads on replicas, snapshots and writers | Result |
+|---|---|---|
+| 100 to 599, closed-loop writers | 374,000, 626,000, 22,000 | One false alarm, from [a gap in the checker](changed-tests.md#the-simulations-record-of-durable-commits) |
+| 1000 to 1699 | 563,000, 864,000, 32,000 | No violation. Seed 1352 exceeded 60 s of real time on the overloaded machine, and its replay passed in 6 s. |
+| 2000 to 2599, with the corrected checker | 453,000, 744,000, 27,000 | No violation |
+
+Wrong guess: that any workload would show a superseded owner. With closed-loop writers, 40 seeds missed `L3IgnoreQuorumAge`, because the writers were waiting at the old owner. With open-loop ones, 2 of 60 seeds
+catch it, so the tests use a named scenario for it. Seed 0 or 1 catches each of the other seven mutations.
+
+In `pindb chaos`, `RepeatMessages` alone was caught in 2 of 3 runs of `cluster-crash`, since it needs a crash between the receiver's commit and the sender's. Its test therefore adds `IgnoreDeliveryReports`,
+which repeats half of the deliveries. That alone passed its one run, and with it 6 of 6 runs caught both `RepeatMessages` and `L2IgnoreMinSequence`.

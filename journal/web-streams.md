@@ -47,7 +47,7 @@ quorum round for each token, and make the outcome of a call that only read its r
 Wrong guess: that a task would do for that guard. Tasks outlive their instance, so the receiver of a rolled-back upload waited forever, and the seeded test
 `receiver_gets_only_committed_chunks_and_an_end_only_after_all` hung.
 
-Mutation, applied once by hand: with `TaskKind::Wait` in `start_write`, so that writes skip the gate, that test and `chunk_waits_until_the_preceding_write_is_durable` fail.
+With the mutation `SendUnconfirmedChunks`, writes skip the gate. That test and `chunk_waits_until_the_preceding_write_is_durable` both failed when it was applied by hand, and `chunk_that_skips_the_output_gate_is_caught` now runs the second with it.
 
 ## Compressed responses
 

@@ -38,7 +38,7 @@ A batch has an index, because a call that starts again after a reset carries the
 | A built-in entity with an alarm | Its class would have to be hidden from listings, migrations and deploy checks, and something would have to create it. |
 | **The owner of one partition, with a record in the bucket** | At least once. It costs a put for each tick. While the bucket is down, ticks still run unless the leader changes too. |
 
-`each_tick_finishes_although_nodes_fail_during_its_run` fails at seed 0 if a tick is recorded when it starts.
+`each_tick_finishes_although_nodes_fail_during_its_run` fails at seed 0 if a tick is recorded when it starts, or if a new leader ignores the record. Both mutations run with the tests.
 
 ## Measurements
 
