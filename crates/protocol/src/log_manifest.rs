@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchIndex, Ensemble, Generation, LogId, Mutation, NodeInstance, SegmentReference};
+use crate::{
+    BatchIndex, Ensemble, Generation, LogId, Mutation, NodeInstance, PrunedRecords, SegmentReference,
+};
 
 /// The authority on one log. It changes only by a conditional put of the result of [`LogChange::apply`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,6 +23,9 @@ pub struct LogManifest {
     pub segments: Vec<SegmentReference>,
     /// The last batch of a closed log, equal to `archived_index`.
     pub end_index: Option<BatchIndex>,
+    /// A node of protocol version 3 drops it when it changes the manifest.
+    #[serde(default, with = "crate::pruned_records::stored_only")]
+    pub pruned_records: Option<PrunedRecords>,
 }
 
 impl LogManifest {
@@ -39,6 +44,7 @@ impl LogManifest {
             archived_index: BatchIndex(0),
             segments: Vec::new(),
             end_index: None,
+            pruned_records: None,
         }
     }
 
@@ -76,8 +82,8 @@ pub enum LogChange {
     AddSegments(Vec<SegmentReference>),
     /// Replaces the run of segments that holds exactly the batches of this merged segment, in an open log.
     ReplaceSegments(SegmentReference),
-    /// Removes the segments that end at or before `through_index`.
-    PruneSegments { through_index: BatchIndex },
+    /// Removes the segments that end at or before `through_index`, which `records` describes.
+    PruneSegments { through_index: BatchIndex, records: PrunedRecords },
     /// Records the final segments and closes the log, if `generation` is still the latest (R8). The log ends at
     /// `end_index` or at its archived index, whichever is higher. A log that is already closed stays as it is.
     Close { generation: Generation, segments: Vec<SegmentReference>, end_index: BatchIndex },
@@ -127,8 +133,11 @@ impl LogChange {
                 }
                 changed.segments.splice(first..=last, [merged.clone()]);
             }
-            (Self::PruneSegments { through_index }, _) => {
+            (Self::PruneSegments { through_index, records }, _) => {
                 changed.segments.retain(|segment| segment.last_batch > *through_index);
+                if changed.segments.len() < manifest.segments.len() {
+                    changed.pruned_records = Some(records.merge_with_log(manifest));
+                }
             }
             (Self::Close { .. }, Some(_)) => {}
             (Self::Close { generation, segments, end_index }, None) => {

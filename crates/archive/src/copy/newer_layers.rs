@@ -1,4 +1,4 @@
-//! Tells whether the segments that a copy lacks held commits of a partition.
+//! Tells whether the segments that a copy lacks held commits of a partition, if the log's manifest does not describe them.
 //!
 //! The log of an idle partition is pruned past its `replay_start` without any loss. A segment with one of its commits
 //! is pruned only after a checkpoint, so a lost commit shows in a layer that is newer than the copied manifest.

@@ -8,7 +8,9 @@ use std::convert::Infallible;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::partition_manifest::PartitionManifest;
-use pindb_protocol::{BatchIndex, LogId, LogManifest, PartitionId, SegmentReference};
+use pindb_protocol::{
+    BatchIndex, LogId, LogManifest, PartitionId, PrunedRecords, PrunedReplay, SegmentReference,
+};
 
 use super::CONCURRENT_REQUESTS;
 use crate::Archive;
@@ -103,6 +105,28 @@ fn rebuild_log(log: &mut LogManifest, stored: &[SegmentReference], required: Req
     log.segments = chain;
 }
 
+/// Fails if a restore of one of `leaves` may skip commits that the rebuilt `log` has pruned.
+fn check_pruned_segments(
+    log: &LogManifest,
+    stored: &[SegmentReference],
+    leaves: &[&PartitionManifest],
+) -> Result<()> {
+    let pruned_index = log.get_pruned_index();
+    // Garbage collection deletes a log's segments from its start, so without a description a gap may be a fault of the copy.
+    let has_gap = stored.first().is_some_and(|first| first.first_batch <= pruned_index);
+    let is_incomplete = |leaf: &&&PartitionManifest| match log.classify_pruned_replay(leaf) {
+        PrunedReplay::Empty => false,
+        PrunedReplay::Outdated => true,
+        PrunedReplay::Unknown => has_gap,
+    };
+    let Some(leaf) = leaves.iter().find(is_incomplete) else { return Ok(()) };
+    let problem = format!(
+        "the copy lacks the segment with batch {pruned_index}, which its manifest of partition {} replays",
+        leaf.partition
+    );
+    Err(ArchiveError::from_damage(format_log_path(log.log_id), problem))
+}
+
 /// The leaf that is `partition` or its ancestor. `leaves` is ordered by group and first hash.
 fn find_leaf(leaves: &[PartitionManifest], partition: PartitionId) -> Option<&PartitionManifest> {
     let start = (partition.group, partition.first_hash);
@@ -150,10 +174,18 @@ impl Archive {
         }
         let (log_ids, required) = (self.list_logs().await?, find_required_batches(&leaves));
         let segments = self.list_segments(LogId(0), LogId(u64::MAX)).await?;
+        let mut replaying_leaves = BTreeMap::<LogId, Vec<&PartitionManifest>>::new();
+        for leaf in leaves.iter().filter(|_| !is_ordered) {
+            leaf.get_replay_ranges()
+                .for_each(|range| replaying_leaves.entry(range.log_id).or_default().push(leaf));
+        }
         let reconcile_log = async |log_id: LogId| {
             let stored = segments.get(&log_id).map_or(&[][..], Vec::as_slice);
             let required = required.get(&log_id).copied().unwrap_or_default();
-            describe_damage(self.reconcile_log(log_id, stored, required, is_ordered, &partitions).await)
+            let restored =
+                if is_ordered { RequiredBatches::from_last_batch(required.last) } else { required };
+            let leaves = replaying_leaves.get(&log_id).map_or(&[][..], Vec::as_slice);
+            describe_damage(self.reconcile_log(log_id, stored, restored, leaves, &partitions).await)
         };
         let log_problems = stream::iter(log_ids).map(reconcile_log).buffered(CONCURRENT_REQUESTS);
         let mut problems = log_problems.try_concat().await?;
@@ -234,10 +266,10 @@ impl Archive {
         Ok(partitions)
     }
 
-    /// Whether a log's manifest has dropped batches that a restore of `leaf` replays.
-    pub(crate) async fn has_pruned_batches(&self, leaf: &PartitionManifest) -> Result<bool> {
-        for (log_id, required) in find_required_batches(std::slice::from_ref(leaf)) {
-            if required.first <= self.require_log_manifest(log_id).await?.get_pruned_index() {
+    /// Whether a log's manifest may have dropped records that a restore of `leaf` replays.
+    pub(crate) async fn may_have_pruned_records(&self, leaf: &PartitionManifest) -> Result<bool> {
+        for log_id in find_required_batches(std::slice::from_ref(leaf)).into_keys() {
+            if self.require_log_manifest(log_id).await?.classify_pruned_replay(leaf) != PrunedReplay::Empty {
                 return Ok(true);
             }
         }
@@ -258,7 +290,7 @@ impl Archive {
             }
         }
         let check_leaf = async |leaf: &PartitionManifest, paths: &[&str]| {
-            if self.has_pruned_batches(leaf).await? {
+            if self.may_have_pruned_records(leaf).await? {
                 return self.check_newer_layers(leaf, paths, segments).await;
             }
             Ok(())
@@ -272,32 +304,25 @@ impl Archive {
         Ok(problems)
     }
 
+    /// `leaves` are the manifests that replay the log, and that may have been copied before it.
     async fn reconcile_log(
         &self,
         log_id: LogId,
         stored: &[SegmentReference],
         required: RequiredBatches,
-        is_ordered: bool,
+        leaves: &[&PartitionManifest],
         partitions: &BTreeSet<PartitionId>,
     ) -> Result<()> {
-        let report_damage =
-            |problem: String| Err(ArchiveError::from_damage(format_log_path(log_id), problem));
-        let restored = if is_ordered { RequiredBatches::from_last_batch(required.last) } else { required };
-        let log = self.rewrite_log(log_id, |log| rebuild_log(log, stored, restored)).await?;
-        // Garbage collection deletes a log's segments from its start, so a gap is a fault of the copy.
-        let pruned_index = log.get_pruned_index();
-        let has_gap = required.first <= pruned_index
-            && stored.first().is_some_and(|first| first.first_batch <= pruned_index);
-        if !is_ordered && has_gap {
-            return report_damage(format!("the copy lacks the segment with batch {pruned_index}"));
-        }
+        let log = self.rewrite_log(log_id, |log| rebuild_log(log, stored, required)).await?;
+        check_pruned_segments(&log, stored, leaves)?;
         // Pruning comes first, since it removes the damaged segments that no partition replays.
         let prune_result = self.prune_log(log_id).await;
         let log = self.require_log_manifest(log_id).await?;
         let written_partitions = self.list_written_partitions(&log).await?;
         match written_partitions.into_iter().find(|partition| !partitions.contains(partition)) {
             Some(partition) => {
-                report_damage(format!("it has commits of partition {partition}, which the copy lacks"))
+                let problem = format!("it has commits of partition {partition}, which the copy lacks");
+                Err(ArchiveError::from_damage(format_log_path(log_id), problem))
             }
             None => prune_result,
         }
@@ -305,10 +330,13 @@ impl Archive {
 
     /// Closes every open log at its archived end. Commits that only the original cluster's relays hold are left out.
     pub async fn close_copied_logs(&self) -> Result<()> {
+        let close_log = |log: &mut LogManifest| {
+            log.end_index = Some(log.archived_index);
+            // The fork's history starts from the copied partition manifests, so no later one lacks a pruned record.
+            log.pruned_records = Some(PrunedRecords::new(BatchIndex(1)));
+        };
         stream::iter(self.list_logs().await?)
-            .map(async |log_id| {
-                self.rewrite_log(log_id, |log| log.end_index = Some(log.archived_index)).await.map(drop)
-            })
+            .map(async |log_id| self.rewrite_log(log_id, close_log).await.map(drop))
             .buffer_unordered(CONCURRENT_REQUESTS)
             .try_collect()
             .await

@@ -14,7 +14,7 @@ use pindb_protocol::partition_manifest::{
     Checkpoint, LayerId, LogPosition, LogRange, PartitionChange, PartitionManifest,
 };
 use pindb_protocol::{
-    LogChange, LogId, LogManifest, Mutation, PartitionId, PlacementGroup, SegmentReference,
+    LogChange, LogId, LogManifest, Mutation, PartitionId, PlacementGroup, PrunedRecords, SegmentReference,
 };
 
 use super::layer_writer::MaintenanceResult;
@@ -23,7 +23,7 @@ use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::paths::{
     SEGMENT_DIRECTORY, format_layer_directory, format_segment_path, parse_layer_path, parse_segment_path,
 };
-use crate::format::segment::decode_directory;
+use crate::format::segment::{SectionHeader, decode_directory};
 use crate::restore::reader::PartitionReader;
 use crate::verification::find_gaps;
 
@@ -161,10 +161,14 @@ fn overlaps_history(manifest: &PartitionManifest, log_id: LogId, segment: &Segme
     })
 }
 
+fn get_end_position(header: &SectionHeader) -> LogPosition {
+    LogPosition { epoch: header.epoch, batch: header.last_batch }
+}
+
 enum SegmentUse {
     Needed,
     /// The segment has records, and each precedes the start of its partition.
-    Unused,
+    Unused(Vec<SectionHeader>),
     Empty,
     /// The directory is damaged or missing, so the segment's partitions are unknown.
     Unknown(ArchiveError),
@@ -220,25 +224,34 @@ impl<'a> Collector<'a> {
 
     async fn prune_log(&mut self, log_id: LogId) -> Result<LogManifest> {
         let manifest = self.archive.require_log_manifest(log_id).await?;
-        let unused = self.find_checkpointed_prefix(&manifest).await?;
+        let (unused, records) = self.find_checkpointed_prefix(&manifest).await?;
         let Some(through_index) = unused.last().map(|segment| segment.last_batch) else {
             return Ok(manifest);
         };
-        self.archive.change_log_manifest(log_id, LogChange::PruneSegments { through_index }).await.map_err(
-            |error| match error {
-                UpdateError::Archive(error) => error,
-                UpdateError::Rejected(rejection) => ArchiveError::Invalid(rejection.to_string()),
-            },
-        )
+        let change = LogChange::PruneSegments { through_index, records };
+        self.archive.change_log_manifest(log_id, change).await.map_err(|error| match error {
+            UpdateError::Archive(error) => error,
+            UpdateError::Rejected(rejection) => ArchiveError::Invalid(rejection.to_string()),
+        })
     }
 
-    /// The leading segments of `log` that no restore of a current state replays. A damaged one may hold the only copy of
-    /// a commit, unless it is outside every partition's replay ranges.
-    async fn find_checkpointed_prefix<'s>(&mut self, log: &'s LogManifest) -> Result<&'s [SegmentReference]> {
+    /// The leading segments of `log` that no restore of a current state replays, and their description. A damaged one may
+    /// hold the only copy of a commit, unless it is outside every partition's replay ranges.
+    async fn find_checkpointed_prefix<'s>(
+        &mut self,
+        log: &'s LogManifest,
+    ) -> Result<(&'s [SegmentReference], PrunedRecords)> {
         let (log_id, segments, mut replay_ranges) = (log.log_id, &log.segments, None);
+        let mut records = PrunedRecords::new(log.get_pruned_index().next());
         for (index, segment) in segments.iter().enumerate() {
             match self.find_segment_use(log_id, segment, |manifest| manifest.checkpoint.replay_start).await? {
-                SegmentUse::Unused | SegmentUse::Empty => continue,
+                SegmentUse::Empty => continue,
+                SegmentUse::Unused(headers) => {
+                    headers
+                        .iter()
+                        .for_each(|header| records.add_record(header.partition, get_end_position(header)));
+                    continue;
+                }
                 // The writer may have merged the segment since `log` was read.
                 SegmentUse::Unknown(error @ ArchiveError::NotFound(_)) if !log.is_closed() => {
                     self.damage = Some(error);
@@ -248,15 +261,18 @@ impl<'a> Collector<'a> {
                         replay_ranges = Box::pin(self.archive.list_replay_ranges(log_id)).await?;
                     }
                     match &replay_ranges {
-                        Some(ranges) if !ranges.iter().any(|range| range.overlaps(segment)) => continue,
+                        Some(ranges) if !ranges.iter().any(|range| range.overlaps(segment)) => {
+                            records.exclude_batches(segment.last_batch);
+                            continue;
+                        }
                         _ => self.damage = Some(error),
                     }
                 }
                 SegmentUse::Needed => {}
             }
-            return Ok(&segments[..index]);
+            return Ok((&segments[..index], records));
         }
-        Ok(segments)
+        Ok((segments, records))
     }
 
     /// The leading `pruned_segments` that precede the retention window. Their commits are all in checkpoints. A
@@ -277,7 +293,7 @@ impl<'a> Collector<'a> {
                 }
                 SegmentUse::Unknown(error) => drop(errors.insert(index, error)),
                 SegmentUse::Empty if expired_count < index => {}
-                SegmentUse::Unused | SegmentUse::Empty => expired_count = index + 1,
+                SegmentUse::Unused(_) | SegmentUse::Empty => expired_count = index + 1,
             }
         }
         // The last segments are not read again, since that delay would recur in each collection until they expire.
@@ -361,12 +377,13 @@ impl<'a> Collector<'a> {
             result => result?,
         };
         for section in &sections {
-            let end = LogPosition { epoch: section.header.epoch, batch: section.header.last_batch };
+            let end = get_end_position(&section.header);
             if self.get_leaves(section.header.partition).await?.iter().any(|leaf| get_start(leaf) <= end) {
                 return Ok(SegmentUse::Needed);
             }
         }
-        Ok(if sections.is_empty() { SegmentUse::Empty } else { SegmentUse::Unused })
+        let headers = Vec::from_iter(sections.iter().map(|section| section.header));
+        Ok(if headers.is_empty() { SegmentUse::Empty } else { SegmentUse::Unused(headers) })
     }
 
     async fn delete_objects(&self, paths: Vec<String>) -> Result<()> {

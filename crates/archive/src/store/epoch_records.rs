@@ -108,7 +108,8 @@ impl Archive {
         match self.read_partition_manifest(partition).await? {
             Some(manifest) if self.is_record_reached(record, &manifest).await? => Ok(Some(manifest)),
             Some(manifest)
-                if self.has_relaxed_records() && !Box::pin(self.has_pruned_batches(&manifest)).await? =>
+                if self.has_relaxed_records()
+                    && !Box::pin(self.may_have_pruned_records(&manifest)).await? =>
             {
                 Ok(Some(manifest))
             }

@@ -46,7 +46,10 @@ pub async fn start_fork(cluster: &TestCluster) -> BTreeMap<EntityKey, EntityMeta
     let archive = cluster.create_archive();
     archive.close_copied_logs().await.unwrap();
     let mut host = cluster.start_host().await;
-    let mut pending = Vec::from_iter(archive.read_partition_manifest(ROOT_PARTITION).await.unwrap());
+    let mut pending = Vec::new();
+    for root in archive.list_root_partitions().await.unwrap() {
+        pending.extend(archive.read_partition_manifest(root).await.unwrap());
+    }
     while let Some(manifest) = pending.pop() {
         let manifest = archive.create_partition_manifest(manifest).await.unwrap();
         match manifest.ownership {
@@ -65,6 +68,13 @@ pub async fn start_fork(cluster: &TestCluster) -> BTreeMap<EntityKey, EntityMeta
         entities.insert(key, restored.metadata);
     }
     entities
+}
+
+/// The problems for which `pindb cluster fork` refuses another tool's copy.
+pub async fn find_problems(copy: &Archive) -> Vec<String> {
+    let mut problems = copy.reconcile_copy(false).await.unwrap();
+    problems.extend(copy.verify_contents(|_, _| {}).await.unwrap().problems);
+    problems
 }
 
 async fn has_no_problems(copy: &Archive, order: CopyOrder) -> bool {
@@ -336,7 +346,7 @@ async fn the_rerun_of_a_copy_deletes_nothing_beside_foreign_objects() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_gap_in_a_synced_copy_is_refused() {
+async fn a_gap_in_a_synced_copy_is_refused_unless_its_segment_has_expired() {
     for retention_seconds in [30, 10_000] {
         let (store, copy_store, mut model) = (FaultyStore::new(1), FaultyStore::new(2), Model::new(1));
         let cluster = TestCluster::new(store.clone(), create_eager_config(retention_seconds), 1);
@@ -357,8 +367,13 @@ async fn a_gap_in_a_synced_copy_is_refused() {
         assert_eq!(copy_store.list_objects("segments").await.len(), 2);
 
         let copy = TestCluster::new(copy_store, create_eager_config(retention_seconds), 2);
-        let problems = copy.create_archive().reconcile_copy(false).await.unwrap().concat();
-        assert!(problems.contains("the copy lacks the segment"), "{problems}");
+        let problems = find_problems(&copy.create_archive()).await.concat();
+        if store.objects.head(&segments[1].location).await.is_ok() {
+            assert!(problems.contains("the retained segments lack sequence 2"), "{problems}");
+        } else {
+            assert_eq!((retention_seconds, problems.as_str()), (30, ""));
+            assert_eq!(start_fork(&copy).await[&create_key(0)].sequence.0, 3);
+        }
     }
 }
 
@@ -397,7 +412,11 @@ async fn a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_i
         }
 
         let copy = TestCluster::new(copy_store, create_eager_config(60), 2).create_archive();
-        let problems = copy.reconcile_copy(false).await.unwrap().concat();
-        assert!(problems.contains("the copy lacks the segment with batch 2"), "{problems}");
+        let problems = find_problems(&copy).await.concat();
+        let expected = match has_current_partitions {
+            true => "the retained segments lack sequence 2",
+            false => "the copy lacks the segment with batch 2",
+        };
+        assert!(problems.contains(expected), "{problems}");
     }
 }

@@ -171,6 +171,17 @@ async fn the_epoch_records_of_version_0_4_0_are_read() {
     assert!(archive.raise_epoch_record(&manifest).await.unwrap_err().is_damage());
 }
 
+#[tokio::test(start_paused = true)]
+async fn the_pruned_records_of_version_0_5_0_are_read() {
+    let store = load_bucket(&get_fixtures_directory().join("format-2-with-pruned-records/bucket")).await;
+    let archive = TestCluster::new(store, Default::default(), 1).create_archive();
+    let mut leaf = archive.list_partition_manifests().await.unwrap().remove(0);
+    assert!(!matches!(leaf.ownership, Ownership::Split { .. }));
+    leaf.checkpoint = Default::default();
+    let log = archive.read_log_manifest(leaf.log_ranges[0].log_id).await.unwrap().unwrap();
+    assert_eq!(log.classify_pruned_replay(&leaf), pindb_protocol::PrunedReplay::Outdated);
+}
+
 /// The bucket has fragments, deletions, merged and pruned segments, compactions, each kind of dormant layer, a closed log and a split.
 #[tokio::test(start_paused = true)]
 #[ignore = "writes a new fixture"]

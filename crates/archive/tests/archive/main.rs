@@ -20,6 +20,7 @@ mod repair;
 mod restore;
 mod s3;
 mod standbys;
+mod synced_copies;
 mod three_buckets;
 mod transfers;
 mod transient_damage;
