@@ -16,6 +16,7 @@ use super::BACKLOG_RETRY_DELAY;
 use crate::gate::Output;
 use crate::idempotency::{Cursor, erase_database_results, is_unreadable_data};
 use crate::job::Job;
+use crate::messages::ConfirmedReceipts;
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::{EntityState, ExclusiveWork};
@@ -30,7 +31,7 @@ const MESSAGE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 pub(crate) enum DeletionScope {
     Results,
     Entity,
-    /// Like `Entity`, even if damage keeps the keys from being read.
+    /// Like `Entity`, even if damage keeps the keys from being read, and without waiting for messages or their receipts.
     DamagedEntity,
 }
 
@@ -113,7 +114,7 @@ impl Deletion {
 
 impl EntityState {
     pub fn handle_delete(&mut self, slot: &Arc<Slot>, scope: DeletionScope, responder: Responder) {
-        self.delete_after_messages(slot, scope, responder, Instant::now());
+        self.delete_after_messages(slot, scope, responder, Instant::now(), ConfirmedReceipts::default());
     }
 
     /// The entity's other jobs run while this waits, since they deliver the messages.
@@ -123,21 +124,34 @@ impl EntityState {
         scope: DeletionScope,
         responder: Responder,
         start_time: Instant,
+        receipts: ConfirmedReceipts,
     ) {
+        let repeat = move |state: &mut Self, slot: &Arc<Slot>, responder, receipts| {
+            state.delete_after_messages(slot, scope, responder, start_time, receipts)
+        };
         let message_count = match scope {
             DeletionScope::Results => Some(0),
             DeletionScope::Entity => self.count_messages_to_discard(slot, start_time, responder.deadline),
             DeletionScope::DamagedEntity => self.count_messages_to_discard(slot, start_time, start_time),
         };
         let Some(message_count) = message_count else {
-            let repeat = move |state: &mut Self, slot: &Arc<Slot>, responder| {
-                state.delete_after_messages(slot, scope, responder, start_time)
-            };
+            let repeat =
+                move |state: &mut Self, slot: &Arc<Slot>, responder| repeat(state, slot, responder, receipts);
             return drop(slot.enqueue_at(
                 Instant::now() + MESSAGE_POLL_INTERVAL,
                 Job::ContinueStream(Box::new(repeat), responder),
             ));
         };
+        if scope == DeletionScope::Entity {
+            match self.find_unconfirmed_senders(slot, &receipts) {
+                Ok(None) => {}
+                Ok(Some(senders)) => return senders.confirm_receipts(slot, receipts, responder, repeat),
+                Err(error) if is_unreadable_data(&error) => {
+                    return self.send_response(slot, responder, Err(explain_refused_deletion(&error)));
+                }
+                Err(error) => return self.send_response(slot, responder, Err(error)),
+            }
+        }
         let stored = self.get_stored();
         let has_database = match stored.read_existence(slot) {
             Ok(exists) => exists,

@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::outbox::{self, Backlog, MessageState, OutboxRow};
 use super::sending::INDEX_BITS;
-use super::{has_table, inbox};
+use super::{has_table, inbox, record_deleted_inbox};
 use crate::CallError;
 use crate::idempotency::is_unreadable_data;
 use crate::responder::{CallResult, Responder};
@@ -294,5 +294,8 @@ pub(crate) fn copy_tables(old: &StoredEntity, store: &mut Store<'_>) -> Result<(
             result => result?,
         }
     }
-    Ok(())
+    if !old.exists() {
+        record_deleted_inbox(slot, store.begin()?, old.metadata.sequence)?;
+    }
+    store.commit_without_log()
 }

@@ -19,7 +19,7 @@ use crate::state::EntityState;
 
 /// One pass asks at most this many senders.
 const MAX_PASS_COUNT: i64 = 4096;
-const MAX_CONCURRENT_REQUESTS: usize = 64;
+pub(super) const MAX_CONCURRENT_REQUESTS: usize = 64;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 impl Slot {
@@ -63,6 +63,13 @@ impl Slot {
         Ok(serde_json::from_slice(&response.await?.body).expect("the job has serialized the value"))
     }
 
+    /// Whether `sender` confirms that it has no queued message for this entity up to `position`.
+    pub(super) async fn has_sender_recorded(&self, sender: &EntityKey, position: Position) -> bool {
+        let operation = InternalOperation::FindQueued { receiver: self.key.clone(), position };
+        let response = send_request::<bool>(self.get_host(), sender, operation).await;
+        matches!(response, Ok((false, _))) || Mutation::ForgetQueuedSenders.is_active()
+    }
+
     /// Shortens an inbox that is over its limit to three quarters of it. Returns the number of removed senders.
     async fn remove_oldest_senders(self: &Arc<Self>) -> Result<i64, CallError> {
         let limit = self.get_host().config.max_inbox_senders;
@@ -81,10 +88,7 @@ impl Slot {
         let ask_sender = |(sender, position): (EntityKey, Position)| {
             let slot = self.clone();
             async move {
-                let operation = InternalOperation::FindQueued { receiver: slot.key.clone(), position };
-                let response = send_request::<bool>(slot.get_host(), &sender, operation).await;
-                let is_removable =
-                    matches!(response, Ok((false, _))) || Mutation::ForgetQueuedSenders.is_active();
+                let is_removable = slot.has_sender_recorded(&sender, position).await;
                 (sender, position, is_removable)
             }
         };

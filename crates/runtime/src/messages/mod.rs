@@ -12,11 +12,12 @@ mod dispatcher_step;
 mod inbox;
 mod inbox_cleanup;
 mod outbox;
+mod receiver_deletion;
 mod receiving;
 mod sending;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -28,6 +29,7 @@ pub use self::administration::{MessageSelection, OutboxDescription};
 pub(crate) use self::administration::{copy_tables, drop_tables};
 pub(crate) use self::dispatcher::Dispatchers;
 use self::inbox::InboxRow;
+pub(crate) use self::receiver_deletion::{ConfirmedReceipts, record_deleted_inbox};
 pub use self::receiving::Delivery;
 pub(crate) use self::sending::OutboxState;
 use crate::alarms::AlarmQueue;
@@ -120,6 +122,8 @@ pub(crate) struct MessageCache {
     outbox: Option<Box<OutboxState>>,
     /// False also before the first search for the table.
     has_inbox: bool,
+    /// That of the latest [`ConfirmedReceipts`].
+    pause_guard: Weak<()>,
 }
 
 fn has_table(session: &Session, name: &str) -> rusqlite::Result<bool> {

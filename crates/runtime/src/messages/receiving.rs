@@ -74,11 +74,15 @@ impl Delivery {
         store.begin()?;
         let has_inbox = store.stored.messages.has_inbox || has_table(&store.session, inbox::TABLE_NAME)?;
         store.stored.messages.has_inbox = has_inbox;
-        if !has_inbox || Mutation::RepeatMessages.is_active() {
+        if Mutation::RepeatMessages.is_active() {
             return Ok(None);
         }
-        let (receipt, is_new) = check_position(&store.session, &self.origin, self.get_position())?;
-        Ok((!is_new).then(|| Ok(create_response(store, receipt))))
+        let (receipt, is_new) = match has_inbox {
+            true => check_position(&store.session, &self.origin, self.get_position())?,
+            false => (None, store.stored.accepts_first_message(&self.origin)),
+        };
+        let is_paused = store.stored.is_deletion_waiting() && self.origin.sender != store.slot.key;
+        Ok((!is_new || is_paused).then(|| Ok(create_response(store, receipt))))
     }
 
     /// Adds to the open transaction that the current message is finished, or else that it may have had an effect.
@@ -192,7 +196,8 @@ impl EntityState {
             check_no_running_message(&instance.activity, &origin.sender)?;
         }
         let check = |session: &_| check_position(session, origin, skipped_position.unwrap_or_default());
-        let (mut receipt, is_new) = self.read_table(slot, inbox::TABLE_NAME, check)?.unwrap_or((None, true));
+        let (mut receipt, is_new) = (self.read_table(slot, inbox::TABLE_NAME, check)?)
+            .unwrap_or_else(|| (None, self.get_stored().accepts_first_message(origin)));
         if let Some(position) = skipped_position.filter(|_| is_new) {
             let row = *receipt.insert(InboxRow { position, state: RunState::Skipped });
             self.change_tables(slot, |store| store.write_inbox_row(&origin.sender, row))?;

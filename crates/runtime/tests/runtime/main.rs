@@ -4,6 +4,7 @@ mod administration;
 mod alarms;
 mod asynchronous_calls;
 mod deleted_keys;
+mod deleted_receivers;
 mod dormant_entities;
 mod first_format;
 mod fixtures;

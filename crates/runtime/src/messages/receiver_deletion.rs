@@ -1,0 +1,125 @@
+//! Keeps a message from running again after the deletion of its receiver, which drops the inbox.
+//!
+//! A deletion removes every row of the inbox, by the rules of [`super::inbox_cleanup`]. It waits until each sender has
+//! confirmed its receipts. Afterwards the name's sequence is the `removal_sequence`: while the name has no database, and
+//! in the inbox with which its next database is created.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use pindb_protocol::{EntityKey, ProtocolVersion, Sequence};
+use pindb_storage::Session;
+
+use super::inbox::{self, InboxHeader};
+use super::inbox_cleanup::MAX_CONCURRENT_REQUESTS;
+use super::{Origin, Position};
+use crate::job::Job;
+use crate::responder::Responder;
+use crate::slot::Slot;
+use crate::state::EntityState;
+use crate::store::StoredEntity;
+use crate::{CallError, ErrorCode};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What the senders have confirmed to one deletion.
+#[derive(Default)]
+pub(crate) struct ConfirmedReceipts {
+    /// The outbox of each sender has no queued message up to its position.
+    positions: BTreeMap<EntityKey, Position>,
+    /// While it exists, the receiver runs no new message of another entity. A busy sender would otherwise never confirm all.
+    pause_guard: Arc<()>,
+}
+
+/// The senders in an inbox that may deliver a message again, each with its latest position.
+pub(crate) struct UnconfirmedSenders(Vec<(EntityKey, Position)>);
+
+impl StoredEntity {
+    /// Whether a delivery from `origin` may run, if the entity has no inbox.
+    pub(super) fn accepts_first_message(&self, origin: &Origin) -> bool {
+        self.exists() || self.metadata.sequence <= origin.receiver_sequence
+    }
+
+    pub(super) fn is_deletion_waiting(&self) -> bool {
+        self.messages.pause_guard.strong_count() > 0
+    }
+}
+
+/// Precedes the commit that gives a database to a name with `sequence`, which is 0 unless the name was written before.
+pub(crate) fn record_deleted_inbox(
+    slot: &Slot,
+    session: &Session,
+    sequence: Sequence,
+) -> rusqlite::Result<()> {
+    if sequence == Sequence(0) || (slot.get_host().get_cluster_version)() < ProtocolVersion::V4 {
+        return Ok(());
+    }
+    inbox::create_table(session)?;
+    inbox::write_header(session, InboxHeader { removal_sequence: sequence, ..inbox::read_header(session)? })
+}
+
+impl EntityState {
+    /// Returns `None` if the entity can be deleted now. Its messages to itself are discarded with its outbox.
+    pub fn find_unconfirmed_senders(
+        &mut self,
+        slot: &Slot,
+        receipts: &ConfirmedReceipts,
+    ) -> Result<Option<UnconfirmedSenders>, CallError> {
+        let list_senders = |session: &_| inbox::list_oldest_senders(session, i64::MAX);
+        let mut senders = self.read_table(slot, inbox::TABLE_NAME, list_senders)?.unwrap_or_default();
+        senders.retain(|(sender, position)| {
+            *sender != slot.key && receipts.positions.get(sender) != Some(position)
+        });
+        self.get_stored().messages.pause_guard = Arc::downgrade(&receipts.pause_guard);
+        Ok((!senders.is_empty()).then_some(UnconfirmedSenders(senders)))
+    }
+}
+
+impl UnconfirmedSenders {
+    /// Asks the senders until all have confirmed, and then enqueues `resume`. It refuses the deletion after three quarters
+    /// of the time until its deadline, so that the client learns the cause.
+    pub fn confirm_receipts(
+        self,
+        slot: &Arc<Slot>,
+        mut receipts: ConfirmedReceipts,
+        responder: Responder,
+        resume: impl FnOnce(&mut EntityState, &Arc<Slot>, Responder, ConfirmedReceipts) + Send + 'static,
+    ) {
+        let (Self(senders), receiver) = (self, slot.clone());
+        let timeout = responder.deadline.saturating_duration_since(tokio::time::Instant::now()) * 3 / 4;
+        slot.partition.tasks.spawn(async move {
+            let wait_for_receipt = |(sender, position): (EntityKey, Position)| {
+                let receiver = receiver.clone();
+                async move {
+                    while !receiver.has_sender_recorded(&sender, position).await {
+                        tokio::time::sleep(POLL_INTERVAL).await;
+                    }
+                    (sender, position)
+                }
+            };
+            let mut answers =
+                stream::iter(senders.clone()).map(wait_for_receipt).buffer_unordered(MAX_CONCURRENT_REQUESTS);
+            let record_answers = async {
+                while let Some((sender, position)) = answers.next().await {
+                    receipts.positions.insert(sender, position);
+                }
+            };
+            _ = tokio::time::timeout(timeout, record_answers).await;
+            let unconfirmed = senders.iter().find(|(sender, position)| receipts.positions.get(sender) != Some(position));
+            let error = unconfirmed.map(|(sender, _)| {
+                let message = format!(
+                    "{sender} has not confirmed the receipts of its messages, which could run again after the deletion; \
+                     retry, or accept that (--force, or force=true)"
+                );
+                CallError::not_applied(ErrorCode::Unavailable, message)
+            });
+            let action = move |state: &mut EntityState, slot: &Arc<Slot>, responder| match error {
+                Some(error) => state.send_response(slot, responder, Err(error)),
+                None => resume(state, slot, responder, receipts),
+            };
+            receiver.enqueue(Job::ContinueStream(Box::new(action), responder));
+        });
+    }
+}
