@@ -474,6 +474,37 @@ async fn every_copy_of_a_data_file_that_lacks_an_acknowledged_frame_is_corruptio
     }
 }
 
+/// The limit of one sync, which docs/internals/verification.md lists as an undetectable loss.
+#[tokio::test(start_paused = true)]
+async fn overwriting_a_data_file_after_a_power_loss_is_detected_only_once_the_end_is_recorded() {
+    for is_end_recorded in [false, true] {
+        let disk = MemoryDisk::new(64 * MIB);
+        let mut run = Run::start(disk.clone(), 1).await;
+        run.store_batch(create_batch(LOG_ID, 1, 10)).await;
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        let snapshot = disk.copy_disk();
+        run.store_batch(create_batch(LOG_ID, 2, 10)).await;
+        if is_end_recorded {
+            (0..2).for_each(|_| run.log.handle_tick());
+        }
+        tokio::time::sleep(Duration::from_millis(1)).await;
+        drop(run);
+        disk.lose_power(|| 0);
+        let read_file =
+            |disk: &MemoryDisk, name| disk.open_file(name).unwrap().read_at(0, MIB as usize).unwrap();
+        disk.open_file("data-0000").unwrap().write_at(0, &read_file(&snapshot, "data-0000")).unwrap();
+
+        let contents = Run::start(disk, 2).await.contents.clone();
+        if is_end_recorded {
+            assert_eq!(contents.boot_ids, []);
+        } else {
+            // The relay cannot tell this disk from one that lost power before the second batch was written.
+            assert_eq!((&contents.boot_ids[..], &contents.copied_boot_ids[..]), (&[BootId(1)][..], &[][..]));
+            assert_eq!(contents.logs[&LOG_ID], BatchIndex(1)..=BatchIndex(1));
+        }
+    }
+}
+
 #[tokio::test]
 async fn a_data_file_that_was_replaced_after_a_power_loss_counts_as_a_copy() {
     let directory = tempfile::tempdir().unwrap();

@@ -264,3 +264,34 @@ async fn an_epoch_is_not_served_twice_after_the_rollback_of_its_claim() {
         assert_eq!(archive.read_checked_partition_manifest(ROOT_PARTITION).await.is_ok(), is_first_claim);
     }
 }
+
+/// The limit of every record, which docs/guarantees.md lists as an assumption about the object store.
+#[tokio::test(start_paused = true)]
+async fn a_rollback_is_detected_only_once_the_record_has_been_raised() {
+    for (directory, record_directory) in [("partitions", "epochs"), ("logs", "epochs/logs")] {
+        let store = FaultyStore::new(1);
+        let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);
+        let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+        let manifest = host.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+        host.archive.raise_epoch_record(&manifest).await.unwrap();
+        sleep_seconds(1).await;
+        let is_log = directory == "logs";
+        let name = if is_log { host.log_id.to_string() } else { ROOT_PARTITION.to_string() };
+        let [path, record_path] =
+            [directory, record_directory].map(|prefix| format!("{prefix}/{name}").into());
+        let (earlier_version, earlier_record) =
+            (store.read_object(&path).await, store.read_object(&record_path).await);
+        // The log's manifest gets a segment. The partition's gets a checkpoint, after which the log is pruned.
+        host.append_commit(&mut model, &create_key(0), 1);
+        host.archive_tail().await;
+        sleep_seconds(if is_log { 1 } else { 30 }).await;
+        drop(host);
+
+        store.objects.put(&path, earlier_version.into()).await.unwrap();
+        let error = cluster.create_archive().list_entities(ROOT_PARTITION).await.unwrap_err();
+        assert!(error.to_string().contains("the manifest is an earlier version"), "{error}");
+        // A node that dies before it raises the record leaves this state.
+        store.objects.put(&record_path, earlier_record.into()).await.unwrap();
+        assert_eq!(cluster.create_archive().list_entities(ROOT_PARTITION).await.unwrap(), []);
+    }
+}
