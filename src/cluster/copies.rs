@@ -210,6 +210,13 @@ fn check_report(
     }
     let size = HumanBytes(report.database_bytes);
     println!("Verified {} entities ({size}) in {} partitions.", report.entity_count, report.partition_count);
+    for (class, &time_ms) in &report.receipt_times_ms {
+        println!(
+            "Entities of class {class} delivered messages until {}. If the copy began before that, a fork can lose or \
+             repeat those that were delivered in between.",
+            crate::output::format_time(time_ms)
+        );
+    }
     Ok(())
 }
 

@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
+use parking_lot::Mutex;
 use pindb_protocol::partition_manifest::{Checkpoint, LayerKind, LayerReference, LogRange};
 use pindb_protocol::{
     BatchIndex, EntityMetadata, PAGE_BYTES, PartitionId, RestoredEntity, RestoredPages, SegmentReference,
@@ -38,6 +39,9 @@ pub struct VerificationReport {
     /// How many of `problems` were found by reading the history. Damage to a latest commit adds a problem of its own.
     #[serde(skip)]
     pub history_problem_count: usize,
+    /// For each class whose history has a commit that may record the receipt of a message, the latest such commit's time.
+    #[serde(skip)]
+    pub receipt_times_ms: BTreeMap<String, u64>,
 }
 
 impl VerificationReport {
@@ -52,6 +56,12 @@ impl VerificationReport {
         self.database_bytes += other.database_bytes;
         self.problems.extend(other.problems);
         self.history_problem_count += other.history_problem_count;
+        other.receipt_times_ms.iter().for_each(|(class, &time_ms)| self.record_receipt(class, time_ms));
+    }
+
+    fn record_receipt(&mut self, class: &str, time_ms: u64) {
+        let latest_time_ms = self.receipt_times_ms.entry(class.into()).or_default();
+        *latest_time_ms = time_ms.max(*latest_time_ms);
     }
 
     /// Records damage as a problem. An unavailable object store says nothing about the data, and stays an error.
@@ -173,17 +183,18 @@ impl Archive {
         let Some(readers) = report.record_damage(partition, self.open_snapshots(partition).await)? else {
             return Ok(report);
         };
-        let first_readers = &readers;
+        let (first_readers, receipts) = (&readers, &Mutex::default());
         let history = retry_stale_read(|is_retry| async move {
             let readers =
                 if is_retry { self.open_snapshots(partition).await? } else { first_readers.clone() };
             for reader in &readers {
-                self.verify_history(reader).await?;
+                self.verify_history(reader, receipts).await?;
             }
             Ok(())
         });
-        let mut history_report = VerificationReport::default();
-        history_report.record_damage(partition, history.await)?;
+        let history = history.await;
+        let mut history_report: VerificationReport = std::mem::take(&mut receipts.lock());
+        history_report.record_damage(partition, history)?;
         let mut entities =
             stream::iter(readers).flat_map(|reader| self.restore_snapshot(reader, Arc::new(|_, _| true)));
         while let Some(restored) = entities.next().await {
@@ -225,8 +236,13 @@ impl Archive {
         )))
     }
 
-    /// Checks the blocks of every layer, and that the commits since the oldest restore point have no gap.
-    async fn verify_history(&self, reader: &Arc<PartitionReader>) -> Result<()> {
+    /// Checks the blocks of every layer, and that the commits since the oldest restore point have no gap. It adds the
+    /// `receipt_times_ms` of those commits to `receipts`.
+    async fn verify_history(
+        &self,
+        reader: &Arc<PartitionReader>,
+        receipts: &Mutex<VerificationReport>,
+    ) -> Result<()> {
         let manifest = &reader.get_view().manifest.body;
         let layers: BTreeMap<_, _> = manifest
             .iterate_checkpoints()
@@ -252,11 +268,17 @@ impl Archive {
             self.find_changed_entities(reader.partition, oldest, &manifest.checkpoint, active).await;
         let inputs = self.list_retained_segments(manifest, oldest.replay_start).await?;
         let absent_paths = list_absent_segments(manifest.get_ranges_from(oldest.replay_start), &inputs);
-        let mut segments = self.stream_segment_runs(inputs);
+        let (mut segments, mut backlog_keys) = (self.stream_segment_runs(inputs), BTreeSet::new());
         while let Some(loaded) = segments.next().await {
             let runs = loaded.as_ref().map_or(&[][..], |(runs, _)| runs);
             for log_run in runs {
                 let visit = self.visit_pieces(&log_run.run, |piece| {
+                    if backlog_keys.remove(&piece.key) {
+                        receipts.lock().record_receipt(piece.key.class(), piece.metadata.commit_time_ms);
+                    }
+                    if piece.metadata.message_time_ms == Some(EntityMetadata::BACKLOG_TIME_MS) {
+                        backlog_keys.insert(piece.key.clone());
+                    }
                     if let Some(change) =
                         changes.as_mut().ok().and_then(|changes| changes.get_mut(&piece.key))
                         && piece.completes_commit()

@@ -245,7 +245,8 @@ async fn a_fork_delivers_new_messages_if_its_receiver_is_from_a_later_epoch_of_t
     let path = format!("partitions/{}", manifest.partition);
     open_prefix(directory, "copy").put_object(&path, earlier.get_object(&path).await.unwrap()).await.unwrap();
 
-    run_script("pindb cluster fork --config node.toml --bucket bookings --prefix copy").await;
+    let output = run_script("pindb cluster fork --config node.toml --bucket bookings --prefix copy").await;
+    assert!(output.contains("Entities of class Mailbox delivered messages until"), "{output}");
     let start_fork_node = |id| spawn_node(create_node_command(directory, "pindb-fork/node.toml", id));
     let fork_nodes = futures::future::join_all(["f", "g", "h", "i"].map(start_fork_node)).await;
     assert_eq!(deliver_value(directory, "pindb-fork", &fork_nodes[0].1, 3).await, [1, 2, 3]);
