@@ -188,7 +188,7 @@ paths:
       summary: Delete an entity
       security: [{ token: [sql] }]
       parameters:
-        - { name: force, in: query, schema: { type: boolean, default: false }, description: Deletes it even if damage keeps its idempotency keys from being read. }
+        - { name: force, in: query, schema: { type: boolean, default: false }, description: "Deletes it even if damage keeps its idempotency keys from being read, and waits for no message or receipt." }
         - $ref: "#/components/parameters/Timeout"
         - $ref: "#/components/parameters/Forward"
       responses:

@@ -64,4 +64,4 @@ splits, with checkpoints and garbage collections every few seconds:
 
 One case cannot be detected, and no seed produced it: partition manifests that precede their log's manifest, in a copy that lacks
 every pruned segment of that log. It looks like an idle partition whose log has expired. Telling them apart needs a record of what
-garbage collection deleted. The backup's order rules the case out.
+garbage collection deleted. The backup's order rules the case out. A log's manifest [now has such a record](pruned-records.md).

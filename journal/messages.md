@@ -30,7 +30,38 @@ The epoch was not enough either. A copy can hold a sender's partition from befor
 receiver's row, and an end-to-end test lost the fork's first message without an error. So the bucket's identity counts forks, and that count precedes the epoch. Making a fork skip
 epochs would have assumed a bound on the moves during a copy, and would have missed a sender whose partition the copy lacks.
 
-A deletion drops the inbox. Keeping it in the key store would have tied it to key expiry. So a message whose receipt was lost runs again in the new entity.
+## The deletion of a receiver
+
+A deletion drops the inbox. At first, a message whose receipt was lost then ran again in the new entity, and so did a late copy of a delivery. That repeated its outputs, and brought erased data back.
+
+| Option | Verdict |
+|---|---|
+| Move the inbox to the key store | It ties the promise to key expiry, and so to a clock. |
+| Keep the inbox in a database that counts as deleted | A deleted name would keep pages for ever, and every test of existence would change. |
+| Stop the messages that may have left before the deletion | A sender's new owner does not know which have left. |
+| **Treat the deletion as the removal of every row** | Chosen. It needs only the two rules of the inbox's cleanup. |
+
+So the deletion asks each sender first, and runs no new message meanwhile, or a busy sender would never be finished. Afterwards the name's sequence takes the place of the latest removal. The commit that creates the name again
+stores it in a new inbox. That costs one page, and only for a name that was deleted. Creating that row at the first message would have cost every receiver a round trip.
+
+The cost is that a deletion depends on up to about 4,000 senders. If one does not confirm, it fails with that sender's name, and `--force` keeps the earlier behaviour.
+`random_deletions_neither_lose_nor_repeat_a_message` loses receipts and replays deliveries in 30 seeds. With forced deletions, the same test finds repeats.
+On four nodes, eight deletions of a receiver with up to 1,200 busy senders all succeeded, and 5,027 messages ran once each. They took 0.2 to 2.2 s. The earlier build took 0.4 to 2.1 s, since that receiver also sends, and a deletion waits 2 s for that.
+
+## Forks of a backup (open)
+
+Each log is copied at its own instant. A copy can hold the sender's receipt without the receiver's run, which loses the message (`fork_loses_delivered_message`). An atomic snapshot of the bucket has the same fault, since logs are archived
+at different times. In the other order the inbox prevents a repeat, except for a timer, which gets a new position, or after the inbox's cleanup. A fix is possible, but none is small:
+
+| Option | Why not |
+|---|---|
+| Record no receipt from the start of a backup until its manifests are copied | It needs a cluster-wide flag with a lease, stops or repeats all deliveries for over 10 s, and does not cover other tools' copies. |
+| Keep delivered messages for some time, and send them again in a fork | It stores every message for longer than any backup takes, and keeps erased data. |
+| Cut all logs at batches that were noted during a short pause of the receipts | Checkpoints and merged segments pass such a cut. |
+| Put the receiver's sequence into the receipt's commit, and roll senders back in the fork | It is exact, but needs a new record format, and each rollback can force another. |
+
+So the loss is a known issue, but is announced. The verification of a backup or fork prints, for each class, the time of the last commit that follows one with a backlog. Every receipt is such a commit. It misses only
+a sender that made no commit within the retention window before its receipt. It does not say which messages are lost, or whether any is.
 
 ## Failures
 

@@ -100,6 +100,16 @@ async fn a_gap_in_a_log_that_version_0_4_0_has_pruned_is_refused() {
     assert!(find_problems(&copy).await.concat().contains("lacks the segment with batch 2"));
 }
 
+/// A known issue: such a log's manifest does not say which partitions had commits in its pruned segments.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the mirror lacks a commit")]
+async fn a_mirror_of_a_log_that_version_0_4_0_has_pruned_loses_nothing_silently() {
+    let [earlier, later] = take_snapshots_around_expiry().await;
+    let mirror = create_partial_mirror(&earlier, &later).await;
+    replace_pruned_records(&mirror.create_archive(), None).await;
+    assert!(!has_silent_loss(&mirror, &earlier).await, "the mirror lacks a commit");
+}
+
 #[tokio::test(start_paused = true)]
 async fn the_copy_of_a_fork_that_has_accepted_a_loss_is_complete() {
     let [earlier, later] = take_snapshots_around_expiry().await;
