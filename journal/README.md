@@ -41,6 +41,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [saturated-hosts](saturated-hosts.md) | Moves by measured CPU usage, and sparing a busy standby |
 | | [cluster-time](cluster-time.md) | A time that one wrong wall clock cannot move |
 | | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |
+| | [pruned-records](pruned-records.md) | Telling an idle partition from an outdated manifest |
+| | [undetected-rollbacks](undetected-rollbacks.md) | Two rollbacks that stay outside the assumptions |
 | Storage | [page-deltas](page-deltas.md) | The commit format, the rollback journal and atomic replacement |
 | | [group-commit](group-commit.md) | Calls that share a page comparison and a record, and the rest of a busy entity's serial path |
 | | [stale-reads](stale-reads.md) | Snapshots on the owner, and replicas that pull pages |

@@ -476,3 +476,13 @@ With the first, closed-loop workload of `--stale-reads`, seed 561 reported that 
 archive, where a recovery had put it. The checker asked the owner's archive index only when the response arrived, 3 ms after that owner had lost power, and the record that it makes when a partition opens
 has only active entities. It now also records each commit that the runtime reads from the archive, in every run with the runtime. The seed then passed with its workload unchanged, and the mutations
 `L1ServeUnconfirmedSnapshot`, `R1ReleaseUnconfirmedOutputs` and `R1ReleaseGroupEarly` are still caught. No other model has checked this change.
+
+## Gaps in a synced copy, after the log recorded its pruned records
+
+Two tests in `crates/archive/tests/archive/copies.rs` failed with [that change](pruned-records.md). Their inputs are unchanged. Both now check the problems of reconciliation and verification together, as a fork does.
+
+- `a_gap_in_a_synced_copy_is_refused` required the wrong refusal in its 30 s iteration. It is now `a_gap_in_a_synced_copy_is_refused_unless_its_segment_has_expired`, which checks that this copy is accepted
+  and has the last commit. The other iteration is still refused, by the verification.
+- In `a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_is_refused`, both copies are still refused. The one that lacks only history is now refused by the verification, so `--no-verify` or `--accept-damaged-history` accepts it.
+
+No other model has checked these changes.
