@@ -183,11 +183,7 @@ pub(crate) async fn start_node(
     }
     let runtime = has_role(Role::Host).then(|| {
         Runtime::start(
-            HostConfig {
-                max_log_commit_bytes: config.log.get_max_commit_bytes(),
-                fork_count: bucket_identity.fork_count.unwrap_or(0),
-                ..config.host.clone()
-            },
+            HostConfig { fork_count: bucket_identity.fork_count.unwrap_or(0), ..config.host.clone() },
             &data_directory.join("cache"),
             context.clone(),
             scheduler,

@@ -15,9 +15,6 @@ pub struct HostConfig {
     /// The share of `cache_mib` beyond which small, idle databases are dropped. Only tests change it.
     #[serde(skip)]
     pub small_database_percent: u64,
-    /// The largest commit that the log accepts. The node derives it from the section `log`.
-    #[serde(skip)]
-    pub max_log_commit_bytes: u64,
     /// The number of forks from which the cluster descends. The node reads it from the bucket's identity.
     #[serde(skip)]
     pub fork_count: u32,
@@ -114,7 +111,6 @@ impl Default for HostConfig {
             cache_mib: 0,
             spill_mib: 0,
             small_database_percent: 67,
-            max_log_commit_bytes: u64::MAX,
             fork_count: 0,
             max_database_mib: 10 << 10,
             max_response_mib: 32,

@@ -375,7 +375,7 @@ async fn a_deletion_waits_for_the_archive_and_fails_after_any_lasting_refusal() 
 
 #[tokio::test(start_paused = true)]
 async fn many_keys_are_deleted_and_erased_within_the_lowest_commit_limit() {
-    let host = start_simulated_host(HostConfig { max_log_commit_bytes: 512 << 10, ..Default::default() });
+    let host = start_simulated_host(HostConfig::default());
     let writes =
         Vec::from_iter((0..30_000).map(|index| with_key(create_call("add", json!([1])), &index.to_string())));
     execute_all(&host, &writes).await;
