@@ -450,7 +450,11 @@ joins a burst's small messages. It cannot join messages that are milliseconds ap
 failure with a client's default settings. The bytes, the close code and the flow control are checked as strictly as before. But a budget of 16 MiB should also admit unjoined frames, and the commit adds no test
 of the joining. A client on the h2 crate with the default budget can still close a connection on which it leaves many spaced messages unread.
 
-After that verdict, `a_burst_of_small_messages_shares_a_frame_after_its_first_message` was added to test the joining in virtual time, and the limits state what remains. No other model has checked that test.
+After that verdict, `a_burst_of_small_messages_shares_a_frame_after_its_first_message` was added to test the joining in virtual time, and the limits state what remains.
+
+**Verdict on that test,** model-labelled, by a model that wrote neither it nor the change, from reading 727d6f5e and one passing run: **valid, and it closes the gap for bursts.** It requires exactly two chunks,
+of 3 and 2,997 bytes, in paused time. Without the pause the reader would run after each write, and a pause before the first chunk would give one chunk; neither mutation was run. It does not check that a large chunk
+is followed by no pause, or that `serve_extended_connect` uses `read_output`. Only the end-to-end test compares the bytes.
 
 ## A gap in a synced copy
 
@@ -463,7 +467,10 @@ The input is unchanged. The removed assertions applied only to an accepted copy.
 ## A deadlock of Node.js in the library tests
 
 `node-libraries.test.ts` hung once. The test process's stack showed Node.js 20 waiting for a key's mutex in `~KeyGenJob`, during a garbage collection inside the JWK export of that key.
-The test now generates its keys asynchronously, with the same parameters and assertions. No other model has checked this change.
+The test now generates its keys asynchronously, with the same parameters and assertions.
+
+**Verdict,** model-labelled, by a model that wrote neither the test nor the change, from reading 78fba376 and one run in which all 9 tests passed: **as strict.** The three keys have the same types and sizes, and
+no assertion or timeout changed. They are inputs that the test's own process generates, so no code of pindb lost coverage. The deadlock was not reproduced, so the run does not show that the change cures it.
 
 ## The stopped upgrade from the previous release
 
