@@ -47,7 +47,7 @@ pub(super) async fn run_coordinator(
     });
     *membership.coordinator.lock() = Some(coordinator.clone());
     let unsent_facts = std::mem::take(&mut *membership.outbox.lock());
-    coordinator.feed.append_facts(unsent_facts.into(), true);
+    coordinator.feed.append_facts(unsent_facts.into(), true, membership.get_time());
     membership.update_own_record(|record| record.is_coordinator = true);
     // A predecessor that still runs steps down at the first poll of this term.
     if let Some(node_id) = predecessor {

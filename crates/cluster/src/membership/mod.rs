@@ -166,7 +166,7 @@ impl Membership {
         self.merge_facts(facts.clone());
         let coordinator = self.coordinator.lock();
         if let Some(coordinator) = &*coordinator {
-            coordinator.feed.append_facts(facts, true);
+            coordinator.feed.append_facts(facts, true, self.get_time());
         } else {
             let mut outbox = self.outbox.lock();
             outbox.extend(facts);
@@ -180,7 +180,7 @@ impl Membership {
     pub fn apply_facts(&self, facts: Vec<Fact>) {
         let new_facts = self.merge_facts(facts);
         if let Ok(coordinator) = self.get_coordinator() {
-            coordinator.feed.append_facts(new_facts, false);
+            coordinator.feed.append_facts(new_facts, false, self.get_time());
         }
     }
 
