@@ -62,6 +62,12 @@ impl BlockingPool {
         receiver
     }
 
+    #[cfg(test)]
+    pub fn is_idle(&self) -> bool {
+        let state = self.state.lock();
+        state.idle_threads.len() == state.thread_count
+    }
+
     fn run_jobs(&self) {
         (self.prepare_thread)();
         let (_context, wakeup) = (self.runtime.enter(), Arc::new(Condvar::new()));

@@ -11,6 +11,7 @@ use crate::blocking_pool::BlockingPool;
 /// Slices and blocking work run SQLite and QuickJS, which can recurse past the default of 2 MiB.
 pub(crate) const THREAD_STACK_BYTES: usize = 8 << 20;
 const BLOCKING_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+pub(crate) const EVENT_LOOP_POOL_NAME: &str = "blocking";
 
 /// Builds a single-threaded runtime, whose tasks wake each other without a system call.
 pub(crate) fn build_event_loop() -> io::Result<Runtime> {
@@ -18,7 +19,7 @@ pub(crate) fn build_event_loop() -> io::Result<Runtime> {
     // connection that they wake in turn. It then sends their output with one system call.
     Builder::new_current_thread()
         .global_queue_interval(1)
-        .thread_name("blocking")
+        .thread_name(EVENT_LOOP_POOL_NAME)
         .thread_stack_size(THREAD_STACK_BYTES)
         .enable_all()
         .build()
@@ -26,7 +27,9 @@ pub(crate) fn build_event_loop() -> io::Result<Runtime> {
 
 /// Starts an event loop on a thread of its own, which runs until `tasks` is cancelled.
 pub(crate) fn start_runtime_thread(name: &str, tasks: &TaskScope) -> io::Result<Handle> {
-    run_until_cancelled(build_event_loop()?, name, tasks)
+    let runtime = build_event_loop()?;
+    tasks.add_blocking_pool(runtime.handle(), EVENT_LOOP_POOL_NAME, || ());
+    run_until_cancelled(runtime, name, tasks)
 }
 
 impl TaskScope {
@@ -44,9 +47,14 @@ impl TaskScope {
             .on_thread_start(prepare_thread)
             .enable_all()
             .build()?;
-        let pool = BlockingPool::new(runtime.handle().clone(), name, prepare_thread, BLOCKING_IDLE_TIMEOUT);
-        self.blocking_pools.lock().push(pool);
+        self.add_blocking_pool(runtime.handle(), name, prepare_thread);
         run_until_cancelled(runtime, name, self)
+    }
+
+    /// Makes `run_blocking` use a [`BlockingPool`] instead of tokio's pool, in every scope that spawns on `runtime`.
+    pub(crate) fn add_blocking_pool(&self, runtime: &Handle, name: &str, prepare_thread: fn()) {
+        let pool = BlockingPool::new(runtime.clone(), name, prepare_thread, BLOCKING_IDLE_TIMEOUT);
+        self.blocking_pools.lock().push(pool);
     }
 }
 

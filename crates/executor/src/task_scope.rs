@@ -11,7 +11,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::background_runtime::{has_low_priority, start_background_runtime};
 use crate::blocking_pool::BlockingPool;
-use crate::runtime_thread::start_runtime_thread;
+use crate::runtime_thread::{EVENT_LOOP_POOL_NAME, start_runtime_thread};
 
 /// Called before each poll of a task. While it returns `Pending`, the task does not run.
 pub type TaskGate = Arc<dyn Fn(&mut Context<'_>) -> Poll<()> + Send + Sync>;
@@ -24,7 +24,7 @@ pub struct TaskScope {
     relay_runtime: Handle,
     call_loops: Arc<Mutex<Cycle<std::vec::IntoIter<Handle>>>>,
     background_runtime: Handle,
-    /// One for each runtime of `start_thread_pool`. The event loops get little blocking work, and use tokio's pools.
+    /// One for each runtime of a node. Any other runtime uses tokio's pool, which a test's paused clock waits for.
     pub(crate) blocking_pools: Arc<Mutex<Vec<Arc<BlockingPool>>>>,
     cancellation: CancellationToken,
     is_single_threaded: bool,
@@ -75,9 +75,14 @@ impl TaskScope {
         self.to_runtime_scope(self.relay_runtime.clone())
     }
 
-    /// Sets the event loops that serve connections with calls. `event_loops` must not be empty.
+    /// Sets the event loops that serve connections with calls. `event_loops` must not be empty. Each of them, and this
+    /// scope's runtime, gets a blocking pool.
     #[must_use]
     pub fn with_call_loops(self, event_loops: Vec<Handle>) -> Self {
+        let other_loops = event_loops.iter().filter(|runtime| runtime.id() != self.runtime.id());
+        for runtime in other_loops.chain([&self.runtime]) {
+            self.add_blocking_pool(runtime, EVENT_LOOP_POOL_NAME, || ());
+        }
         Self { call_loops: Arc::new(Mutex::new(event_loops.into_iter().cycle())), ..self }
     }
 
@@ -143,14 +148,16 @@ impl TaskScope {
         })
     }
 
+    fn find_blocking_pool(&self) -> Option<Arc<BlockingPool>> {
+        self.blocking_pools.lock().iter().find(|pool| pool.runtime.id() == self.runtime.id()).cloned()
+    }
+
     /// Runs CPU-bound or blocking work off the async threads.
     pub async fn run_blocking<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         if self.is_single_threaded {
             return work();
         }
-        let pool =
-            self.blocking_pools.lock().iter().find(|pool| pool.runtime.id() == self.runtime.id()).cloned();
-        let runtime = self.runtime.clone();
+        let (pool, runtime) = (self.find_blocking_pool(), self.runtime.clone());
         let run_work = async move {
             match pool {
                 Some(pool) => pool.submit_work(work).await.ok(),
@@ -200,5 +207,38 @@ mod tests {
             background.spawn(async move { (get_nice_value(), tasks.run_blocking(get_nice_value).await) });
         assert_eq!(task.await.unwrap(), Some((get_nice_value().max(10), get_nice_value())));
         background.cancel();
+    }
+
+    /// Tokio's pool would wake the threads of a burst in rotation, so that none of them ever times out.
+    #[tokio::test]
+    async fn every_runtime_of_a_node_reuses_the_blocking_thread_that_became_idle_last() {
+        const BURST_SIZE: usize = 4;
+        let call_loop = start_runtime_thread("calls", &TaskScope::new()).unwrap();
+        let tasks = TaskScope::new().with_call_loops(vec![call_loop]).with_lease_thread().unwrap();
+        let tasks = tasks.with_relay_thread().unwrap().with_background_threads().unwrap();
+        for (name, scope) in [
+            ("replication", tasks.clone()),
+            ("call", tasks.select_call_scope()),
+            ("lease", tasks.to_lease_scope()),
+            ("relay", tasks.to_relay_scope()),
+            ("background", tasks.to_background_scope()),
+        ] {
+            let barrier = Arc::new(std::sync::Barrier::new(BURST_SIZE));
+            let mut burst = tokio::task::JoinSet::new();
+            for (scope, barrier) in std::iter::repeat_n((scope.clone(), barrier), BURST_SIZE) {
+                burst.spawn(async move { scope.run_blocking(move || barrier.wait()).await });
+            }
+            burst.join_all().await;
+            let pool = scope.find_blocking_pool().unwrap_or_else(|| panic!("the {name} runtime has no pool"));
+            let mut thread_ids = std::collections::HashSet::new();
+            for _ in 0..2 * BURST_SIZE {
+                while !pool.is_idle() {
+                    tokio::task::yield_now().await;
+                }
+                thread_ids.insert(scope.run_blocking(|| std::thread::current().id()).await);
+            }
+            assert_eq!(thread_ids.len(), 1, "the {name} runtime");
+        }
+        tasks.cancel();
     }
 }
