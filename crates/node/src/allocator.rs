@@ -46,8 +46,8 @@ pub fn disable_huge_pages() {
     }
 }
 
-/// zstd and aws-lc use glibc's allocator. By default it gives new threads up to eight arenas for each core, each of which
-/// keeps the memory of the contexts that were once freed in it (journal/growth-with-age.md).
+/// aws-lc and the C library use glibc's allocator. By default it gives new threads up to eight arenas for each core, each
+/// of which keeps memory that was once freed in it (journal/growth-with-age.md).
 pub(crate) fn limit_system_arenas() {
     #[cfg(target_env = "gnu")]
     // SAFETY: mallopt(3) has no preconditions.

@@ -48,7 +48,45 @@ pub fn decompress_frame(frame: &[u8], max_content_bytes: usize) -> io::Result<Ve
 
 #[cfg(test)]
 mod tests {
+    use std::alloc::{GlobalAlloc, Layout, System};
+    use std::cell::Cell;
+
     use super::*;
+
+    thread_local!(static ALLOCATED_BYTES: Cell<usize> = const { Cell::new(0) });
+
+    struct CountingAllocator;
+
+    #[global_allocator]
+    static ALLOCATOR: CountingAllocator = CountingAllocator;
+
+    // SAFETY: Both methods forward their arguments to `System`.
+    unsafe impl GlobalAlloc for CountingAllocator {
+        unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+            ALLOCATED_BYTES.set(ALLOCATED_BYTES.get().wrapping_add(layout.size()));
+            // SAFETY: The caller's contract is that of `System`.
+            unsafe { System.alloc(layout) }
+        }
+
+        unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+            // SAFETY: `pointer` came from `System` with `layout`.
+            unsafe { System.dealloc(pointer, layout) }
+        }
+    }
+
+    /// A node purges only the global allocator's free memory.
+    #[test]
+    fn contexts_come_from_the_global_allocator() {
+        const MIN_CONTEXT_BYTES: usize = 64 << 10;
+        let (mut content, mut frame) = (vec![7; 1 << 20], Vec::with_capacity(1 << 20));
+        ALLOCATED_BYTES.set(0);
+        Compressor::new(COMPRESSION_LEVEL).unwrap().compress_to_buffer(&content, &mut frame).unwrap();
+        let compressor_bytes = ALLOCATED_BYTES.replace(0);
+        Decompressor::default().decompress_to_buffer(&frame, &mut content).unwrap();
+        let decompressor_bytes = ALLOCATED_BYTES.get();
+        assert!(compressor_bytes > MIN_CONTEXT_BYTES, "the compressor took {compressor_bytes} bytes");
+        assert!(decompressor_bytes > MIN_CONTEXT_BYTES, "the decompressor took {decompressor_bytes} bytes");
+    }
 
     #[test]
     fn a_pool_reuses_contexts_across_threads_and_keeps_a_bounded_number() {
