@@ -493,3 +493,8 @@ Two tests in `crates/archive/tests/archive/copies.rs` failed with [that change](
 - In `a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_is_refused`, both copies are still refused. The one that lacks only history is now refused by the verification, so `--no-verify` or `--accept-damaged-history` accepts it.
 
 No other model has checked these changes.
+
+## The listing of an interrupted import
+
+The case `upgrade_lists_interrupted_import` passed three of three runs with the fix, unchanged, and is deleted like every fixed case. Two tests without release 0.2.0 [replace it](bugs/upgrade_lists_interrupted_import.md).
+No other model has checked this change.

@@ -8,3 +8,4 @@
   and that an alarm ran on a retired, half-initialized instance (`alarm_runs_on_retired_instance`).
 - **Limit:** The call still ends at the timeout if it awaits a second alarm, or if the instance has a timer, a request or durable calls.
 - **Test:** `a_call_that_awaits_the_alarm_finishes`, `an_alarm_waits_for_the_new_code_beside_a_call_with_a_timer`.
+- **Not done:** The same wait for a WebSocket handler, which 851fe64f undid. The runtime cannot tell a handler that awaits the alarm from one that awaits its socket's next message, which the wait holds back.

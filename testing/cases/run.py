@@ -27,7 +27,6 @@ def run_file(path: Path) -> str:
         return "skipped"
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory, tempfile.TemporaryFile() as output:
         environment = {
-            "PINDB_0_2_0_BINARY": str(Path("target/releases/pindb-0.2.0").resolve()),
             **os.environ,
             "PYTHONPATH": f"{CASE_DIRECTORY}:{PREPARED_DIRECTORY / 'python'}",
             "TMPDIR": directory,
@@ -71,7 +70,7 @@ def main() -> None:
         source = path.read_text()
         timing_match = TIMING_MARKER.search(source)
         is_serial = timing_match or SERIAL_MARKER in source.splitlines()
-        if not arguments.all and (is_serial or "PINDB_0_2_0_BINARY" in source):
+        if not arguments.all and is_serial:
             print(f"skipped: {path.stem}: needs --all" + (f", because {timing_match[1]}" if timing_match else ""))
             counts["skipped"] += 1
         else:

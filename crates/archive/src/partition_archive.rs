@@ -5,6 +5,7 @@ use std::ops::{Bound, Range};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
@@ -267,6 +268,16 @@ impl PartitionSource for PartitionArchive {
             store_result.and(result)
         }));
         Box::pin(restore.err_into())
+    }
+
+    fn peek_page(
+        &self,
+        key: &EntityKey,
+        page_index: u32,
+    ) -> BoxFuture<'static, Result<Option<Bytes>, RestoreError>> {
+        let (reader, key, archive) = (self.reader.clone(), key.clone(), &self.reader.archive);
+        let read = async move { reader.read_with_reload(|| reader.peek_page(&key, page_index)).await };
+        Box::pin(archive.spawn_operation(archive.limit_restore_time(read)).err_into())
     }
 
     fn restore_entity_at(

@@ -109,6 +109,26 @@ pub trait PartitionSource: Send + Sync + 'static {
     /// Restores the latest archived sequence. An entity that was never written has no pages.
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>>;
 
+    /// Reads one page of the entity's latest archived commit, if that has it. Unlike `restore_entity`, it needs no pin.
+    fn peek_page(
+        &self,
+        key: &EntityKey,
+        page_index: u32,
+    ) -> BoxFuture<'static, Result<Option<Bytes>, RestoreError>> {
+        let restore = self.restore_entity(key);
+        Box::pin(async move {
+            Ok(match restore.await?.pages {
+                RestoredPages::Complete(image) => {
+                    image.chunks(crate::PAGE_BYTES).nth(page_index as usize).map(|page| image.slice_ref(page))
+                }
+                RestoredPages::OnDemand(source) => {
+                    let pages = source.read_pages(page_index).await?;
+                    pages.into_iter().find_map(|(index, page)| (index == page_index).then_some(page))
+                }
+            })
+        })
+    }
+
     /// Restores an archived `sequence` from the entity's history.
     fn restore_entity_at(
         &self,

@@ -8,6 +8,7 @@ mod fingerprint_filter;
 pub mod history;
 mod history_deltas;
 mod index_rebuild;
+mod page_peek;
 pub mod page_source;
 pub mod pieces;
 pub mod prefetch;

@@ -152,6 +152,16 @@ impl Replay {
         Ok(pages.content)
     }
 
+    /// `chunk_pieces` have the page's chunk in the layers, up to the sequence at which the replay has started.
+    pub fn build_page(&self, page_index: u32, chunk_pieces: &[Piece]) -> Result<Option<Bytes>> {
+        if page_index >= self.metadata.page_count {
+            return Ok(None);
+        }
+        let deltas = chunk_pieces.iter().map(|piece| &piece.data).chain(&self.log_deltas);
+        let pages = build_pages(&self.key, deltas, page_index..page_index + 1)?;
+        Ok(pages.checksums[0].map(|_| pages.content))
+    }
+
     /// The deltas that define the whole database, once its pages are checked. The conditions of `build_image` apply.
     pub fn build_snapshot(&self) -> Result<Bytes> {
         self.build_image()?;

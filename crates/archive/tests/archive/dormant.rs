@@ -414,3 +414,37 @@ async fn a_lost_layer_fails_at_once_the_names_that_may_need_it_until_it_is_put_b
         fixture.host.assert_contents(&fixture.model).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peek_reads_the_latest_page_from_segments_checkpoints_and_dormant_layers() {
+    for max_active_entities in [0, 1000] {
+        // Only the age of a commit starts a checkpoint, so one that is a second old is in a segment.
+        let config =
+            ArchiveConfig { max_active_entities, checkpoint_replay_kib: 1 << 20, ..create_config(10_000) };
+        let mut fixture = Fixture::new(config).await;
+        for (page_count, delay_seconds) in
+            [(257, 1), (257, 30), (513, 1), (257, 30), (0, 1), (257, 1), (257, 30)]
+        {
+            // This commit has two fragments.
+            fixture.host.start_commit(&mut fixture.model, &create_key(3), page_count);
+            for max_bytes in [101, usize::MAX].into_iter().skip(usize::from(page_count == 0)) {
+                fixture.host.append_fragment(&mut fixture.model, &create_key(3), max_bytes);
+            }
+            fixture.archive_commits(0..3, page_count).await;
+            sleep_seconds(delay_seconds).await;
+            let active_count = fixture.count_active_names();
+            for (key, entity) in &fixture.model.entities {
+                assert_eq!(fixture.get_source().peek_page(key, page_count as u32).await, Ok(None));
+                for (page_index, expected) in entity.pages.iter().enumerate().step_by(128) {
+                    let page = fixture.get_source().peek_page(key, page_index as u32).await.unwrap().unwrap();
+                    assert!(
+                        page == expected[..],
+                        "page {page_index} of {page_count}, after {delay_seconds} s"
+                    );
+                }
+            }
+            assert!(fixture.count_active_names() <= active_count);
+        }
+        assert_eq!(fixture.count_active_names() == 0, max_active_entities == 0);
+    }
+}

@@ -34,6 +34,26 @@ pub fn has_staging_bits(checksum: u64) -> bool {
     checksum & STAGING_CHECKSUM_BITS == STAGING_CHECKSUM_BITS
 }
 
+/// Version 0.2.0 staged whole chunks and a marker, and left no sign of that in the metadata. So this is the index of
+/// the page that tells such a commit from a database of the same size.
+pub fn find_possible_marker_index(metadata: &EntityMetadata) -> Option<u32> {
+    let EntityMetadata { format, page_count, .. } = *metadata;
+    (format == MetadataFormat::V1
+        && page_count > STAGING_CHUNK_PAGES
+        && page_count % STAGING_CHUNK_PAGES == 1)
+        .then(|| page_count - 1)
+}
+
+/// Whether `page` is the commit's last one, and a marker whose region has all other pages. Then there is no database.
+pub fn is_marker_of_all_pages(metadata: &EntityMetadata, page: &Page) -> bool {
+    // The field before the region's checksum has 4 bytes.
+    let region_checksum = page.strip_prefix(MARKER_MAGIC).and_then(|fields| fields[4..].first_chunk());
+    region_checksum.is_some_and(|checksum| {
+        u64::from_be_bytes(*checksum) ^ compute_page_checksum(metadata.page_count - 1, page)
+            == metadata.checksum
+    })
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Format1Metadata {
     pub sequence: Sequence,

@@ -1,12 +1,13 @@
 //! Lists of a host's entities.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Bound;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
+use pindb_protocol::format_1::{find_possible_marker_index, is_marker_of_all_pages};
 use pindb_protocol::{
     CommitFlags, CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId, RestoreError,
     Sequence,
@@ -23,6 +24,7 @@ const QUORUM_TIMEOUT: Duration = Duration::from_secs(2);
 /// The limit on the time for reading alarm times from databases.
 const ALARM_READ_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_ALARM_READS: usize = 64;
+const MAX_CONCURRENT_PAGE_READS: usize = 256;
 
 /// Returns `None` if the database cannot be read.
 async fn read_alarm_time_ms(partitions: &[Arc<Partition>], key: &EntityKey) -> Option<Option<u64>> {
@@ -150,7 +152,7 @@ pub(crate) async fn confirm_log(log: Arc<dyn CommitLog>) -> Option<LogId> {
 async fn scan_partition(
     partition: &Arc<Partition>,
     query: &ListQuery,
-) -> Result<Option<BTreeMap<EntityKey, ListedCommit>>, RestoreError> {
+) -> Result<Option<BTreeMap<EntityKey, EntityMetadata>>, RestoreError> {
     // The table is read first, because an entity leaves it only once the archive has its latest commit.
     let (scanned_partition, scanned_query) = (partition.clone(), query.clone());
     let list_cached = move || {
@@ -193,40 +195,94 @@ async fn scan_partition(
 }
 
 fn add_entity(
-    entities: &mut BTreeMap<EntityKey, ListedCommit>,
+    entities: &mut BTreeMap<EntityKey, EntityMetadata>,
     query: &ListQuery,
     key: &EntityKey,
     metadata: EntityMetadata,
 ) {
     if query.matches(key) && metadata.exists() && query.work.is_none_or(|work| work.matches(&metadata)) {
-        entities.insert(key.clone(), metadata.into());
+        entities.insert(key.clone(), metadata);
         if entities.len() > query.limit {
             entities.pop_last();
         }
     }
 }
 
-async fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> EntityListing {
+/// Whether the commit is of an import that a crash of version 0.2.0 has interrupted, so that the entity does not exist.
+async fn has_only_unmarked_staged_pages(
+    partition: &Partition,
+    key: &EntityKey,
+    metadata: &EntityMetadata,
+) -> Result<bool, RestoreError> {
+    let Some(page_index) = find_possible_marker_index(metadata) else { return Ok(false) };
+    match partition.owned.source.peek_page(key, page_index).await {
+        // A damaged entity is listed, so that it can be deleted.
+        Err(RestoreError::Corrupt(_)) => Ok(false),
+        result => Ok(result?.is_some_and(|page| {
+            page.first_chunk().is_some_and(|page| is_marker_of_all_pages(metadata, page))
+        })),
+    }
+}
+
+/// Returns the entities among the first `query.limit` names, and how many of those names have no database.
+async fn scan_names(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> (EntityListing, usize) {
     let scans = Vec::from_iter(owned_partitions.iter().map(|partition| scan_partition(partition, query)));
-    let (mut entities, mut partitions, mut damage) = (BTreeMap::new(), Vec::new(), None);
-    for (owned_partition, result) in owned_partitions.iter().zip(join_all(scans).await) {
-        let partition = owned_partition.owned.partition;
+    let (mut names, mut listing) = (BTreeMap::new(), EntityListing::default());
+    for (partition, result) in owned_partitions.iter().zip(join_all(scans).await) {
         match result {
             Ok(None) => {}
             Ok(Some(found)) => {
-                entities.extend(found);
-                partitions.push(partition);
+                names.extend(found.into_iter().map(|(key, metadata)| (key, (metadata, partition))));
+                listing.partitions.push(partition.owned.partition);
             }
-            Err(error) => {
-                tracing::warn!(%partition, %error, "cannot list the dormant entities");
-                // The next owner of a partition that has moved may have deleted the object.
-                if matches!(error, RestoreError::Corrupt(_)) && !owned_partition.is_closed() {
-                    damage = Some(format!("cannot list partition {partition}: {error}"));
-                }
-            }
+            Err(error) => listing.omit_partition(partition, &error),
         }
     }
-    EntityListing { entities: entities.into_iter().take(query.limit).collect(), partitions, damage }
+    let names = Vec::from_iter(names.into_iter().take(query.limit));
+    let checks = Vec::from_iter(
+        (names.iter().filter(|(_, (metadata, _))| find_possible_marker_index(metadata).is_some())).map(
+            async |(key, (metadata, partition))| {
+                (key, *partition, has_only_unmarked_staged_pages(partition, key, metadata).await)
+            },
+        ),
+    );
+    let mut absent_keys = BTreeSet::new();
+    for (key, partition, result) in
+        futures::stream::iter(checks).buffered(MAX_CONCURRENT_PAGE_READS).collect::<Vec<_>>().await
+    {
+        match result {
+            Ok(is_absent) => absent_keys.extend(is_absent.then_some(key)),
+            Err(error) => listing.omit_partition(partition, &error),
+        }
+    }
+    let entities = names.iter().filter(|(key, _)| !absent_keys.contains(key));
+    listing.entities = entities.map(|(key, (metadata, _))| (key.clone(), (*metadata).into())).collect();
+    (listing, absent_keys.len())
+}
+
+/// A list that is shorter than `query.limit` counts as complete, so further names replace those without a database.
+async fn scan_partitions(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> EntityListing {
+    let mut extended_query = query.clone();
+    loop {
+        let (mut listing, absent_count) = scan_names(owned_partitions, &extended_query).await;
+        if query.limit + absent_count <= extended_query.limit {
+            listing.entities.truncate(query.limit);
+            return listing;
+        }
+        extended_query.limit = query.limit + absent_count;
+    }
+}
+
+impl EntityListing {
+    fn omit_partition(&mut self, partition: &Partition, error: &RestoreError) {
+        let partition_id = partition.owned.partition;
+        tracing::warn!(partition = %partition_id, %error, "cannot list the archived entities");
+        self.partitions.retain(|other_id| *other_id != partition_id);
+        // The next owner of a partition that has moved may have deleted the object.
+        if matches!(error, RestoreError::Corrupt(_)) && !partition.is_closed() {
+            self.damage = Some(format!("cannot list partition {partition_id}: {error}"));
+        }
+    }
 }
 
 impl Runtime {

@@ -2,7 +2,11 @@
 
 use std::time::Duration;
 
-use pindb_protocol::{PartitionSource, RestoreError};
+use pindb_protocol::page_delta::{DeltaBuilder, compute_image_checksum};
+use pindb_protocol::{
+    EntityMetadata, LogRecord, MARKER_MAGIC, MetadataFormat, PAGE_BYTES, PartitionSource, RestoreError,
+    Sequence,
+};
 
 use crate::fixtures::*;
 
@@ -109,6 +113,55 @@ async fn a_listing_merges_dormant_and_cached_entities_or_omits_the_partition() {
     let listing = host.runtime.list_entities(query).await;
     assert_eq!(listing.partitions, []);
     assert!(listing.damage.unwrap().ends_with("archived data is damaged: injected"));
+}
+
+/// Archives a commit of version 0.2.0 with `chunk_count` chunks and one more page, which may be a marker whose region
+/// has the pages from `first_staged_index` on.
+fn archive_old_commit(host: &TestHost, name: &str, chunk_count: usize, first_staged_index: Option<usize>) {
+    let mut image = vec![1; chunk_count * 256 * PAGE_BYTES];
+    if let Some(index) = first_staged_index {
+        let region_checksum =
+            compute_image_checksum(&image) ^ compute_image_checksum(&image[..index * PAGE_BYTES]);
+        image.extend([MARKER_MAGIC.as_slice(), &[0; 4], &region_checksum.to_be_bytes()].concat());
+    }
+    image.resize((chunk_count * 256 + 1) * PAGE_BYTES, 0);
+    let (mut deltas, pages) = (DeltaBuilder::default(), image.as_chunks().0);
+    let checksum = (0..).zip(pages).fold(0, |sum, (index, page)| sum ^ deltas.add_page(index, None, page));
+    let (sequence, page_count, format) = (Sequence(1), pages.len() as u32, MetadataFormat::V1);
+    host.source.apply_record(&LogRecord {
+        key: create_key(name),
+        partition: pindb_runtime::testing::TEST_PARTITION,
+        epoch: Default::default(),
+        metadata: EntityMetadata { sequence, page_count, checksum, format, ..Default::default() },
+        deltas: deltas.finish(),
+    });
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_page_of_a_listing_omits_the_interrupted_imports_of_version_0_2() {
+    let host = start_simulated_host(HostConfig::default());
+    // `d` is a database of the same size as `a`, and `e` has a database beside its staged pages.
+    for (name, chunk_count, first_staged_index) in [
+        ("a", 1, Some(0)),
+        ("b", 2, Some(0)),
+        ("d", 1, None),
+        ("e", 2, Some(256)),
+        ("f", 1, Some(0)),
+        ("h", 1, Some(0)),
+    ] {
+        archive_old_commit(&host, name, chunk_count, first_staged_index);
+    }
+    for name in ["c", "g"] {
+        host.call_method("Counter", name, "add", json!([1])).await.unwrap();
+    }
+    for limit in 1..10 {
+        for after in ["0", "a", "c", "e", "g"] {
+            let query = ListQuery { after: Some(create_key(after)), limit, ..Default::default() };
+            let expected = ["c", "d", "e", "g"].into_iter().filter(|name| *name > after).take(limit);
+            let expected = Vec::from_iter(expected.map(|name| format!("Counter/{name}")));
+            assert_eq!(list_names(&host, query).await, expected, "limit = {limit}, after = {after}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
