@@ -50,3 +50,18 @@ bucket was down when the cluster's identity was written.
 | A seed did not replay. | Tokio's watch channel wakes its receivers in a random order. | One oneshot channel for each bucket. |
 | On three buckets, `failover_follows_a_crash_sooner_than_a_silent_death` misses its 600 ms. | Each change of a manifest takes two round trips, to a more distant bucket. | It is the cost. A round could carry the next promise, after another model check. |
 | On three buckets, `splitting_host_answers_reads_until_another_host_claims_a_child` stalls. | The test cuts the owner off after its first put, which is now only the promise, so the split is never stored. Cut off after the accepts, it passes. With one bucket and a cut before the manifest's put, it stalls too. | Not caused by three buckets, and open: an idle owner that loses the object store for good while its split is unrecorded keeps the partition, and accepts no write. |
+
+## A livelock of rounds
+
+In a run with nine nodes and an emptied bucket, claims and recoveries failed with "preempted 6 rounds", and two partitions had no owner for 55 s. The backoff followed the hedge delay, which follows
+the reads of the second fastest bucket. That can be far shorter than a round, which then needs the slowest bucket's puts. The backoff now also follows the preempted round's duration.
+The table has the seconds until nine processes have each appended to one manifest, which all keep reading, in 20 seeds. Bucket 0 is emptied, and reads take about 10 ms.
+
+| Puts of buckets 1 and 2 | Before | With the round's duration | With twice that |
+|---|---|---|---|
+| 300 and 300 ms | 10 to 24 | 9 to 15 | 8 to 18 |
+| 400 and 500 ms | 37 to 193 | 24 to 52 | 25 to 55 |
+| 0 and 500 ms | 198 to 617 | 66 to 136 | 74 to 111 |
+| 100 and 400 ms | 1,379 to over 3,600 | 41 to 136 | 47 to 87 |
+
+The first guess was that a bucket with slow reads and puts would show it, but that took only 46 to 105 s at 1 s a request. The remainder is probably the readers, whose rounds preempt a writer's slower accept.

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -14,7 +15,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use pindb_executor::Environment;
 use pindb_protocol::Mutation;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::bucket::BucketSet;
 use super::cell::Cell;
@@ -80,10 +81,17 @@ impl Registers {
         registers.entry(path.clone()).or_default().clone()
     }
 
-    async fn wait_for_backoff(&self, buckets: &BucketSet, attempt_index: u32) {
+    /// The hedge delay follows the reads and the second fastest bucket, so a rival's round can take much longer.
+    async fn wait_for_backoff(&self, buckets: &BucketSet, attempt_index: u32, round_duration: Duration) {
         metrics::counter!("pindb_bucket_preempted_rounds_total").increment(1);
         let fraction = self.environment.generate_random() as f64 / u64::MAX as f64;
-        sleep(buckets.get_hedge_delay().mul_f64(fraction * f64::from(1 << attempt_index.min(3)))).await;
+        sleep(
+            buckets
+                .get_hedge_delay()
+                .max(round_duration)
+                .mul_f64(fraction * f64::from(1 << attempt_index.min(3))),
+        )
+        .await;
     }
 
     pub async fn read_value(&self, buckets: &BucketSet, path: &Path) -> Result<Option<Bytes>> {
@@ -120,10 +128,12 @@ impl Registers {
             if cell.is_some_and(|cell| cell.accepted >= first_ballot) {
                 return Ok(());
             }
-            let nonce = self.environment.generate_random();
+            let (nonce, start_time) = (self.environment.generate_random(), Instant::now());
             match run_round(buckets, path, &views, nonce, |adopted| adopted.cloned()).await? {
                 RoundOutcome::Completed { .. } => return Ok(()),
-                RoundOutcome::Preempted => self.wait_for_backoff(buckets, attempt_index).await,
+                RoundOutcome::Preempted => {
+                    self.wait_for_backoff(buckets, attempt_index, start_time.elapsed()).await
+                }
             }
         }
         Err(create_preemption_error(path))
@@ -151,10 +161,12 @@ impl Registers {
             {
                 return Ok(cell.value);
             }
-            let nonce = self.environment.generate_random();
+            let (nonce, start_time) = (self.environment.generate_random(), Instant::now());
             match run_round(buckets, path, &register.views, nonce, derive_value).await? {
                 RoundOutcome::Completed { adopted } => return Ok(adopted),
-                RoundOutcome::Preempted => self.wait_for_backoff(buckets, attempt_index).await,
+                RoundOutcome::Preempted => {
+                    self.wait_for_backoff(buckets, attempt_index, start_time.elapsed()).await
+                }
             }
         }
         Err(create_preemption_error(path))

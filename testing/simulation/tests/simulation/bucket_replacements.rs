@@ -1,5 +1,6 @@
 //! Replacements of buckets under processes that need no restart (Q6), on the replicated store alone.
 
+mod contention;
 mod conversions;
 
 use std::collections::BTreeMap;
