@@ -305,6 +305,22 @@ async fn a_cluster_with_one_bucket_is_converted_under_load() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_node_with_one_bucket_exits_once_it_finds_its_registration_fenced() {
+    let cluster = TestCluster::start(&["--nodes=4", "--sites=1"]).await;
+    let config = pindb_node::NodeConfig::load_unvalidated(Some(&get_config_path(&cluster)), &[]).unwrap();
+    let bucket = pindb_archive::connect_object_store(&config.object_store).unwrap();
+    let (node, other_nodes) = cluster.file.nodes.split_first().unwrap();
+    let fence =
+        r#"{"format_version":2,"bucket_set_id":"set","bucket_index":0,"updates_missing_objects":false}"#;
+    bucket.put(&format!("cluster/nodes/{}", node.id).into(), fence.into()).await.unwrap();
+    // No peer talks to a superseded process.
+    for other_node in other_nodes {
+        cluster.stop_process(&other_node.id, Signal::KILL).await;
+    }
+    cluster.wait_until_exited(&node.id).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_emptied_bucket_is_excluded_and_a_fork_replaces_it() {
     let (cluster, mut event_count) = (TestCluster::start_with_source(APPLICATION, &ARGUMENTS).await, 0);
     let (directory, first) = (cluster.get_data_directory(), TestCluster::OBJECT_STORE);

@@ -163,6 +163,12 @@ pub(crate) async fn update_registration(
     });
     match result.await {
         Ok(_) => Ok(()),
+        // The registration is a fence, and a conversion to three buckets follows only this process's supersession (Q7).
+        Err(UpdateError::Archive(error @ ArchiveError::Invalid(_))) => {
+            tracing::error!(%error, "this node's bucket no longer holds the cluster");
+            membership.mark_superseded();
+            std::future::pending().await
+        }
         Err(UpdateError::Archive(error)) => Err(error),
         Err(UpdateError::Rejected(())) => {
             membership.mark_superseded();
