@@ -119,9 +119,10 @@ These attempts failed, so the limit stays:
 | A job behind a read-only call, and the reverse | Refuse a read while a writing call waits, and the reverse. | That forbids long polls. An unawaited job also outlasts its call, so no rule about waiting calls covers it. |
 | A job's write and exception under the call that runs the loop: 49 such rows stayed in 38,753 requests, none of them `not_applied` | Roll back whenever any handler fails. | See the rejected options. Only the job's function knows its call. |
 | A flag or a timer reports a write of a rolled-back explicit transaction | End the instance at each explicit rollback. | `isSaved = true` and `attemptCount++` are the same kind of store. A shared class would then have no way to refuse a call without ending the others. |
-| A module-level lock whose holder a rollback ends | Retire the isolate. | Busy instances cannot leave it, so it is a known issue for them. [It helps the later calls](bugs/rollback_leaves_module_lock_held.md). |
+| A module-level lock whose holder a rollback ends | Retire the isolate. | Busy instances cannot leave it, and each such rollback would cost a new isolate. It is a known issue. |
 
-Only the last of these five was built.
+Only the last of these five was built, in c5924e97, where any discarded promise job retired the isolate. It was reverted: a call that succeeds and leaves a callback on a
+module-level promise then also lost its isolate, which `random_programs_write_only_their_own_database` showed, and calls that already waited for the lock still timed out.
 
 ## Checks
 

@@ -1,8 +1,5 @@
 //! Module-level variables are outside every guarantee. A function in one runs as the code of the call that calls it.
 
-use std::time::Duration;
-
-use futures::future::join_all;
 use pindb_runtime::Outcome::{NotApplied, Unknown};
 use pindb_runtime::testing::TestHost;
 use pindb_runtime::{ErrorCode, HostConfig};
@@ -157,44 +154,24 @@ async fn module_level_promise_chain_goes_on_after_a_rollback() {
     }
 }
 
-/// The rollback of `fail` ends `wait`, which has just received the lock, before its `finally` block.
-const LOCK_MEMBERS: &str = "
-    async runLocked(job) {
-      const queue = (globalThis.queue ??= []);
-      if (queue.push(Promise.withResolvers()) > 1) await queue.at(-1).promise;
-      try { await job(); } finally { queue.shift(); queue[0]?.resolve(); }
-    }
-    async fail() {
-      await this.runLocked(async () => { while (globalThis.queue.length < 2) await scheduler.wait(1); });
-      this.append(1); throw new Error();
-    }
-    wait() { return this.runLocked(() => scheduler.wait(1)); }
-    countHolders() { return globalThis.queue?.length ?? 0; }";
-
-#[tokio::test]
-async fn isolate_whose_module_level_lock_a_rollback_has_left_held_is_replaced() {
-    let check_kind = async |kind: InstanceKind| {
-        let host = kind.start_host(LOCK_MEMBERS);
-        // An entity whose handlers are known changes its isolate only if that is retired.
-        assert_eq!(call_method(&host, "a", "countHolders").await.unwrap(), 0);
-        let [result, _] = run_methods(&host, ["fail", "wait"]).await;
-        assert_eq!(result.unwrap_err().code, ErrorCode::ApplicationError);
-        for _ in 0..1000 {
-            if call_method(&host, "a", "countHolders").await.unwrap() == 0 {
-                return call_method(&host, "a", "wait").await.unwrap();
-            }
-            tokio::time::sleep(Duration::from_millis(200)).await;
-        }
-        panic!("{kind:?}: the lock is still held");
-    };
-    join_all(InstanceKind::ENTITIES.map(check_kind)).await;
-}
-
-/// A known issue: a busy entity cannot leave its isolate.
+/// A known issue: the rollback ends the waiter, which has just received the lock, before its `finally` block.
 #[tokio::test]
 #[should_panic(expected = "the lock is still held")]
 async fn module_level_lock_is_released_after_a_rollback() {
-    let host = start_class(&format!("{NEIGHBOR_MEMBERS} {LOCK_MEMBERS}"));
+    let host = start_class(&format!(
+        "{NEIGHBOR_MEMBERS}
+         async runLocked(job) {{
+           const queue = (globalThis.queue ??= []);
+           if (queue.push(Promise.withResolvers()) > 1) await queue.at(-1).promise;
+           try {{ await job(); }} finally {{ queue.shift(); queue[0]?.resolve(); }}
+         }}
+         async fail() {{
+           await this.runLocked(async () => {{ while (globalThis.queue.length < 2) await scheduler.wait(1); }});
+           this.append(1); throw new Error();
+         }}
+         wait() {{ return this.runLocked(() => scheduler.wait(1)); }}
+         countHolders() {{ return globalThis.queue.length; }}"
+    ));
     let neighbor = add_busy_neighbor(&host).await;
     let [result, _] = run_methods(&host, ["fail", "wait"]).await;
     assert_eq!(result.unwrap_err().code, ErrorCode::ApplicationError);
