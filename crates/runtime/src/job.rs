@@ -57,6 +57,8 @@ pub(crate) enum Job {
     /// The rest of a request that has begun, such as that of a SQL stream, which lets other jobs run between two of its
     /// transactions.
     ContinueStream(Action, Responder),
+    /// The rest of a deletion that has waited for messages or receipts. It has the precedence of its request.
+    ResumeDeletion(Action, Responder),
     WebSocket(Box<WebSocketJob>),
     /// The permit bounds the partition's alarms that wait for a worker or a restore.
     Alarm(Option<OwnedSemaphorePermit>),
@@ -73,6 +75,7 @@ impl Job {
             Self::Request(_)
             | Self::Action(..)
             | Self::ContinueStream(..)
+            | Self::ResumeDeletion(..)
             | Self::WebSocket(_)
             | Self::Alarm(_) => true,
             Self::Completion(..)
@@ -119,13 +122,15 @@ impl Job {
     }
 
     pub fn get_interruption(&self) -> Option<Interruption> {
-        let Self::Request(request) = self else { return None };
-        match request.operation {
-            _ if request.responder.is_abandoned() => None,
-            Operation::Inspect if request.call_depth == 0 => Some(Interruption::Inspection),
-            Operation::Delete | Operation::DeleteDamaged => Some(Interruption::Deletion),
-            _ => None,
-        }
+        let interruption = match self {
+            Self::Request(RequestJob { operation: Operation::Inspect, call_depth: 0, .. }) => {
+                Interruption::Inspection
+            }
+            Self::Request(RequestJob { operation: Operation::Delete | Operation::DeleteDamaged, .. })
+            | Self::ResumeDeletion(..) => Interruption::Deletion,
+            _ => return None,
+        };
+        (!self.is_abandoned()).then_some(interruption)
     }
 
     /// Returns `None` for a job that continues earlier work.
@@ -145,7 +150,9 @@ impl Job {
     pub fn get_responder(&self) -> Option<&Responder> {
         match self {
             Self::Request(request) => Some(&request.responder),
-            Self::Action(_, responder) | Self::ContinueStream(_, responder) => Some(responder),
+            Self::Action(_, responder)
+            | Self::ContinueStream(_, responder)
+            | Self::ResumeDeletion(_, responder) => Some(responder),
             Self::WebSocket(job) => job.responder.as_ref(),
             _ => None,
         }
@@ -155,7 +162,9 @@ impl Job {
     pub fn refuse(self, error: &CallError) {
         let responder = match self {
             Self::Request(request) => Some(request.responder),
-            Self::Action(_, responder) | Self::ContinueStream(_, responder) => Some(responder),
+            Self::Action(_, responder)
+            | Self::ContinueStream(_, responder)
+            | Self::ResumeDeletion(_, responder) => Some(responder),
             Self::WebSocket(job) => job.responder,
             _ => None,
         };

@@ -203,7 +203,8 @@ impl Slot {
             }
             let (age, timeout) = (now - arrival_time, deadline - arrival_time);
             let mut check_time = now + age.min(timeout / MIN_CHECK_COUNT);
-            if policy == LatePolicy::Interrupt && entry.is_queued() {
+            let is_resuming = || self.has_queued_job(|job| matches!(job, Job::ResumeDeletion(..)));
+            if policy == LatePolicy::Interrupt && (entry.is_queued() || is_resuming()) {
                 match arrival_time + INTERRUPTION_DELAY.min(timeout / 4) {
                     interruption_time if now < interruption_time => check_time = interruption_time,
                     _ => self.interrupt_for_operator(),

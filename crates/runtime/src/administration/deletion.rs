@@ -139,7 +139,7 @@ impl EntityState {
                 move |state: &mut Self, slot: &Arc<Slot>, responder| repeat(state, slot, responder, receipts);
             return drop(slot.enqueue_at(
                 Instant::now() + MESSAGE_POLL_INTERVAL,
-                Job::ContinueStream(Box::new(repeat), responder),
+                Job::ResumeDeletion(Box::new(repeat), responder),
             ));
         };
         if scope == DeletionScope::Entity {

@@ -119,7 +119,7 @@ impl UnconfirmedSenders {
                 Some(error) => state.send_response(slot, responder, Err(error)),
                 None => resume(state, slot, responder, receipts),
             };
-            receiver.enqueue(Job::ContinueStream(Box::new(action), responder));
+            receiver.enqueue(Job::ResumeDeletion(Box::new(action), responder));
         });
     }
 }

@@ -9,6 +9,7 @@ use pindb_protocol::EntityKey;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 
 use crate::fixtures::*;
@@ -49,6 +50,12 @@ fn get_receiver_key() -> EntityKey {
     EntityKey::new("Receiver", "b").unwrap()
 }
 
+fn create_sender_class() -> NativeClass<()> {
+    NativeClass::new("Sender").with_method("send", |_, turn, (value,): (i64,)| {
+        turn.send_message(get_receiver_key(), "add", &format!("[{value}]"), SendOptions::default())
+    })
+}
+
 fn create_receiver_class(runs: Arc<Mutex<Vec<i64>>>) -> NativeClass<()> {
     NativeClass::new("Receiver").with_migration(SCHEMA).with_method(
         "add",
@@ -62,12 +69,8 @@ fn create_receiver_class(runs: Arc<Mutex<Vec<i64>>>) -> NativeClass<()> {
 impl Fixture {
     fn start() -> Self {
         let (network, runs) = (Arc::default(), Arc::default());
-        let sender_class =
-            NativeClass::<()>::new("Sender").with_method("send", |_, turn, (value,): (i64,)| {
-                turn.send_message(get_receiver_key(), "add", &format!("[{value}]"), SendOptions::default())
-            });
         let application = NativeApplication::default()
-            .with_class(sender_class)
+            .with_class(create_sender_class())
             .with_class(create_receiver_class(Arc::clone(&runs)));
         let host = TestHost::start_simulated(Arc::new(application), HostConfig::default());
         host.runtime.set_router(Arc::new(FaultyRouter(host.runtime.clone(), Arc::clone(&network))));
@@ -202,6 +205,50 @@ async fn a_sender_that_was_deleted_or_whose_class_was_removed_does_not_prevent_a
     let application = NativeApplication::default().with_class(create_receiver_class(fixture.runs.clone()));
     fixture.host.runtime.set_application(Arc::new(application));
     assert_eq!(fixture.run_operation(Operation::Delete).await.unwrap(), json!({ "deleted": true }));
+}
+
+/// Reports each question to a sender, and routes it once the receiver of the report has dropped it.
+struct PausingRouter(Arc<Runtime>, mpsc::UnboundedSender<oneshot::Sender<()>>);
+
+impl Router for PausingRouter {
+    fn route_request(&self, request: Request) -> BoxFuture<'static, Result<Response, CallError>> {
+        let (runtime, (guard, released)) = (self.0.clone(), oneshot::channel());
+        if matches!(request.operation, Operation::Messages(_)) {
+            _ = self.1.send(guard);
+        }
+        Box::pin(async move {
+            _ = released.await;
+            runtime.execute(request).await
+        })
+    }
+}
+
+#[tokio::test]
+async fn a_deletion_that_has_waited_for_a_sender_stops_a_long_turn() {
+    let (start_sender, mut start_receiver) = mpsc::unbounded_channel();
+    let receiver_class = create_receiver_class(Arc::default()).with_method("loop", move |_, turn, ()| {
+        start_sender.send(()).unwrap();
+        while !turn.get_interrupt().should_stop() {}
+        Ok(())
+    });
+    let application =
+        NativeApplication::default().with_class(create_sender_class()).with_class(receiver_class);
+    let host = TestHost::start_with_config(Arc::new(application), HostConfig::default());
+    let (question_sender, mut question_receiver) = mpsc::unbounded_channel();
+    host.runtime.set_router(Arc::new(PausingRouter(host.runtime.clone(), question_sender)));
+    host.call_method("Sender", "a", "send", json!([1])).await.unwrap();
+    let inspect_sender = || Request::new(EntityKey::new("Sender", "a").unwrap(), Operation::Inspect);
+    wait_until(async || host.execute_json(inspect_sender()).await.unwrap()["messages"]["backlog_count"] == 0)
+        .await;
+
+    let deletion = spawn_request(&host, Request::new(get_receiver_key(), Operation::Delete));
+    let guard = question_receiver.recv().await;
+    let (result, ()) = tokio::join!(host.call_method("Receiver", "b", "loop", json!([])), async {
+        start_receiver.recv().await;
+        drop((guard, question_receiver));
+    });
+    assert!(result.unwrap_err().message.contains("an operator's request was waiting"));
+    assert_eq!(deletion.await.unwrap().unwrap().body, r#"{"deleted":true}"#);
 }
 
 /// Returns the sorted runs, and the number of sent messages. `deletion` is the operation that deletes the receiver.
