@@ -368,10 +368,12 @@ async fn a_gap_in_a_synced_copy_is_refused_unless_its_segment_has_expired() {
 
         let copy = TestCluster::new(copy_store, create_eager_config(retention_seconds), 2);
         let problems = find_problems(&copy.create_archive()).await.concat();
-        if store.objects.head(&segments[1].location).await.is_ok() {
+        let is_retained = store.objects.head(&segments[1].location).await.is_ok();
+        assert_eq!(is_retained, retention_seconds > 30);
+        if is_retained {
             assert!(problems.contains("the retained segments lack sequence 2"), "{problems}");
         } else {
-            assert_eq!((retention_seconds, problems.as_str()), (30, ""));
+            assert_eq!(problems, "");
             assert_eq!(start_fork(&copy).await[&create_key(0)].sequence.0, 3);
         }
     }
@@ -411,12 +413,18 @@ async fn a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_i
             }
         }
 
-        let copy = TestCluster::new(copy_store, create_eager_config(60), 2).create_archive();
-        let problems = find_problems(&copy).await.concat();
+        let copy = TestCluster::new(copy_store, create_eager_config(60), 2);
+        // `--no-verify` and `--accept-damaged-history` accept every copy that the reconciliation accepts.
+        let is_reconciled = copy.create_archive().reconcile_copy(false).await.unwrap().is_empty();
+        assert_eq!(is_reconciled, has_current_partitions);
+        let problems = find_problems(&copy.create_archive()).await.concat();
         let expected = match has_current_partitions {
             true => "the retained segments lack sequence 2",
             false => "the copy lacks the segment with batch 2",
         };
         assert!(problems.contains(expected), "{problems}");
+        if is_reconciled {
+            assert_eq!(start_fork(&copy).await[&keys[0]].sequence.0, 2);
+        }
     }
 }
