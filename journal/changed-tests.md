@@ -475,14 +475,14 @@ no assertion or timeout changed. They are inputs that the test's own process gen
 ## The stopped upgrade from the previous release
 
 `testing/upgrade/stopped_upgrade.py` was extended to the previous release. Its first run failed, because it expected that binary to exit on a cluster that still had protocol version 3.
-docs/upgrades.md promises the opposite, so that assertion now applies only to the earlier releases, as before the extension. `rolling_upgrade.py` checks the refusal at version 4. No other model has checked this change.
+docs/upgrades.md promises the opposite, so that assertion now applies only to the earlier releases, as before the extension. `rolling_upgrade.py` checks the refusal at version 4.
 
 ## The simulation's record of durable commits
 
 With the first, closed-loop workload of `--stale-reads`, seed 561 reported that a read's sequence 59 was not confirmed. A trace showed that the new owner had restored exactly that sequence from the
 archive, where a recovery had put it. The checker asked the owner's archive index only when the response arrived, 3 ms after that owner had lost power, and the record that it makes when a partition opens
 has only active entities. It now also records each commit that the runtime reads from the archive, in every run with the runtime. The seed then passed with its workload unchanged, and the mutations
-`L1ServeUnconfirmedSnapshot`, `R1ReleaseUnconfirmedOutputs` and `R1ReleaseGroupEarly` are still caught. No other model has checked this change.
+`L1ServeUnconfirmedSnapshot`, `R1ReleaseUnconfirmedOutputs` and `R1ReleaseGroupEarly` are still caught.
 
 ## Gaps in a synced copy, after the log recorded its pruned records
 
@@ -492,9 +492,28 @@ Two tests in `crates/archive/tests/archive/copies.rs` failed with [that change](
   and has the last commit. The other iteration is still refused, by the verification.
 - In `a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_is_refused`, both copies are still refused. The one that lacks only history is now refused by the verification, so `--no-verify` or `--accept-damaged-history` accepts it.
 
-No other model has checked these changes.
-
 ## The listing of an interrupted import
 
 The case `upgrade_lists_interrupted_import` passed three of three runs with the fix, unchanged, and is deleted like every fixed case. Two tests without release 0.2.0 [replace it](bugs/upgrade_lists_interrupted_import.md).
-No other model has checked this change.
+
+## Verdicts on the changes after 78fba376
+
+They are model-labelled, by a model that wrote none of the changes, and come from reading the commits unless a row names a run. The first rows cover the entries from "The stopped upgrade from the previous release" on.
+
+| Test | Verdict |
+|---|---|
+| stopped_upgrade.py | As strict for 0.2.0 and 0.3.0, which keep both refusals, and stricter in requiring an unarchived tail. For 0.4.0 the manual promises neither refusal, and rolling_upgrade.py checks the one at version 4. |
+| The simulation's record of durable commits | Justified, and as strict about the runtime. The checker already trusted the archive's index, and now remembers its answers. It also trusts the sequence of a restore, so a restore past the index is left to the other checkers. |
+| `a_gap_in_a_synced_copy_is_refused_unless_its_segment_has_expired` | Justified: the former refusal was the bug. **Weaker** in one way: the stored objects chose the branch, so a refusal in both iterations passed. The reviewer tied the branch to the retention. |
+| `a_synced_copy_that_lacks_a_needed_segment_*` | **Weaker.** An option now admits the copy that lacks only history, and nothing read its state. The reviewer added that the reconciliation alone refuses the other copy, and that this one has the latest commit. Both tests pass. |
+| The case `upgrade_lists_interrupted_import` | **Weaker.** Its replacements cover more sizes and pages, but write the marker themselves, so no test lists what 0.2.0 has really staged. The case passed once more, unchanged, with that release. |
+
+These changes had no entry.
+
+| Test | Change | Verdict |
+|---|---|---|
+| The case `fork_refuses_complete_synced_copy` | Deleted with its fix. | As strict about the rule: synced_copies.rs has that copy, and random ones. Those do not run the command. The case passed once more, unchanged. |
+| `many_keys_are_deleted_and_erased_within_the_lowest_commit_limit` | It no longer sets `max_log_commit_bytes`. | As strict: nothing read that setting, and each record must still be under 300 KiB. |
+| `chunk_waits_until_the_preceding_write_is_durable`, `each_tick_finishes_although_nodes_fail_during_its_run`, bucket_replacements.rs | Their bodies became functions that new tests share. | As strict: the times, seeds and expected values are the same. |
+| `dormant_entities_are_listed_called_and_erased_after_a_failover`, `start_fork` | Their setup is shared, and a fork starts from every root partition. | As strict |
+| `a_listing_merges_dormant_and_cached_entities_or_omits_the_partition`, `each_rule_has_a_mutation_that_random_seeds_catch`, the fork in bucket_copies.rs | One more error, rule and line of output. | Stricter |

@@ -42,3 +42,6 @@ silently, and every complete copy was accepted. With the recorded positions remo
 
 My first version used the archive's general random workload, and the mutation lost nothing in 12 seeds. Its entities are never idle, so a later commit probably always showed the gap.
 On real clusters, the binary of 0.4.0 accepted the mirror and refused the complete copy. This build does the opposite.
+
+Another model upgraded seven nodes from 0.4.0 under load, with one step back, and then copied the bucket twice. The fork refused the mirror, and accepted the second copy alone. It also refused their union, because an
+idle partition still replayed batches that 0.4.0 had pruned. So that refusal outlasts the upgrade. The log manifests stayed under 4 KB.
