@@ -268,6 +268,16 @@ async fn a_cluster_with_one_bucket_is_converted_under_load() {
         run_command(&mut create_conversion(), "").await.expect_failure(&refusal);
         restart_node(&last_node.id).await;
 
+        // A refusal records no target, which would keep nodes with one bucket from starting.
+        let third = store_config.third.as_ref().unwrap();
+        let (third, foreign_path) =
+            (third.connect_with(third.create_builder().unwrap()).unwrap(), "foreign".into());
+        third.put(&foreign_path, "data".into()).await.unwrap();
+        run_command(&mut create_conversion(), "").await.expect_failure("bucket 2 is not empty");
+        let identity = store.get(&"identity".into()).await.unwrap().bytes().await.unwrap();
+        assert!(!String::from_utf8_lossy(&identity).contains("conversion"));
+        third.delete(&foreign_path).await.unwrap();
+
         // The command is killed after it has fenced the identity, and a node completes the conversion.
         cluster.set_object_store_faults(json!({ "latency_ms": 100 })).await;
         let mut interrupted_run = create_conversion().spawn().unwrap();

@@ -44,11 +44,14 @@ pub(crate) fn check_conversion_target(
     config: &ObjectStoreConfig,
 ) -> Result<(), ArchiveError> {
     match &identity.conversion {
-        Some(target) if !target.is_configured(config) => Err(ArchiveError::Invalid(format!(
-            "`pindb cluster convert` has begun to move the cluster to three buckets; set object_store.bucket_set_id = \
+        // A converting node is safe with any set, so the target can change until the fence.
+        Some(target) if !target.is_configured(config) && !config.converts_first_bucket => {
+            Err(ArchiveError::Invalid(format!(
+                "`pindb cluster convert` has begun to move the cluster to three buckets; set object_store.bucket_set_id = \
              {:?}, object_store.converts_first_bucket, object_store.second and object_store.third",
-            target.bucket_set_id
-        ))),
+                target.bucket_set_id
+            )))
+        }
         _ => Ok(()),
     }
 }
@@ -196,6 +199,7 @@ pub async fn convert_cluster(
     let record_target = async {
         if !store.is_fenced().await? {
             read_convertible_identity(&archive, config).await?;
+            store.check_other_buckets().await?;
             check_nodes(&archive, &store).await?;
             update_identity(&archive, |identity| {
                 if identity.conversion.as_ref().is_none_or(|earlier| !earlier.is_configured(store_config)) {
@@ -209,12 +213,5 @@ pub async fn convert_cluster(
     };
     let timeout_error = |_| ArchiveError::Unavailable(format!("no response within {RECORDING_TIMEOUT:?}"));
     timeout(RECORDING_TIMEOUT, record_target).await.map_err(timeout_error).flatten()?;
-    store
-        .convert_bucket(
-            |index| store.get_set().check_capabilities(index),
-            check_processes,
-            &SETTING_PATHS,
-            report_progress,
-        )
-        .await
+    store.convert_bucket(check_processes, &SETTING_PATHS, report_progress).await
 }

@@ -47,6 +47,8 @@ struct Health {
     is_member: Option<bool>,
     /// The marker's field of this name.
     updates_missing_objects: bool,
+    /// Whether any marker has had the field of this name.
+    is_conversion_target: bool,
     has_failed_put: bool,
     /// The start of the earliest small request since the latest response.
     wait_start_time: Option<Instant>,
@@ -182,7 +184,9 @@ impl Bucket {
                 return Err(self.generation.report_outdated());
             }
             Some(Ok(marker)) => {
-                self.state.health.lock().updates_missing_objects = marker.updates_missing_objects;
+                let mut health = self.state.health.lock();
+                health.updates_missing_objects = marker.updates_missing_objects;
+                health.is_conversion_target |= marker.is_conversion_target;
                 marker.find_problem(membership).map(String::from)
             }
         };
@@ -371,6 +375,11 @@ impl BucketSet {
         let wait_duration = health.wait_start_time.map_or(Duration::ZERO, |time| time.elapsed());
         health.is_member == Some(false)
             || wait_duration.max(health.last_duration) > DELAY_FACTOR * self.get_hedge_delay()
+    }
+
+    /// It is known once a bucket has answered about a manifest, since a read of its marker precedes that.
+    pub fn is_conversion_target(&self) -> bool {
+        self.iter().any(|bucket| bucket.state.health.lock().is_conversion_target)
     }
 
     pub fn has_suspected_bucket(&self) -> bool {

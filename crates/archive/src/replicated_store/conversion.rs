@@ -55,6 +55,28 @@ async fn delete_objects(store: &dyn ObjectStore, objects: Vec<ObjectMeta>) -> Re
     }
 }
 
+async fn create_target_marker(bucket: &Bucket) -> Result<Marker> {
+    Ok(Marker { is_conversion_target: true, ..bucket.create_marker(updates_missing_objects(bucket).await?) })
+}
+
+/// Fails unless `bucket` is empty, or has the marker of a conversion.
+async fn read_target_marker(bucket: &Bucket) -> Result<StoredMarker<'_>> {
+    let stored = StoredMarker::read(bucket).await?;
+    let problem = match &stored.marker {
+        Some(marker) => (!marker.is_conversion_target).then(|| "belongs to another cluster's set".into()),
+        None => list_directories(bucket)
+            .await?
+            .first()
+            .map(|directory| format!("holds objects below {directory}/")),
+    };
+    match problem {
+        Some(problem) => {
+            Err(ArchiveError::Invalid(format!("bucket {} is not empty: it {problem}", bucket.get_index())))
+        }
+        None => Ok(stored),
+    }
+}
+
 impl ConvertingStore {
     pub(super) fn get_bucket(&self, index: usize) -> Bucket {
         self.set.get_current_set().0.get(index).clone()
@@ -177,23 +199,21 @@ impl ConvertingStore {
         Ok(())
     }
 
-    /// Gives the second or third bucket its marker. `check_capabilities` runs before the first write.
-    async fn add_bucket(
-        &self,
-        index: usize,
-        check_capabilities: impl Future<Output = Result<()>>,
-    ) -> Result<()> {
+    /// Fails unless the second and third bucket are empty, or marked by an earlier attempt. It writes only probes.
+    pub async fn check_other_buckets(&self) -> Result<()> {
+        for index in [1, 2] {
+            read_target_marker(&self.get_bucket(index)).await?;
+            self.set.check_capabilities(index).await?;
+        }
+        Ok(())
+    }
+
+    /// Gives the second or third bucket its marker.
+    async fn add_bucket(&self, index: usize) -> Result<()> {
         let bucket = self.get_bucket(index);
-        let mut stored = StoredMarker::read(&bucket).await?;
+        let mut stored = read_target_marker(&bucket).await?;
         if stored.marker.is_none() {
-            if let Some(directory) = list_directories(&bucket).await?.first() {
-                return Err(ArchiveError::Invalid(format!(
-                    "bucket {index} is not empty: it holds objects below {directory}/"
-                )));
-            }
-            check_capabilities.await?;
-            let marker = bucket.create_marker(updates_missing_objects(&bucket).await?);
-            stored.write(Marker { is_pending: true, ..marker }).await?;
+            stored.write(Marker { is_pending: true, ..create_target_marker(&bucket).await? }).await?;
         }
         // No bucket votes before the fence. So a paused command cannot give a vote to one that has forgotten its own (Q5).
         if stored.marker.as_ref().is_some_and(|marker| marker.is_pending) && !self.is_fenced().await? {
@@ -231,7 +251,7 @@ impl ConvertingStore {
     /// Replaces the identity with the first bucket's marker, unless it has changed since the start of `check_processes`.
     async fn fence_identity(&self, check_processes: impl AsyncFn() -> Result<()>) -> Result<()> {
         let (bucket, path) = (self.get_bucket(0), MARKER_PATH.into());
-        let marker = bucket.create_marker(updates_missing_objects(&bucket).await?);
+        let marker = create_target_marker(&bucket).await?;
         loop {
             let is_converted = self.is_converted().await?;
             let (identity, precondition) =
@@ -303,9 +323,8 @@ impl ConvertingStore {
 
     /// Runs the whole conversion, or its rest. `check_processes` must fail unless every process that can own a partition
     /// is prepared, now and for as long as the identity keeps its content. After any failure, call it again.
-    pub async fn convert_bucket<F: Future<Output = Result<()>>>(
+    pub async fn convert_bucket(
         &self,
-        check_capabilities: impl Fn(usize) -> F,
         check_processes: impl AsyncFn() -> Result<()>,
         reserved_paths: &[&str],
         report_progress: impl Fn(&TransferReport) + Sync,
@@ -313,7 +332,7 @@ impl ConvertingStore {
         let mut report = TransferReport::default();
         if !apply_timeout(STEP_TIMEOUT, self.is_fenced()).await? {
             for index in [1, 2] {
-                self.add_bucket(index, check_capabilities(index)).await?;
+                self.add_bucket(index).await?;
             }
             self.copy_in_advance(&mut report, &report_progress).await?;
             self.fence_identity(check_processes).await?;

@@ -4,8 +4,8 @@
 //! precedes the conversion's listings. Any other operation waits until the set has the identity, and is repeated there.
 
 use std::fmt;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -35,8 +35,14 @@ const TRANSFER_WAIT_TIMEOUT: Duration = Duration::from_secs(5);
 struct ConversionState {
     is_fenced: AtomicBool,
     is_converted: AtomicBool,
+    /// That of the single bucket's identity, once it has been read.
+    cluster_id: OnceLock<serde_json::Value>,
     /// Held by the one operation that polls the set.
     poll_lock: tokio::sync::Mutex<()>,
+}
+
+fn parse_cluster_id(identity: &[u8]) -> serde_json::Value {
+    serde_json::from_slice::<serde_json::Value>(identity).unwrap_or_default()["body"]["cluster_id"].clone()
 }
 
 #[derive(Clone)]
@@ -47,7 +53,7 @@ pub struct ConvertingStore {
 
 impl ConvertingStore {
     pub fn new(set: ReplicatedStore) -> Self {
-        Self { set, state: Arc::default() }
+        Self { set: ReplicatedStore { is_converting: true, ..set }, state: Arc::default() }
     }
 
     /// The same store through other connections.
@@ -79,10 +85,14 @@ impl ConvertingStore {
                 error => error,
             })?;
             if !is_marker(&identity) {
+                self.state.cluster_id.get_or_init(|| parse_cluster_id(&identity));
                 return Ok(false);
             }
             let marker = self.get_bucket(0).decode_marker(&identity);
-            marker.map_err(|problem| create_error(format!("bucket 0 {problem}")))?;
+            let marker = marker.map_err(|problem| create_error(format!("bucket 0 {problem}")))?;
+            if let Some(identity) = marker.decode_fenced_value()? {
+                self.state.cluster_id.get_or_init(|| parse_cluster_id(&identity));
+            }
             self.state.is_fenced.store(true, Ordering::Relaxed);
         }
         Ok(true)
@@ -91,9 +101,17 @@ impl ConvertingStore {
     /// Whether the set has the identity, which a conversion transfers last.
     pub async fn is_converted(&self) -> Result<bool> {
         if !self.is_known_converted() {
-            match self.set.get(&MARKER_PATH.into()).await {
+            let identity = match self.set.get(&MARKER_PATH.into()).await {
                 Err(Error::NotFound { .. }) => return Ok(false),
-                response => drop(response?),
+                response => response?.bytes().await?,
+            };
+            if self
+                .state
+                .cluster_id
+                .get()
+                .is_some_and(|cluster_id| *cluster_id != parse_cluster_id(&identity))
+            {
+                return Err(create_error("the second and third buckets hold another cluster"));
             }
             self.state.is_converted.store(true, Ordering::Relaxed);
         }

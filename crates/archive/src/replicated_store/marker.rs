@@ -48,6 +48,9 @@ pub(super) struct Marker {
     /// Whether the bucket is a replacement that has no vote yet.
     #[serde(default, skip_serializing_if = "is_default")]
     pub is_pending: bool,
+    /// Whether the set was created by a conversion, which alone may create its identity (Q7).
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub is_conversion_target: bool,
     /// In a *fence*, which is a marker at the path of a single bucket's manifest, that manifest's last content in hex (Q7).
     #[serde(default, skip_serializing_if = "is_default")]
     pub fenced_value: Option<String>,
@@ -140,7 +143,7 @@ mod tests {
 
     #[test]
     fn a_fence_is_read_and_written() {
-        let content = r#"{"format_version":2,"bucket_set_id":"set","bucket_index":0,"updates_missing_objects":false,"fenced_value":"7b7d"}"#;
+        let content = r#"{"format_version":2,"bucket_set_id":"set","bucket_index":0,"updates_missing_objects":false,"is_conversion_target":true,"fenced_value":"7b7d"}"#;
         let fence = Marker::decode(content.as_bytes(), "set", 0).unwrap();
         assert_eq!(fence.decode_fenced_value().unwrap().unwrap(), "{}");
         assert_eq!(fence.encode(), content.as_bytes());

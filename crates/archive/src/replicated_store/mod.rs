@@ -58,6 +58,8 @@ pub struct ReplicatedStore {
     current_set: Arc<Mutex<(BucketSet, Arc<Registers>)>>,
     unconfirmed_uploads: Arc<UnconfirmedUploads>,
     environment: Arc<dyn Environment>,
+    /// Whether a [`ConvertingStore`] wraps this store.
+    is_converting: bool,
 }
 
 /// What an object in one of the buckets means, for a checker that watches them.
@@ -95,6 +97,7 @@ impl ReplicatedStore {
             current_set: Arc::new(Mutex::new(set)),
             unconfirmed_uploads: Arc::default(),
             environment,
+            is_converting: false,
         }
     }
 
@@ -123,6 +126,19 @@ impl ReplicatedStore {
             }
             buckets.find_later_membership().await?;
         }
+    }
+
+    /// Fails if `path` is the identity that only a conversion may create. Its absence does not mean an unused set (Q7).
+    fn check_absence(&self, path: &Path) -> Result<()> {
+        let is_reserved = path.as_ref() == marker::MARKER_PATH
+            && !self.is_converting
+            && self.current_set.lock().0.is_conversion_target();
+        if !is_reserved {
+            return Ok(());
+        }
+        Err(create_error(
+            "`pindb cluster convert` has not completed on these buckets; set object_store.converts_first_bucket = true",
+        ))
     }
 
     async fn delete_objects(self, paths: Vec<Result<Path>>) -> Result<Vec<Path>> {
@@ -180,7 +196,8 @@ impl ObjectStore for ReplicatedStore {
         }
         let content = &Bytes::from(payload);
         let is_base = |current: Option<&Bytes>| match (&options.mode, current) {
-            (PutMode::Overwrite, _) | (PutMode::Create, None) => true,
+            (PutMode::Overwrite | PutMode::Create, None) => self.check_absence(path).is_ok(),
+            (PutMode::Overwrite, Some(_)) => true,
             (PutMode::Update(version), Some(current)) => version.e_tag == compute_etag(current),
             _ => false,
         };
@@ -213,7 +230,9 @@ impl ObjectStore for ReplicatedStore {
         let read =
             |buckets, registers: Arc<Registers>| async move { registers.read_value(&buckets, path).await };
         let value = self.run_operation(read).await?;
-        let value = value.ok_or_else(|| create_not_found_error(path))?;
+        let Some(value) = value else {
+            return self.check_absence(path).and(Err(create_not_found_error(path)));
+        };
         let (size, e_tag) = (value.len() as u64, compute_etag(&value));
         let meta = ObjectMeta {
             location: path.clone(),

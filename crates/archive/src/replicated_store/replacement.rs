@@ -254,6 +254,10 @@ impl ReplicatedStore {
         let pending_marker = Marker {
             membership,
             reserved_generation: membership.generation,
+            is_conversion_target: survivors
+                .iter()
+                .flat_map(|survivor| &survivor.marker)
+                .any(|marker| marker.is_conversion_target),
             is_pending: !Mutation::Q6VoteBeforeTransfer.is_active(),
             ..target.bucket.create_marker(updates_missing_objects(target.bucket).await?)
         };

@@ -55,6 +55,16 @@ async fn run_listings(store: ConvertingStore, history: Arc<Mutex<History>>) {
     }
 }
 
+/// A process that has the set but does not know of the conversion takes a missing identity for an unused set.
+async fn create_other_cluster(store: ReplicatedStore, history: Arc<Mutex<History>>) {
+    loop {
+        if store.put_opts(&"identity".into(), "other".into(), PutMode::Create.into()).await.is_ok() {
+            history.lock().violation.get_or_insert("a process has created another cluster in the set".into());
+        }
+        sleep(Duration::from_millis(700)).await;
+    }
+}
+
 /// The command is killed or paused after ever longer times. Returns whether it has completed.
 async fn run_command(buckets: Buckets, mut random: fastrand::Rng) -> bool {
     for attempt_index in 1..100 {
@@ -62,8 +72,7 @@ async fn run_command(buckets: Buckets, mut random: fastrand::Rng) -> bool {
         let process = Process::new(|_, _, _| 0);
         let store =
             ConvertingStore::new(connect_process(&buckets, &mut random, [(0.01, 0.002); 3], &process));
-        let mut conversion =
-            std::pin::pin!(store.convert_bucket(async |_| Ok(()), async || Ok(()), &[RESERVED_PATH], |_| {}));
+        let mut conversion = std::pin::pin!(store.convert_bucket(async || Ok(()), &[RESERVED_PATH], |_| {}));
         let mut result =
             timeout(Duration::from_millis(random.u64(0..200 * attempt_index)), &mut conversion).await;
         if result.is_err() && random.u8(0..4) == 0 {
@@ -88,6 +97,10 @@ async fn run_conversion(mut random: fastrand::Rng) -> Option<String> {
     let lister = ConvertingStore::new(connect_store(&buckets, &mut random, [(0.0, 0.02); 3]));
     let mut processes = vec![
         tokio::spawn(run_unprepared_process(single_bucket, history.clone(), random.fork())),
+        tokio::spawn(create_other_cluster(
+            connect_store(&buckets, &mut random, [(0.0, 0.0); 3]),
+            history.clone(),
+        )),
         tokio::spawn(run_listings(lister, history.clone())),
     ];
     for faulty_index in 0..4 {
@@ -137,6 +150,23 @@ fn interrupted_and_competing_conversions_lose_no_put() {
     for seed in 0..200 {
         assert_eq!(run_conversion_seed(seed), None, "seed {seed}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_first_bucket_does_not_lead_to_the_set_of_another_cluster() {
+    let (mut buckets, random) = (Buckets::default(), &mut fastrand::Rng::with_seed(0));
+    let other_set = connect_store(&buckets, random, [(0.0, 0.0); 3]);
+    other_set.write_markers().await.unwrap();
+    other_set.put(&"identity".into(), r#"{"body":{"cluster_id":"other"}}"#.into()).await.unwrap();
+    buckets[0] = Arc::default();
+    buckets[0].put(&"identity".into(), r#"{"body":{"cluster_id":"own"}}"#.into()).await.unwrap();
+    let process = Process::new(|index, path, _| 3 * u64::from(index == 0 && path == "tokens"));
+    let store = ConvertingStore::new(connect_process(&buckets, random, [(0.0, 0.0); 3], &process));
+    assert!(!store.is_fenced().await.unwrap());
+    store.put(&"tokens".into(), "own".into()).await.unwrap();
+    assert!(matches!(other_set.get(&"tokens".into()).await, Err(Error::NotFound { .. })));
+    let error = store.check_other_buckets().await.unwrap_err().to_string();
+    assert!(error.contains("another cluster's set"), "{error}");
 }
 
 #[cfg(feature = "mutations")]
