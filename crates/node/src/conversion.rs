@@ -12,7 +12,7 @@ use pindb_cluster::{Cluster, list_registered_nodes, read_registered_process};
 use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_protocol::{BootId, NodeId, ProtocolVersion};
 use serde::{Deserialize, Serialize};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::NodeConfig;
 use crate::backup::SETTING_PATHS;
@@ -20,7 +20,7 @@ use crate::identity::{BucketIdentity, read_identity, update_identity};
 
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
-/// A node completes a conversion that has paused the cluster for this long, in case the command has stopped.
+/// The first node completes a conversion that has paused the cluster for this long, in case the command has stopped.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(5);
 /// The checks before the first copy read a few objects for each node.
 const RECORDING_TIMEOUT: Duration = Duration::from_secs(300);
@@ -79,9 +79,10 @@ pub(crate) async fn confirm_registration(archive: Archive, config: ObjectStoreCo
 
 /// Runs on each node with `store`. After the conversion it monitors the buckets.
 pub(crate) async fn follow_conversion(store: ConvertingStore, cluster: Arc<Cluster>, boot_id: BootId) {
-    let mut is_recorded = false;
+    let (mut is_recorded, mut pause_start_time, random_fraction) = (false, None, rand::random::<f64>());
     loop {
         if matches!(timeout(REQUEST_TIMEOUT, store.is_fenced()).await, Ok(Ok(false))) {
+            pause_start_time = None;
             if !is_recorded {
                 let result = store.record_preparation(boot_id).await;
                 is_recorded = result
@@ -95,8 +96,15 @@ pub(crate) async fn follow_conversion(store: ConvertingStore, cluster: Arc<Clust
             tracing::info!("the cluster uses three buckets");
             return store.get_set().clone().monitor_buckets().await;
         }
-        sleep(TAKEOVER_DELAY).await;
-        if cluster.is_first_running_node()
+        let pause_start_time = *pause_start_time.get_or_insert_with(Instant::now);
+        sleep(CHECK_INTERVAL).await;
+        // No coordinator is elected during the pause, so the first node can count as running after its loss. The others
+        // therefore follow at random times, on average one in each `TAKEOVER_DELAY`.
+        let delay_factor = match cluster.is_first_running_node() {
+            true => 1.0,
+            false => 3.0 + random_fraction * cluster.list_nodes().len() as f64,
+        };
+        if pause_start_time.elapsed() >= TAKEOVER_DELAY.mul_f64(delay_factor)
             && matches!(timeout(REQUEST_TIMEOUT, store.is_fenced()).await, Ok(Ok(true)))
             && let Err(error) =
                 store.complete_conversion(&SETTING_PATHS, &mut TransferReport::default(), &|_| {}).await
