@@ -52,7 +52,7 @@ An independent check found the first three in the first version, and a run on Mi
 |---|---|---|
 | A node with an empty disk and without `converts_first_bucket` made the command delete the cluster's data. | It created a new identity in the incomplete set, which counted as the commit. | The markers reserve the identity for the conversion, and its cluster id must be the single bucket's. |
 | After a refusal for a bucket that was not empty, no other target could be used. | The target was recorded first, and a node with another id could not start. | The buckets are checked first, and a converting node starts with any id. |
-| After the loss of the command and the first node, no node completed the move. | An election needs the bucket, so that node still counted as running. | Every node takes over after a random delay. |
+| After the loss of the command and the first node, no node completed the move. | An election needs the bucket, so that node still counted as running. | Every node takes over after a random delay. At a load average near 1,000, one run completed in 28 s, and another had 12 manifests left after 60 s. No test in the repository covers this. |
 | A superseded node with the old configuration woke and never exited. | Its registration was a fence. | It takes that for its supersession. |
 
 ## Three MinIO servers
