@@ -128,6 +128,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [peer-comparison](peer-comparison.md) | Tuning PostgreSQL, workerd and Rivet |
 | | [fleet-measurements](fleet-measurements.md) | Every run of 0.2.0 on 16 to 880 hosts, the failed ones included |
 | | [dense-fleet](dense-fleet.md) | 72 million entities on 120 hosts, 40 hosts with the full size mix, and their rehearsals |
+| | [where-time-goes](where-time-goes.md) | Each phase of the full-size fleet beside its limit, the parts of a hold, and a million holds a second |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [random-programs](random-programs.md) | The mutations that generated JavaScript programs detect |
 | | [protocol-4](protocol-4.md) | Explicit commit flags, one previous release in a mixed cluster, and what the upgrade test found |

@@ -4,7 +4,7 @@
 
 The largest [earlier run](fleet-measurements.md) had 26 million entities on 1,760 cores, with delayed sends and hot flights of only 300 holds/s. The target is all 72 million
 entities and 500,000 holds/s on 120 4-core hosts, through the shipped client and four faults, with a p99 within 15 ms of an idle hold's.
-[Capacity](../docs/capacity.md) has the result and the method: the load was held, and the latency target was missed.
+[The last section](#the-figures-of-030) has the result and the method: the load was held, and the latency target was missed.
 
 ## The generator
 
@@ -121,6 +121,14 @@ That run, of e14a1355, got machines of another processor model, with three times
 machine 3.0. Hosts saturated in turn for up to two minutes. 0.7% of the holds failed before the cut and 17% in the minute after it, mostly as `overloaded` or in the generator's backlog. All 28.0 million others were verified.
 No host had its worst second at the sweep's former time, which is weak evidence in that noise. So 8,400 holds/s leave a 4-core host of this kind no margin for a slow machine.
 
+| Measured | `1fcb5c29` | `e14a1355`, on slower machines |
+|---|---|---|
+| Busy cores; stolen cores, of the median host | 2.6; 0.1 | 3.0; 0.3 |
+| Idle hold: p50, p99 | 13.8, 16.8 ms | 23.6, 88 ms |
+| Before the fault: p50, p99 | 20.8, 180 ms | 47.8 ms, 19 s |
+| Failed holds before the fault; in the minute after it | 0; 0 | 0.7%; 17% |
+| Bytes per hold: to the relays; uploaded | 1,237; 475 | 1,169; 445 |
+
 ## Left open
 
 - A fast machine accepts partitions until it is as busy as the others, and then has no margin. One had 8,400 commits/s on 2.7 cores. Within 10 s the same load took
@@ -128,3 +136,89 @@ No host had its worst second at the sweep's former time, which is weak evidence 
 - Seeding saturates hosts, so partitions move before the load begins: 80 in run 9 and 60 in run 8. In the wide shape a move copies about 100 MB, and 15 of 40 hosts still had a standby that was over
   30 s behind at the end of the run. A later commit, 127e5c9, removed one cause of such lag.
 - Two cores leave a flight of 3,000 holds/s no margin, least of all while its host downloads as a new standby.
+
+## The figures of 0.3.0
+
+These are runs 8 and 9. [Later runs](where-time-goes.md) have replaced the dense ones.
+
+### Machines
+
+| For each host | Dense | Wide |
+|---|---|---|
+| Machine | 4 cores, 16 GiB, 24 GB of disk | 2 cores, 8 GiB, 24 GB of disk |
+| Cold holds per second | 3,980 | 208 |
+| Busy cores before the faults: median; highest | 2.1; 2.7 | 1.0; 1.5 |
+| Of the median, in the node's process | 1.4 | 0.5 |
+| Highest resident memory of any host | 4.3 GB | 2.2 GB |
+| Highest disk usage of any host | 4.8 GB | 12.8 GB |
+
+The rest of the busy cores went mostly to these machines' virtual network.
+
+- **Plan for about 1,000 holds/s per core in a dense fleet.** That leaves half of the cores idle, which sufficed for the loss of one site in eight.
+- **Give a flight of 3,000 holds/s a host with four cores.** Before the faults its p99 was 37 ms there, and 86 ms on two cores.
+- **Size the disk for the data.** A host keeps its own compressed data and that of the partitions for which it is a [standby](../docs/internals/standbys.md), and more
+  after a failover. The dense shape's flights had 180 seats and no other data, and its disks would not hold the wide shape's 7.6 TB.
+
+### Traffic and cost
+
+The dense figures are the means of its run, faults included. The wide figures are 2,400 times those of the median host before the faults. The
+costs assume peak load around the clock, and the prices are examples.
+
+| | Price | Dense | A month | Wide | A month |
+|---|---|---|---|---|---|
+| Cores, each with 4 GiB | $0.04 an hour | 480 | $14,000 | 4,800 | $140,200 |
+| Sent to relays, between sites | $0.02 per GB | 770 MB/s | $40,400 | 1,350 MB/s | $71,200 |
+| Uploaded; downloaded | Not billed | 270; 480 MB/s | | 310; 1,880 MB/s | |
+| PUTs | $5 per million | 195/s | $2,600 | 560/s | $7,400 |
+| GETs | $0.40 per million | 2,000/s | $2,100 | 8,200/s | $8,600 |
+| Stored: the entities and a day of uploads | $23 per TB | 23 TB | $500 | 30 TB | $700 |
+| **Total** | | | **$59,600** | | **$228,100** |
+
+In the dense shape a hold sends 1.5 KB to its five relays together, and uploads 0.54 KB. Uploads grew from 0.39 to 0.58 KB per hold during the ten minutes,
+so a longer run may cost more. The wide shape's downloads include standbys that were copying moved partitions.
+
+### Latency and faults
+
+Each shape ran once for ten minutes, with default settings and four faults. **No call failed, no hold was lost or wrong, and no healthy host was
+failed over. The dense shape misses its latency target**, which is a p99 within 15 ms of an idle hold's.
+
+| | Dense, 120 hosts | Wide, 40 hosts |
+|---|---|---|
+| Cold flights; flights with 3,000 holds/s | 72 million; 8 | 1.2 million; 1 |
+| Holds per second | 501,618 | 11,326 |
+| Holds checked against the databases | 306 million | 7.1 million |
+| **p50 and p99 in ms** | | |
+| Idle hold | 13.7, 17.4 | 13.7, 19.3 |
+| Cold hold, before the faults | 17.8, 33.8 | 15.2, 35.5 |
+| Hot hold, before the faults | 18.8, 36.8 | 30.0, 86.0 |
+| Cold hold, outside the faults | 18.8, 39.5 | 16.2, 37.2 |
+| Hot hold, outside the faults | 19.2, 43.2 | 27.2, 168 |
+| Cold hold, whole run | 18.8, 44.2 | 16.5, 42.2 |
+| Hot hold, whole run | 19.5, 57.0 | 29.0, 934 |
+| **p99 of all holds, and the slowest** | | |
+| At 120 s, a host and two of its relays are destroyed | 44 ms, 1.8 s | 1.2 s, 3.2 s |
+| At 240 s, a host is paused for 5 s | 36 ms, 1.0 s | 176 ms, 0.9 s |
+| At 330 s, the object store takes 1 s (p99 5 s) for 10 s | 35 ms, 0.5 s | 50 ms, 5.5 s |
+| At 420 s, a site is cut off for 30 s | 107 ms, 2.4 s | 209 ms, 1.2 s |
+
+A fault's figures include the 30 s after its end, and *outside the faults* is the other 431 s.
+
+- The slowest hold of the dense run took 6.0 s, at about 547 s. One host had accepted twice its share after the site's loss, and then ran out of CPU time.
+- In the wide run, the hot flight's p99 was about 1 to 3 s for 30 s after its host was destroyed. The hold of 5.5 s waited for a read from the slow object store.
+
+### Method
+
+The hosts were virtual machines in 8 sites, and their speeds differ by up to a factor of 2. Every two hosts were 10 ms apart, also within a site. The
+generators and the object store had no added distance to any host. The object store answered in 40 ms (p99 200 ms), and had no request limit. The median host lost
+0.04 cores to steal time in the dense run, and the worst 0.6. Both runs shared a virtual network of about 380 machines, which can delay the first packet to a peer.
+
+The dense run had 28 store machines and 30 generators, and the wide run 16 and 8. Both used commit `d9a299b`, the wide run without link-time optimization.
+[`scripts/fleet-benchmark`](../docs/internals/benchmarks.md#loading-a-whole-fleet) sent [the benchmark's workload](../docs/internals/benchmarks.md#the-workload) to each host's flights, through the Rust client with its default
+settings and without TLS. Each host's flights had a generator process of their own, so a host had few client connections. Many small clients send more packets
+for the same calls.
+
+```sh
+FAULTS="--sites 8 --destroy-at 120 --pause-at 240 --slow-store-at 330 --cut-at 420"
+scripts/fleet-benchmark ... $FAULTS --hot-flights 8 --entities 600000 --max-size-kb 0 --cold-rate 3980 --cold-skew 1   # dense
+scripts/fleet-benchmark ... $FAULTS --warmup 30 --cold-rate 208                                                      # wide
+```

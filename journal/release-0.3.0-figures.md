@@ -111,7 +111,7 @@ scripts/compare-builds ... --build new/pindb --build old/pindb --bench-binary ne
 | Saturation | `cold-saturation` |
 | By rate | `--warmup 3 --duration 6 archive --cold-rate RATE --entities 2000 --max-size-kb 50` |
 
-The [journal](separate-machines.md#the-second-comparison) lists every run. [Capacity](../docs/capacity.md#latency-and-faults) has T10, the target for a whole fleet.
+The [journal](separate-machines.md#the-second-comparison) lists every run. [The dense fleet](dense-fleet.md#latency-and-faults) has T10, the target for a whole fleet.
 
 ## On one machine
 
