@@ -16,11 +16,11 @@ The first run found confirmed holds that waited for up to 36 s on saturated host
 ## The runs
 
 All had the full size: 120 hosts with 4 cores in 8 sites, 28 store machines, 60 generators, and 72 million flights. [Capacity](../docs/capacity.md#method) has the commands.
-Runs 2 and 3 shared their machines, and run 1 had others. Together they took 540 core-hours. None lost a hold or gave a wrong answer.
+Runs 2 and 3 shared their machines, and run 1 had others. Together they took 540 core-hours. None lost a hold or gave a wrong answer. In run 1, one host was failed over without an injected fault.
 
 | Run | Build | Offered; committed holds/s | Failed holds | Cold p50, p99 | Stolen cores of the hosts | Longest logged wait after a commit |
 |---|---|---|---|---|---|---|
-| 1 | 78fba376 | 501,600; 500,728 | 393,291 | 30 ms, 3.5 s | 16% | 36 s; over 2 s on 113 hosts |
+| 1 | 78fba376 | 501,600; 500,728 | 393,291 | 30 ms, 3.5 s | 16% | 36 s, and 20 and 14 s on the next two hosts |
 | 2 | dcde5bf2 | 501,600; 501,525 | 1,333 | 26 ms, 193 ms | 14% | 5 s, on the paused host; 1.05 s on the others |
 | 3 | dcde5bf2 | 1,008,000; 962,959 | 3.8% | 51 ms, failed | 10% | 10 s on one host |
 
@@ -33,7 +33,7 @@ It is of run 2. The times of a phase count from its start on all hosts, and have
 | Start | 0.2 s: an estimate of five round trips to the store | 5.1 s | 5.3 s | 5.5 s | 2% | 4% | 0% | 5% | 90%: for the other hosts, and for a deploy that is retried each second | No tail |
 | Creating the flights | 61 s: 480 cores at the measured 405 µs for each flight | 110 s | 146 s | 183 s | 39% | 9% | 1% | 11% | 40%: for the next calls of a closed loop, and for slower hosts | Slower machines: the last three lost 1.0 to 1.9 cores |
 | The same, until the standbys have them | The same, since they download meanwhile | 144 s | 166 s | 189 s | 35% | 9% | 1% | 11% | 45%: the same. The store machines were 43% busy | The same: 0.8 to 1.0 cores |
-| Load: a host's cold p99 in its median second | 10.7 ms: the round trip, a sync of 0.3 ms, and 0.4 ms to the client | 47 ms | 100 ms | 617 ms | 39% | 12% | 5% | 14% | 29%: for calls, since the load is open-loop | Slower machines: 9 of the last 12 lost 0.8 to 2.3 cores, and another's generator 1.2 |
+| Load: a host's cold p99 in its median second | 10.7 ms: the round trip, a sync of 0.3 ms, and 0.4 ms to the client | 47 ms | 100 ms | 617 ms | 39% | 12% | 5% | 14% | 29%: for calls, since the load is open-loop | Slower machines: 10 of the last 12 lost 0.8 to 2.3 cores, and another's generator 1.2 |
 | Reading 32 million flights back | 19 s: 480 cores at the nodes' measured CPU time | 41 s | 56 s | 71 s | 35% | 13% | 0% | 11% | 40%: for a closed loop | Not steal time (0.04 to 0.7 cores). The guess is more work after moves |
 
 In the load's row, stack samples of 12 hosts over 10 s divide the busy time: 58% in user mode, 9% in wake-ups, 6% in the rest of the kernel, 22% in the network and 5% in the file system and disk.
@@ -48,7 +48,7 @@ Three fifths of the network's share are the virtual network's tunnel. In the oth
 | Mean of the slowest 1%, in run 3 | 5,692 | 2,841 | 46 | 0.6 | 0.9 | 2,804 |
 
 These are the first holds on idle flights, from a Python probe over HTTP/1.1: 86,000 in all of run 2, of which those before the first fault count. Its p99 was 129 ms against the load's 221 ms, since it has no retries or batches, and
-spreads evenly over the partitions. With Zipf's law few calls need a restore: a host made about three a second.
+spreads evenly over the partitions. With Zipf's law few calls need a restore: the median host made about three a second.
 
 | CPU time for each hold | µs |
 |---|---|
