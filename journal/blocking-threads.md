@@ -12,4 +12,5 @@ but wakes its idle threads in rotation, so a pool that gets N tasks in 10 s keep
 | A pool that wakes the thread that became idle last | Chosen: 80 lines. |
 
 With steady writes to 512 entities and two failovers, a node had 35 pool threads at the peak, and 15 of them a minute later (one run, on a loaded machine). Before, all 47 remained.
-The event loops keep tokio's pools, since they get a few blocking tasks a second. `process_threads` shows the count.
+The event loops first kept tokio's pools, since they get a few blocking tasks a second. That was enough to [keep every thread](growth-with-age.md#three-more-causes), so they have this pool too.
+`process_threads` shows the count.

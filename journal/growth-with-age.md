@@ -84,4 +84,29 @@ Both soaks ran `scripts/soak --faults` on a machine whose load average varied fr
 | With four arenas, 66 minutes | 106, 106 | 122, 117 | 125, 123 |
 
 The script judged one of the two nodes level, in memory and in threads, and the other still rising in both. The bucket and the disks were level within its tolerance, although they grew by 8% in the last third.
-So the arenas explain about 40 MiB, and the known issue stays.
+So the arenas explain about 40 MiB.
+
+## Three more causes
+
+To tell live memory from the allocators' free memory, a scratch build (opt-level 2, no LTO) had jemalloc's `stats` and `profiling` features, and wrote its statistics, `mallinfo2` and
+a heap profile every 30 s, with a sample every 16 KiB. A copy of the soak injected a fault of 3 s every 5 s, six times the usual rate. The machine's load average varied from 60 to 990.
+
+After half an hour of the ordinary soak, a node's 120 MiB were about 31 of live heap, 29 in jemalloc's thread caches, 23 of freed pages that wait for their decay, 14 in glibc's heap,
+8 of jemalloc's metadata and 7 of partly used slabs. The rest were page frames and stacks.
+
+| Cause | Evidence | Change | Afterwards |
+|---|---|---|---|
+| A coordinator's feed kept its last 32,768 facts, mostly lists of standbys | Between minutes 7 and 28 of the fast run, about 250 faults, the live heap rose by 7.9 and 7.6 MiB, and the feed's facts were over 80% of that | A fact is dropped after a minute | Through 360 faults, 437 deploys and 199 moves, the live heap went from 35.7 to 35.2 MiB, and from 31.7 to 32.8 |
+| The event loops used tokio's blocking pools | Their threads never fell: 7 became 10, and 6 became 14 | They use [our pool](blocking-threads.md) | 1 to 4, without a trend |
+| zstd's contexts fragmented glibc's heap, which nothing purges | It grew to 10 to 15 MiB within 20 minutes, of which 6 to 9 were in use | zstd's feature `with-rust-allocator` | 0.7 MiB throughout; the contexts are now part of the live heap |
+
+Each has a unit test, which failed when its change was undone. The changes were not soaked apart, and their effect on CPU time was not measured.
+
+What was wrong or was left:
+
+- I expected a map with an entry for each log, peer or deploy. The profiles showed none. The cache of 256 manifests and the disk cache's index take under 1 MiB each.
+- I expected the SQLite connections and the page cache to fill for the whole hour. They were full within about 10 minutes.
+- The thread caches looked like a rise, but they reach 25 to 40 MiB within 10 minutes and then follow the number of threads. A lower `tcache_max` might save 10 MiB or more. It was not tried, since calls allocate from them.
+- Freed pages vary between 1 and 45 MiB from one sample to the next, with the load. The script's tolerance is about 3 MiB, so on a shared machine one run can be wrong either way.
+  It judged the memory of the build without these changes level, although its feed grew.
+- When the CPUs are short, the `background` pool has 4 to 8 more threads for as long as that lasts. That exceeds the tolerance of 2.
