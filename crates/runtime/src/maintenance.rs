@@ -70,7 +70,7 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
     host.handlers.remove_unused_handlers();
 }
 
-pub(crate) fn keep_highest_rates(rates: &mut Vec<(EntityKey, f64)>, limit: usize) {
+fn keep_highest_rates(rates: &mut Vec<(EntityKey, f64)>, limit: usize) {
     rates.sort_by(|(_, left), (_, right)| right.total_cmp(left));
     rates.truncate(limit);
     rates.shrink_to_fit();

@@ -9,8 +9,7 @@ use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use pindb_protocol::format_1::{find_possible_marker_index, is_marker_of_all_pages};
 use pindb_protocol::{
-    CommitFlags, CommitLog, EntityKey, EntityMetadata, LogId, PartitionHost, PartitionId, RestoreError,
-    Sequence,
+    CommitFlags, CommitLog, EntityKey, EntityMetadata, LogId, PartitionId, RestoreError, Sequence,
 };
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -309,14 +308,6 @@ impl Runtime {
         let mut listing = scan_partitions(&partitions, &query).await;
         resolve_alarm_times(&partitions, &mut listing).await;
         listing
-    }
-
-    /// The busiest entities of the last second with their requests per second, in descending order.
-    pub fn list_hot_entities(&self, limit: usize) -> Vec<(EntityKey, f64)> {
-        let mut entities: Vec<_> =
-            self.get_partition_loads().into_iter().flat_map(|load| load.hot_entities).collect();
-        crate::maintenance::keep_highest_rates(&mut entities, limit);
-        entities
     }
 }
 
