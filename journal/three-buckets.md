@@ -65,3 +65,27 @@ The table has the seconds until nine processes have each appended to one manifes
 | 100 and 400 ms | 1,379 to over 3,600 | 41 to 136 | 47 to 87 |
 
 The first guess was that a bucket with slow reads and puts would show it, but that took only 46 to 105 s at 1 s a request. The remainder is probably the readers, whose rounds preempt a writer's slower accept.
+
+### Backing off before a round
+
+A second test runs through the archive, with its duplicates and its timeout of 10 s. Ten processes claim one manifest and poll it every 100 ms. It confirmed the remainder, which has two causes.
+While an accept has reached only the faster bucket, every reader sees two ballots and starts a round at once, whose accept has the same effect. And the backoff belonged to one operation,
+so each duplicate, retry and poll began without one.
+
+The backoff now precedes a round and belongs to the manifest. A process that sees another's unfinished promise waits once for that ballot, and reads again. The wait doubles with each such ballot until a
+round completes, up to 4 s. It needs no measure of a round's duration, and Q1 to Q6 do not depend on it.
+
+The table has the median and the maximum seconds of 20 seeds, until all ten know the winner. A run ends after 300 s.
+
+| Puts of buckets 1 and 2 | Bucket 0 | Hedge delay | Round's duration | Before the round |
+|---|---|---|---|---|
+| No delay | Healthy | 0.08, 0.23 | 0.08, 0.23 | 0.15, 0.17 |
+| 20 to 100 ms | Emptied | 1.2, 2.9 | 1.7, 3.5 | 0.6, 1.6 |
+| 100 to 500 ms | Emptied | 13, 83 | 6.7, 13 | 3.8, 9.9 |
+| 0 to 20, and 300 to 700 ms | Emptied | 80, 216 | 12, 51 | 9.1, 11 |
+| 0 to 20, and 300 to 700 ms | Silent | 299, 300 | 18, 59 | 8.5, 10 |
+| 0 to 2 s | Healthy | 23, 133 | 10, 38 | 11, 15 |
+| 0 to 2 s | Silent | 66, 266 | 19, 124 | 15, 26 |
+
+Prototypes that also kept the first backoff after a preemption varied the growth (2 to 4), the limit (4 to 8 s) and the shortest wait (0 to half of the longest). Their slowest runs took 24 to 41 s, so the constants matter little.
+The cost is one backoff behind a promise that will never be accepted, such as a dead owner's. In `measure_failovers`, no median rose, and the slowest failover with a slow bucket took 1.8 s, against 1.4 s in the manual's earlier table.

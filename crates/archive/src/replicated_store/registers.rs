@@ -1,7 +1,8 @@
 //! Linearizable reads and conditional puts of mutable objects (Q2, Q3).
 //!
 //! Of several conditional puts to one bucket, one always wins, but rounds can preempt each other. So a process runs one
-//! round for an object at a time, avoids a round whenever a read decides the outcome, and backs off randomly.
+//! round for an object at a time, avoids a round whenever a read decides the outcome, and backs off before it would
+//! preempt one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use object_store::path::Path;
 use parking_lot::Mutex;
 use pindb_executor::Environment;
 use pindb_protocol::Mutation;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use super::bucket::BucketSet;
 use super::cell::Cell;
@@ -24,12 +25,28 @@ use super::{create_error, create_quorum_error};
 
 /// At this count, the state of the objects that are not in use is dropped.
 const MAX_IDLE_REGISTERS: usize = 512;
-const MAX_ATTEMPTS: u32 = 6;
+/// An attempt is a round or a backoff.
+const MAX_ATTEMPTS: u32 = 12;
+/// Leaves time for a round within a request's timeout.
+const MAX_BACKOFF: Duration = Duration::from_secs(4);
+
+/// Outlives an operation, since the duplicates and retries of a request would otherwise each start without a backoff.
+#[derive(Default)]
+struct Backoff {
+    /// The nonce of this process's latest round.
+    own_nonce: Option<u64>,
+    /// The ballot of the latest rival round, and the time until which it must not be preempted.
+    rival: Option<(u64, Instant)>,
+    /// The number of rival rounds since the one with `completed_ballot`.
+    rival_count: u32,
+    completed_ballot: u64,
+}
 
 #[derive(Default)]
 struct Register {
     views: Arc<Views>,
-    round_lock: tokio::sync::Mutex<()>,
+    /// Locked for the duration of a change.
+    backoff: tokio::sync::Mutex<Backoff>,
 }
 
 pub(super) struct Registers {
@@ -65,7 +82,7 @@ async fn read_agreed_cell(buckets: &BucketSet, path: &Path, views: &Arc<Views>) 
 }
 
 fn create_preemption_error(path: &Path) -> object_store::Error {
-    create_error(format!("other processes preempted {MAX_ATTEMPTS} rounds on {path}"))
+    create_error(format!("other processes preempted or delayed {MAX_ATTEMPTS} rounds on {path}"))
 }
 
 impl Registers {
@@ -81,17 +98,41 @@ impl Registers {
         registers.entry(path.clone()).or_default().clone()
     }
 
-    /// The hedge delay follows the reads and the second fastest bucket, so a rival's round can take much longer.
-    async fn wait_for_backoff(&self, buckets: &BucketSet, attempt_index: u32, round_duration: Duration) {
-        metrics::counter!("pindb_bucket_preempted_rounds_total").increment(1);
-        let fraction = self.environment.generate_random() as f64 / u64::MAX as f64;
-        sleep(
-            buckets
-                .get_hedge_delay()
-                .max(round_duration)
-                .mul_f64(fraction * f64::from(1 << attempt_index.min(3))),
-        )
-        .await;
+    /// Runs a round, unless `views` show a rival round whose backoff has not ended. It then only waits for that end.
+    ///
+    /// The hedge delay follows the reads, and a round can take far longer. So the backoff doubles with each rival until
+    /// a round completes.
+    async fn run_round_or_back_off(
+        &self,
+        buckets: &BucketSet,
+        path: &Path,
+        views: &Arc<Views>,
+        backoff: &mut Backoff,
+        derive_value: impl Fn(Option<&Bytes>) -> Option<Bytes>,
+    ) -> Result<RoundOutcome> {
+        let completed_ballot = views.find_completed_ballot();
+        if completed_ballot > backoff.completed_ballot {
+            (backoff.completed_ballot, backoff.rival_count) = (completed_ballot, 0);
+        }
+        if let Some(ballot) = views.find_rival_ballot(backoff.own_nonce) {
+            backoff.rival.take_if(|(awaited_ballot, _)| *awaited_ballot != ballot);
+            let &mut (_, end_time) = backoff.rival.get_or_insert_with(|| {
+                let limit = MAX_BACKOFF.min(buckets.get_hedge_delay() * (1 << backoff.rival_count.min(16)));
+                let fraction = self.environment.generate_random() as f64 / u64::MAX as f64;
+                backoff.rival_count = backoff.rival_count.saturating_add(1);
+                (ballot, Instant::now() + limit.mul_f64(0.5 + fraction / 2.0))
+            });
+            if end_time > Instant::now() {
+                sleep_until(end_time).await;
+                return Ok(RoundOutcome::Preempted);
+            }
+        }
+        let nonce = *backoff.own_nonce.insert(self.environment.generate_random());
+        let outcome = run_round(buckets, path, views, nonce, derive_value).await?;
+        if matches!(outcome, RoundOutcome::Preempted) {
+            metrics::counter!("pindb_bucket_preempted_rounds_total").increment(1);
+        }
+        Ok(outcome)
     }
 
     pub async fn read_value(&self, buckets: &BucketSet, path: &Path) -> Result<Option<Bytes>> {
@@ -123,17 +164,16 @@ impl Registers {
     /// Returns once two buckets have accepted a ballot of the current generation (Q6).
     pub async fn rewrite_value(&self, buckets: &BucketSet, path: &Path) -> Result<()> {
         let (views, first_ballot) = (Arc::default(), buckets.get_membership().get_first_ballot());
-        for attempt_index in 0..MAX_ATTEMPTS {
+        let mut backoff = Backoff::default();
+        for _ in 0..MAX_ATTEMPTS {
             let cell = read_agreed_cell(buckets, path, &views).await?;
             if cell.is_some_and(|cell| cell.accepted >= first_ballot) {
                 return Ok(());
             }
-            let (nonce, start_time) = (self.environment.generate_random(), Instant::now());
-            match run_round(buckets, path, &views, nonce, |adopted| adopted.cloned()).await? {
-                RoundOutcome::Completed { .. } => return Ok(()),
-                RoundOutcome::Preempted => {
-                    self.wait_for_backoff(buckets, attempt_index, start_time.elapsed()).await
-                }
+            let attempt =
+                self.run_round_or_back_off(buckets, path, &views, &mut backoff, |adopted| adopted.cloned());
+            if let RoundOutcome::Completed { .. } = attempt.await? {
+                return Ok(());
             }
         }
         Err(create_preemption_error(path))
@@ -148,7 +188,7 @@ impl Registers {
         value: Option<Bytes>,
     ) -> Result<Option<Bytes>> {
         let register = self.get_register(path);
-        let _guard = register.round_lock.lock().await;
+        let mut backoff = register.backoff.lock().await;
         // A rejected put stores the adopted value. Otherwise a value on one bucket could fail every put, while reads
         // return its base from the other two.
         let derive_value =
@@ -161,12 +201,10 @@ impl Registers {
             {
                 return Ok(cell.value);
             }
-            let (nonce, start_time) = (self.environment.generate_random(), Instant::now());
-            match run_round(buckets, path, &register.views, nonce, derive_value).await? {
-                RoundOutcome::Completed { adopted } => return Ok(adopted),
-                RoundOutcome::Preempted => {
-                    self.wait_for_backoff(buckets, attempt_index, start_time.elapsed()).await
-                }
+            let attempt =
+                self.run_round_or_back_off(buckets, path, &register.views, &mut backoff, derive_value);
+            if let RoundOutcome::Completed { adopted } = attempt.await? {
+                return Ok(adopted);
             }
         }
         Err(create_preemption_error(path))

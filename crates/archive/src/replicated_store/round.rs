@@ -38,6 +38,24 @@ impl Views {
         let latest = views.iter().flatten().max_by_key(|view| view.cell.accepted)?;
         (views.iter().flatten().count() >= 2).then(|| latest.cell.value.clone())
     }
+
+    /// The ballot that two buckets were seen to have accepted, or 0.
+    pub fn find_completed_ballot(&self) -> u64 {
+        let views = self.0.lock();
+        let ballots = views.iter().flatten().map(|view| view.cell.accepted);
+        let is_completed = |&ballot: &u64| ballots.clone().filter(|&other| other == ballot).count() >= 2;
+        ballots.clone().find(is_completed).unwrap_or(0)
+    }
+
+    /// The highest promised ballot, if a round with another nonce than `own_nonce` holds it and seems to be in progress.
+    pub fn find_rival_ballot(&self, own_nonce: Option<u64>) -> Option<u64> {
+        let (completed_ballot, views) = (self.find_completed_ballot(), self.0.lock());
+        let mut cells = views.iter().flatten().map(|view| &view.cell);
+        let ballot = cells.clone().map(|cell| cell.promised).max().filter(|&max| max > completed_ballot)?;
+        cells
+            .any(|cell| cell.promised == ballot && cell.accepted < ballot && Some(cell.nonce) != own_nonce)
+            .then_some(ballot)
+    }
 }
 
 pub(super) enum RoundOutcome {

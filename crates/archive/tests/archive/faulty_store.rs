@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::fmt;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,8 @@ pub enum PutFault {
 #[derive(Debug, Default)]
 pub struct StoreState {
     pub max_latency_ms: u64,
+    /// The range of an additional delay before a put is applied, as a slow disk causes.
+    pub put_delay_ms: Option<Range<u64>>,
     pub fault_fraction: f64,
     pub next_put_faults: VecDeque<PutFault>,
     /// Requests for paths with this prefix pause: a get before it is served, and a put after.
@@ -106,6 +109,11 @@ impl FaultyStore {
         Duration::from_millis(self.random.lock().random_range(0..=self.state.lock().max_latency_ms / 2))
     }
 
+    fn sample_put_delay(&self) -> Duration {
+        let range = self.state.lock().put_delay_ms.clone();
+        Duration::from_millis(range.map_or(0, |range| self.random.lock().random_range(range)))
+    }
+
     fn sample_fault(&self) -> Option<PutFault> {
         let mut random = self.random.lock();
         let delay = Duration::from_millis(random.random_range(0..20_000));
@@ -156,7 +164,7 @@ impl ObjectStore for FaultyStore {
         let delay = match fault {
             Some(PutFault::Refused) => return Err(create_error()),
             Some(PutFault::AppliedLate(delay)) => delay,
-            _ => self.sample_latency(),
+            _ => self.sample_latency() + self.sample_put_delay(),
         };
         // A request that was sent is applied even if its sender stops.
         let (objects, owned_path) = (self.objects.clone(), path.clone());
