@@ -517,3 +517,12 @@ These changes had no entry.
 | `chunk_waits_until_the_preceding_write_is_durable`, `each_tick_finishes_although_nodes_fail_during_its_run`, bucket_replacements.rs | Their bodies became functions that new tests share. | As strict: the times, seeds and expected values are the same. |
 | `dormant_entities_are_listed_called_and_erased_after_a_failover`, `start_fork` | Their setup is shared, and a fork starts from every root partition. | As strict |
 | `a_listing_merges_dormant_and_cached_entities_or_omits_the_partition`, `each_rule_has_a_mutation_that_random_seeds_catch`, the fork in bucket_copies.rs | One more error, rule and line of output. | Stricter |
+
+## Verdict on a56d1d8b
+
+It is model-labelled, by a model that did not write the commit. Both tests passed in one run at d192b64c.
+
+| Test | Verdict |
+|---|---|
+| `a_gap_in_a_synced_copy_is_refused_unless_its_segment_has_expired` | Stricter. The retention now decides the branch, so a refusal in both iterations fails. The inputs and the other assertions are unchanged. |
+| `a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_is_refused` | Stricter. The reconciliation alone must refuse the copy without the latest commit, and the fork of the other copy must have sequence 2. It compares only that sequence: neither the pages nor the second entity. |

@@ -77,3 +77,11 @@ Its author had stopped comparing two things. The suffix ` in <sql> at offset <n>
 product too, and the rowids of `sqlite_stat1` carry no statistics, so both changes kept the test as strict. But it also
 skipped `sqlite_stat4`, and hid any error in reading `sqlite_stat1`. With both compared it passed 1,500 cases, and that
 version replaced it.
+
+## A failed call in `slow-machines`
+
+At d192b64c, `--scenario slow-machines --seed 700000 --duration-seconds 30` failed on a machine with a load average of about 100. One of 19,817 calls, a forwarded write without a key, got `no_owner` with
+the outcome `unknown` after 320 ms. No safety check failed. One rerun for the diagnosis passed, and nothing is fixed.
+
+The owner had been found slow and was paused again. The logs show no failed path, and the duration matches `REPLY_GRACE_PERIOD` of 300 ms. So the probable cause is that the forwarder learned of the partition's
+handover, and stopped waiting before the pause of up to 400 ms had ended.

@@ -103,3 +103,14 @@ any of them. Three flaws record such a segment in the open log, end the log with
 model had, since a recorded batch survives; it needed a new one, that an open log's segments hold only commits.
 
 The models found no flaw in the rules. They do show the limit of P1: three damaged disks lose a commit.
+
+## The simulator's leak
+
+At d192b64c, one process with `--seed 700000 --count 3000` reached 97 GB and was killed by the kernel. It had reported no violation. The first guess, a seed that
+loops, was wrong: 1, 4 and 12 seeds took 148, 334 and 1,124 MB. heaptrack shows that the `Simulator` and the object store outlive a seed, and that most bytes are the zstd
+windows of `Simulator::link_decoders`. The reference that keeps them was not found. Clearing the decoders after a seed saved only a quarter of the resident memory with glibc's allocator, and was not committed.
+
+The same seeds passed in processes of 25. A first run of `--stale-reads` in one process failed from about its 50th seed on, when allocations met a limit of 20 GB of address space; it passed in processes of 25 too.
+
+`each_rule_has_a_mutation_that_random_seeds_catch` aborted at such a limit twice, the second time with the decoders cleared and 33 GB resident. By then it had caught R1 to R6, and no seed below 1,000 had caught `R2SkipMirror` or
+`R2SkipAcknowledgedEnd`. With `PINDB_MUTATIONS` and processes of 10 seeds, seeds below 200 caught each of the other ten rules.
