@@ -125,6 +125,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [release-0.2.0](release-0.2.0.md) | That version's targets, call matrix and comparison with peers |
 | | [separate-machines](separate-machines.md) | Every run of 0.3.0 against 0.2.0 on nine 2-core hosts |
 | | [release-0.3.0-figures](release-0.3.0-figures.md) | The medians of that comparison, and its method |
+| | [release-0.5.0-figures](release-0.5.0-figures.md) | That version beside 0.4.0 and the first one, and every target |
 | | [peer-comparison](peer-comparison.md) | Tuning PostgreSQL, workerd and Rivet |
 | | [fleet-measurements](fleet-measurements.md) | Every run of 0.2.0 on 16 to 880 hosts, the failed ones included |
 | | [dense-fleet](dense-fleet.md) | 72 million entities on 120 hosts, 40 hosts with the full size mix, and their rehearsals |

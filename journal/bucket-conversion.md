@@ -34,6 +34,8 @@ A process with the old configuration can create a manifest that never existed. T
 absent manifests of settings. A new log needs a change of the fenced registration. One case is argued and not excluded: a superseded process that was paused between registering a log and
 creating it. It cannot claim an existing partition, but could create those of a placement group that did not exist at the conversion.
 
+A removed node with the old configuration that resumes after the conversion can answer a request for the change feed with 500 `internal` before it exits. Two independent runs saw one such answer each.
+
 An object that is deleted after its copy reappears in the set, like a late put (R11), until garbage collection lists it again.
 The pause includes three listings of all objects, so it grows with the archive. It was measured only on a small one.
 An id that an abandoned target had must not be used again with other buckets. Only the latest target is recorded, so this is not checked.

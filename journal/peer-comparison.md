@@ -56,3 +56,15 @@ Not tried: other numbers of Node.js processes and storage partitions, later vers
 gathers several holds into one transaction. Three engines behind the delay proxy would give it pindb's durability, but an actor
 commits one hold at a time, so a 10 ms round trip would bound a flight near 100 holds/s. One engine is the set-up that favours it.
 Memory per idle flight is not measured, since an open WebSocket would be counted with each.
+
+## The figures before 0.5.0
+
+These medians of three runs are of a release whose reads used a lease. [Performance](../docs/performance.md#beside-the-peers) has the present ones.
+
+| | Hold p99 at 3,300/s, ms above the floor | Read p99, ms | Holds/s on one flight | Least CPU per hold, µs |
+|---|---|---|---|---|
+| pindb | 2.6 | 1.7 | 29,129 | 89 |
+| PostgreSQL, with early lock release | 2.5 | 1.2 | 5,545 | 717 |
+| PostgreSQL | Above its capacity | 0.9 at 55 holds/s | 78 | 713 |
+| workerd, unreplicated | Above its capacity | 47 at 1,100 holds/s | 1,653 | 498 |
+| workerd, as a cluster | Above its capacity | 15 at 1,100 holds/s | 1,676 | 1,092 |
