@@ -105,8 +105,30 @@ Each has a unit test, which failed when its change was undone. The changes were 
 What was wrong or was left:
 
 - I expected a map with an entry for each log, peer or deploy. The profiles showed none. The cache of 256 manifests and the disk cache's index take under 1 MiB each.
-- I expected the SQLite connections and the page cache to fill for the whole hour. They were full within about 10 minutes.
+- I expected the SQLite connections and the page cache to fill for the whole hour. They stopped growing within about 10 minutes, the cache at 6 to 8 of its 16 MiB.
 - The thread caches looked like a rise, but they reach 25 to 40 MiB within 10 minutes and then follow the number of threads. A lower `tcache_max` might save 10 MiB or more. It was not tried, since calls allocate from them.
 - Freed pages vary between 1 and 45 MiB from one sample to the next, with the load. The script's tolerance is about 3 MiB, so on a shared machine one run can be wrong either way.
   It judged the memory of the build without these changes level, although its feed grew.
 - When the CPUs are short, the `background` pool has 4 to 8 more threads for as long as that lasts. That exceeds the tolerance of 2.
+
+## A level hour
+
+`scripts/soak --faults --minutes 66` ran once on each of two release builds, with unchanged tolerances. Every answer was right through 132 faults, and both archives verified.
+The runs checked 1,396,925 and 1,335,176 writes. These are the means of each third, for the two nodes that were never killed:
+
+| | Before (78fba376) | With the three changes (44a564d7) |
+|---|---|---|
+| Anonymous memory of the first node, MiB | 108.8, 117.3, 119.1 | 95.3, 105.2, 105.5 |
+| Of the second | 109.6, 121.8, 119.6 | 94.3, 105.0, 105.1 |
+| Threads of the first node | 70.2, 69.0, 72.5 | 66.8, 62.0, 61.7 |
+| Of the second | 68.0, 69.2, 74.8 | 64.0, 62.3, 60.4 |
+| All data directories, MiB | 687, 874, 841 | 488, 856, 905 |
+| The bucket, MiB | 446, 553, 463 | 256, 546, 533 |
+| The script's verdict | Threads rise | Level |
+
+So the known issue is closed. The runs did not have the same conditions: the load average reached 990 at the end of the first, which added threads, and at the start of the second.
+The second one's data directories grew by 6% in its last third, within the tolerance of 10%. Its write rate varied with the machine's load. Another run of the changes (opt-level 2, no LTO) was stopped after 45 minutes to free the machine.
+Its nodes had 101.5, 99.8 and 101.7 MiB, and 101.8, 95.0 and 100.0 MiB, in the three periods of 11 minutes before that. No run of the changes was longer than 66 minutes.
+
+Such a run still adds about 100 log manifests, as many progress records, and 33 boot ids, for the reasons [above](#what-stays).
+An entity with both an alarm and a delayed message [still stays active](../docs/internals/dormant-entities.md#what-becomes-dormant): ending that needs a second time in the dormant layers' format.
