@@ -33,22 +33,24 @@ The guess is that its move waits for its backlog; that was not traced.
 
 ## The targets
 
+The figures with a slow sync, with Drizzle and of stale reads' latency are from three runs of eb9d48d3 alone.
+
 | | Target | Figure | Result |
 |---|---|---|---|
 | T1 | Floor + 1.5 ms at peak | 1.7 (1.9) ms for cold flights | Missed by 0.2 ms |
-| | The same with 1 ms for each sync | [1.4 to 1.7 ms](one-sync.md) with 2,000 small flights, on an earlier commit | Not measured at the full size |
+| | The same with 1 ms for each sync | 1.8 (1.9) ms | Missed by 0.3 ms |
 | | 25 ms on separate 2-core hosts | | Not measured |
 | T2 | 80% of capacity in a storm; normal in 1 s; others + 10 ms | 41%; 1.0 (1.2) s; a p99 of 46 (52) ms | Missed; met at the median; missed |
-| T3 | Stale reads: 1.5 ms, 25,000/s per core, 150,000/s on one entity | 3.4 (3.5) ms on an earlier commit; 10,068/s; 150,000/s | Missed, missed, met |
+| T3 | Stale reads: 1.5 ms, 25,000/s per core, 150,000/s on one entity | 4.2 (4.4) ms; 10,068/s; 150,000/s | Missed, missed, met |
 | | Linearizable reads: the round trip + 1 ms | 13.3 (13.6) ms, with a floor of 11.8 | Missed |
 | T4 | Death 1 s, crash 0.6 s, site 2 s, a bucket down 2 s, a slow bucket 7 s | See above, with 2,000 small flights | Met |
-| | No failed call in a site's loss at 70% CPU | None among 120 hosts at [68%, steal time included](where-time-goes.md), in one run | Met in that run; the run before the fix had failures throughout |
+| | No failed call in a site's loss at 70% CPU | None among 120 hosts at [69%, steal time included](where-time-goes.md), in one run | Met in that run; the run before the fix had failures throughout |
 | T5 | Normal within 5 s | 4.25, 2.5 and 0.75 s; a repeatedly stopped owner 5 (9) s or more | Missed for that owner |
 | T6 | 400, 45 and 130 µs; uncached 1.5 times | 1,040, 70 and 234 µs; [2.1 times](sparse-pages.md) on an earlier commit | Missed |
 | | 1,000 µs with 208/s on every host | | Not measured |
 | T7 | 50,000/s; 30,000/s within floor + 10 ms | 34,038/s; 30,000/s is not sustained | Missed |
-| | Drizzle: 3,000/s within T1 | | Its latency is not measured |
+| | Drizzle: 3,000/s within T1; cold flights at twice the CPU time | Floor + 5.5 (5.7) ms, and 12,929/s at most; 1.2 times | Missed; met |
 | T8 | 750 B to relays; 400 B uploaded; 2 PUTs per 1,000 | 831 and 803 B; 391 and 638 B; 1.91, on earlier commits | Missed; met only at peak; met |
 | T9 | 8 million stored entities; 16 B for a name | [3.4 and 2.5 B](dormant-layers.md), with 4,000 active | Met, but 800,000 active ones beside them are not measured |
-| | Level memory | See [growth with age](growth-with-age.md) | |
+| | Level memory | 105.2 and 105.5 MiB in the last two thirds of [66 minutes with 132 faults](growth-with-age.md) | Met in one run of 44a564d7 |
 | T10 | 8,400 holds/s on each of 120 hosts; $0.025 | [8,025 committed and 3.8% failed](../docs/capacity.md); $0.032 | Missed |
