@@ -16,12 +16,14 @@ impl ProtocolVersion {
     pub const V2: Self = Self(2);
     /// pindb 0.4.
     pub const V3: Self = Self(3);
-    /// pindb 0.5. Use a new message or stored format of this release only once the cluster's version has reached this.
+    /// pindb 0.5.
     pub const V4: Self = Self(4);
+    /// pindb 0.6. Use a new message or stored format of this release only once the cluster's version has reached this.
+    pub const V5: Self = Self(5);
     /// The lowest version of a cluster in which this build serves: that of the previous release.
-    pub const MINIMUM: Self = Self::V3;
+    pub const MINIMUM: Self = Self::V4;
     /// The version of this build.
-    pub const CURRENT: Self = Self::V4;
+    pub const CURRENT: Self = Self::V5;
 }
 
 /// The version of a bucket or a process that has stored none.
