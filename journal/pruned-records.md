@@ -32,7 +32,7 @@ A gap in the history alone is left to the verification, which follows the sequen
 - Only the last position is kept. So a manifest that was copied before its log, against the documented order, can be refused although the missing segments held none of its commits. Another run of the tool repairs that.
 - Log manifests also travel in messages, which 0.4.0 decodes exactly. The field is zero bytes there.
 - 0.4.0 ignores the field, and drops it when it changes the manifest. So the field names the first batch that it describes, and an unreadable segment raises that too.
-  For earlier batches the two guesses remain, with their faults. Refusing those would refuse the buckets of 0.4.0.
+  For earlier batches 0.5.0 kept the two guesses, with their faults. They are [deleted](bugs/fork_of_mirror_pruned_by_0_4_0_lacks_commits.md): such a copy needs `--accept-loss`.
 - A fork empties the field, since its history starts from the manifests that it has accepted.
 
 ## Checks

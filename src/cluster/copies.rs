@@ -41,6 +41,9 @@ struct CopyArguments {
     /// Accept damage that affects no entity's latest commit. Restores of earlier commits and the change feed can then fail
     #[arg(long)]
     accept_damaged_history: bool,
+    /// Accept a copy that cannot be shown to be complete. A fork of it may lack commits
+    #[arg(long)]
+    accept_loss: bool,
 }
 
 #[derive(clap::Args)]
@@ -128,7 +131,15 @@ pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
     wait_for_acknowledged_writes(&source, &config, &arguments.wait).await?;
     let (accepts_damaged_history, progress) =
         (arguments.copy.accept_damaged_history, Spinner(ProgressBar::new_spinner()));
-    let report = back_up_bucket(&source, &config, &copy, accepts_damaged_history, &progress).await?;
+    let report = back_up_bucket(
+        &source,
+        &config,
+        &copy,
+        accepts_damaged_history,
+        arguments.copy.accept_loss,
+        &progress,
+    )
+    .await?;
     check_report(
         &report,
         accepts_damaged_history,
@@ -154,6 +165,7 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
         original: &original,
         copy: &copy,
         new_secret: &new_secret,
+        accepts_loss: arguments.copy.accept_loss,
     };
     if !fork.is_complete().await? {
         fork.check_copy(arguments.original_is_stopped)

@@ -75,12 +75,14 @@ pub async fn relax_copied_records(archive: &Archive, config: &NodeConfig) -> boo
 }
 
 /// Copies `source` into `target`, which must be empty or hold an incomplete backup of the same cluster. The backup is
-/// complete if the returned report is acceptable with `accepts_damaged_history`.
+/// complete if the returned report is acceptable with `accepts_damaged_history`. `accepts_loss` accepts a source that
+/// is another tool's copy and cannot be shown to be complete.
 pub async fn back_up_bucket(
     source: &Archive,
     config: &NodeConfig,
     target: &Archive,
     accepts_damaged_history: bool,
+    accepts_loss: bool,
     progress: &impl CopyProgress,
 ) -> anyhow::Result<VerificationReport> {
     let identity =
@@ -135,7 +137,7 @@ pub async fn back_up_bucket(
         if !is_ordered {
             target.delete_version_records(&INHERITED_PATHS).await?;
         }
-        let problems = target.reconcile_copy(is_ordered).await?;
+        let problems = target.reconcile_copy(is_ordered, accepts_loss).await?;
         report = verify_copy(target, problems, progress).await?;
         // Until the last pass, the damage may be only in the copy.
         if report.is_acceptable(accepts_damaged_history && pass_number == MAX_COPY_PASSES) {

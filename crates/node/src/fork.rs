@@ -28,6 +28,8 @@ pub struct BucketFork<'a> {
     pub original: &'a Archive,
     pub copy: &'a Archive,
     pub new_secret: &'a Secret,
+    /// Whether the operator accepts a copy that cannot be shown to be complete.
+    pub accepts_loss: bool,
 }
 
 impl BucketFork<'_> {
@@ -140,7 +142,11 @@ impl BucketFork<'_> {
         if !is_reconciled {
             self.copy.delete_version_records(&INHERITED_PATHS).await?;
         }
-        let problems = if is_reconciled { Vec::new() } else { self.copy.reconcile_copy(false).await? };
+        let problems = if is_reconciled {
+            Vec::new()
+        } else {
+            self.copy.reconcile_copy(false, self.accepts_loss).await?
+        };
         if !is_verified && !problems.is_empty() {
             self.copy.delete_newer_objects().await?;
         }

@@ -1,7 +1,6 @@
 //! Copies of a bucket whose cluster may be running, so that each object is of another instant.
 
 pub mod fence;
-mod newer_layers;
 pub(crate) mod reconciliation;
 mod transfer;
 

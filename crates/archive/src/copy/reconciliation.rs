@@ -105,26 +105,26 @@ fn rebuild_log(log: &mut LogManifest, stored: &[SegmentReference], required: Req
     log.segments = chain;
 }
 
-/// Fails if a restore of one of `leaves` may skip commits that the rebuilt `log` has pruned.
-fn check_pruned_segments(
-    log: &LogManifest,
-    stored: &[SegmentReference],
-    leaves: &[&PartitionManifest],
-) -> Result<()> {
+/// Fails if a restore of one of `leaves` may skip commits that the rebuilt `log` has pruned. `accepts_loss` accepts
+/// pruned segments that the log does not describe.
+fn check_pruned_segments(log: &LogManifest, leaves: &[&PartitionManifest], accepts_loss: bool) -> Result<()> {
     let pruned_index = log.get_pruned_index();
-    // Garbage collection deletes a log's segments from its start, so without a description a gap may be a fault of the copy.
-    let has_gap = stored.first().is_some_and(|first| first.first_batch <= pruned_index);
-    let is_incomplete = |leaf: &&&PartitionManifest| match log.classify_pruned_replay(leaf) {
-        PrunedReplay::Empty => false,
-        PrunedReplay::Outdated => true,
-        PrunedReplay::Unknown => has_gap,
-    };
-    let Some(leaf) = leaves.iter().find(is_incomplete) else { return Ok(()) };
-    let problem = format!(
-        "the copy lacks the segment with batch {pruned_index}, which its manifest of partition {} replays",
-        leaf.partition
-    );
-    Err(ArchiveError::from_damage(format_log_path(log.log_id), problem))
+    for leaf in leaves {
+        let advice = match log.classify_pruned_replay(leaf) {
+            PrunedReplay::Outdated => "",
+            PrunedReplay::Unknown if !accepts_loss => {
+                ". Version 0.4.0 and earlier do not record whether an expired segment held commits of that partition; \
+                 --accept-loss accepts that it may have"
+            }
+            PrunedReplay::Unknown | PrunedReplay::Empty => continue,
+        };
+        let problem = format!(
+            "the copy lacks the segment with batch {pruned_index}, which its manifest of partition {} replays{advice}",
+            leaf.partition
+        );
+        return Err(ArchiveError::from_damage(format_log_path(log.log_id), problem));
+    }
+    Ok(())
 }
 
 /// The leaf that is `partition` or its ancestor. `leaves` is ordered by group and first hash.
@@ -160,7 +160,8 @@ fn describe_damage(result: Result<()>) -> Result<Vec<String>> {
 impl Archive {
     /// Returns the problems that remain and that `verify_contents` cannot see. It can be repeated.
     /// `is_ordered` says that `copy_objects` made the copy, so that no log is pruned past a partition's checkpoint.
-    pub async fn reconcile_copy(&self, is_ordered: bool) -> Result<Vec<String>> {
+    /// `accepts_loss` accepts a copy that cannot be shown to be complete, but not one that is known to lack commits.
+    pub async fn reconcile_copy(&self, is_ordered: bool, accepts_loss: bool) -> Result<Vec<String>> {
         let leaves = self.read_copied_leaves().await?;
         let partitions = self.delete_orphans(&leaves).await?;
         // Another program may have copied an epoch record after its manifest. The fork's claims write new records.
@@ -185,7 +186,9 @@ impl Archive {
             let restored =
                 if is_ordered { RequiredBatches::from_last_batch(required.last) } else { required };
             let leaves = replaying_leaves.get(&log_id).map_or(&[][..], Vec::as_slice);
-            describe_damage(self.reconcile_log(log_id, stored, restored, leaves, &partitions).await)
+            describe_damage(
+                self.reconcile_log(log_id, stored, restored, leaves, &partitions, accepts_loss).await,
+            )
         };
         let log_problems = stream::iter(log_ids).map(reconcile_log).buffered(CONCURRENT_REQUESTS);
         let mut problems = log_problems.try_concat().await?;
@@ -196,9 +199,6 @@ impl Archive {
         let unlisted = layered.difference(&partitions).filter(|&&partition| !is_orphan(&leaves, partition));
         problems
             .extend(unlisted.map(|partition| format!("partition {partition} has layers but no manifest")));
-        if !is_ordered {
-            problems.extend(self.find_outdated_leaves(&leaves, &layer_paths, &segments).await?);
-        }
         // A rerun needs the newer objects to find the same problems.
         if problems.is_empty() {
             self.delete_newer_objects().await?;
@@ -276,34 +276,6 @@ impl Archive {
         Ok(false)
     }
 
-    /// Describes each leaf whose manifest was copied so early that its commits have been pruned from the copied logs.
-    async fn find_outdated_leaves(
-        &self,
-        leaves: &[PartitionManifest],
-        layer_paths: &[String],
-        segments: &BTreeMap<LogId, Vec<SegmentReference>>,
-    ) -> Result<Vec<String>> {
-        let mut newer_layers = BTreeMap::<PartitionId, Vec<&str>>::new();
-        for path in layer_paths {
-            if let Some(partition) = find_outdated_leaf(leaves, path) {
-                newer_layers.entry(partition).or_default().push(path);
-            }
-        }
-        let check_leaf = async |leaf: &PartitionManifest, paths: &[&str]| {
-            if self.may_have_pruned_records(leaf).await? {
-                return self.check_newer_layers(leaf, paths, segments).await;
-            }
-            Ok(())
-        };
-        let mut problems = Vec::new();
-        for leaf in leaves {
-            if let Some(paths) = newer_layers.get(&leaf.partition) {
-                problems.extend(describe_damage(check_leaf(leaf, paths).await)?);
-            }
-        }
-        Ok(problems)
-    }
-
     /// `leaves` are the manifests that replay the log, and that may have been copied before it.
     async fn reconcile_log(
         &self,
@@ -312,9 +284,10 @@ impl Archive {
         required: RequiredBatches,
         leaves: &[&PartitionManifest],
         partitions: &BTreeSet<PartitionId>,
+        accepts_loss: bool,
     ) -> Result<()> {
         let log = self.rewrite_log(log_id, |log| rebuild_log(log, stored, required)).await?;
-        check_pruned_segments(&log, stored, leaves)?;
+        check_pruned_segments(&log, leaves, accepts_loss)?;
         // Pruning comes first, since it removes the damaged segments that no partition replays.
         let prune_result = self.prune_log(log_id).await;
         let log = self.require_log_manifest(log_id).await?;

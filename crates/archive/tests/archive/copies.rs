@@ -72,13 +72,13 @@ pub async fn start_fork(cluster: &TestCluster) -> BTreeMap<EntityKey, EntityMeta
 
 /// The problems for which `pindb cluster fork` refuses another tool's copy.
 pub async fn find_problems(copy: &Archive) -> Vec<String> {
-    let mut problems = copy.reconcile_copy(false).await.unwrap();
+    let mut problems = copy.reconcile_copy(false, false).await.unwrap();
     problems.extend(copy.verify_contents(|_, _| {}).await.unwrap().problems);
     problems
 }
 
 async fn has_no_problems(copy: &Archive, order: CopyOrder) -> bool {
-    copy.reconcile_copy(order == CopyOrder::Backup).await.unwrap().is_empty()
+    copy.reconcile_copy(order == CopyOrder::Backup, false).await.unwrap().is_empty()
         && copy.verify_contents(|_, _| {}).await.unwrap().problems.is_empty()
 }
 
@@ -415,7 +415,7 @@ async fn a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_i
 
         let copy = TestCluster::new(copy_store, create_eager_config(60), 2);
         // `--no-verify` and `--accept-damaged-history` accept every copy that the reconciliation accepts.
-        let is_reconciled = copy.create_archive().reconcile_copy(false).await.unwrap().is_empty();
+        let is_reconciled = copy.create_archive().reconcile_copy(false, false).await.unwrap().is_empty();
         assert_eq!(is_reconciled, has_current_partitions);
         let problems = find_problems(&copy.create_archive()).await.concat();
         let expected = match has_current_partitions {

@@ -97,7 +97,7 @@ async fn back_up_and_fork(cluster: &TestCluster, model: &Model) -> Result<Vec<St
     let copy = TestCluster::new(FaultyStore::new(2), create_config(), 2);
     let target = copy.create_archive();
     cluster.create_archive().copy_objects(&target, "", |_| {}).await?;
-    let mut problems = target.reconcile_copy(true).await?;
+    let mut problems = target.reconcile_copy(true, false).await?;
     problems.extend(target.verify_contents(|_, _| {}).await?.problems);
     if problems.is_empty() {
         let entities = start_fork(&copy).await;

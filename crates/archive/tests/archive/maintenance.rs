@@ -295,7 +295,7 @@ async fn a_damaged_segment_is_pruned_only_if_no_partition_replays_it() {
         if !is_manifest_missing {
             let target = TestCluster::new(FaultyStore::new(2), ArchiveConfig::default(), 2).create_archive();
             cluster.create_archive().copy_objects(&target, "", |_| {}).await.unwrap();
-            assert_eq!(target.reconcile_copy(true).await.unwrap().is_empty(), is_checkpointed);
+            assert_eq!(target.reconcile_copy(true, false).await.unwrap().is_empty(), is_checkpointed);
             let report = target.verify_contents(|_, _| {}).await.unwrap();
             assert_eq!((report.is_acceptable(false), report.is_acceptable(true)), (false, is_checkpointed));
         }

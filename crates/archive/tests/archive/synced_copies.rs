@@ -82,6 +82,7 @@ async fn a_mirror_that_has_deleted_a_needed_segment_is_refused() {
             "{problems:?}"
         );
     }
+    assert_ne!(copy.reconcile_copy(false, true).await.unwrap(), [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -93,16 +94,19 @@ async fn a_complete_copy_with_a_gap_of_expired_segments_is_accepted() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_gap_in_a_log_that_version_0_4_0_has_pruned_is_refused() {
+async fn a_gap_in_a_log_that_version_0_4_0_has_pruned_is_refused_unless_loss_is_accepted() {
     let [earlier, later] = take_snapshots_around_expiry().await;
-    let copy = create_union(&earlier, &later).await.create_archive();
+    let union = create_union(&earlier, &later).await;
+    let copy = union.create_archive();
     replace_pruned_records(&copy, None).await;
-    assert!(find_problems(&copy).await.concat().contains("lacks the segment with batch 2"));
+    let problems = find_problems(&copy).await.concat();
+    assert!(problems.contains("lacks the segment with batch 2") && problems.contains("--accept-loss"));
+    assert_eq!(copy.reconcile_copy(false, true).await.unwrap(), [""; 0]);
+    assert_eq!(start_fork(&union).await[&create_key(0)].sequence.0, 2);
 }
 
-/// A known issue: such a log's manifest does not say which partitions had commits in its pruned segments.
+/// Such a log's manifest does not say which partitions had commits in its pruned segments.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the mirror lacks a commit")]
 async fn a_mirror_of_a_log_that_version_0_4_0_has_pruned_loses_nothing_silently() {
     let [earlier, later] = take_snapshots_around_expiry().await;
     let mirror = create_partial_mirror(&earlier, &later).await;
