@@ -3,7 +3,7 @@
 use std::fmt;
 
 use pindb_protocol::{AppendRefusal, RestoreError};
-use pindb_storage::StorageError;
+use pindb_storage::{Session, StorageError};
 use serde::{Deserialize, Serialize};
 
 /// Precedes the JSON of an exception, on the last line of an error's message. As a part of the message, the JSON
@@ -280,14 +280,30 @@ impl From<EntityError> for CallError {
     }
 }
 
-impl From<rusqlite::Error> for CallError {
+impl CallError {
+    /// The only conversion of SQLite's errors. SQLite reports a failed page read or a full page cache as a mere result
+    /// code, and only the statement's `session` has the cause. Its transaction must still be open.
     #[cold]
-    fn from(error: rusqlite::Error) -> Self {
+    pub(crate) fn from_sqlite(error: rusqlite::Error, session: &Session) -> Self {
         let is_forbidden = error.sqlite_error_code() == Some(rusqlite::ErrorCode::ReadOnly);
-        Self::not_applied(
-            if is_forbidden { ErrorCode::Forbidden } else { ErrorCode::SqlError },
-            error.to_string(),
-        )
+        let message = error.to_string();
+        match session.explain_error(error) {
+            StorageError::Sql(_) if is_forbidden => Self::not_applied(ErrorCode::Forbidden, message),
+            StorageError::Sql(_) => Self::not_applied(ErrorCode::SqlError, message),
+            cause => cause.into(),
+        }
+    }
+}
+
+pub(crate) trait SqlResult<T> {
+    /// Applies [`CallError::from_sqlite`] to the error of a statement of `session`.
+    fn map_sql_error(self, session: &Session) -> Result<T, CallError>;
+}
+
+impl<T> SqlResult<T> for rusqlite::Result<T> {
+    #[inline]
+    fn map_sql_error(self, session: &Session) -> Result<T, CallError> {
+        self.map_err(|error| CallError::from_sqlite(error, session))
     }
 }
 

@@ -8,6 +8,7 @@ use pindb_storage::{PreparedCommit, Session, Storage, StorageConfig, quote_ident
 use tokio::time::Instant;
 
 use crate::application::Class;
+use crate::error::SqlResult;
 use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
 use crate::quarantine::QuarantineLevel;
 use crate::slot::Slot;
@@ -59,7 +60,7 @@ pub(crate) fn build_initial_commit(
     let session = storage.open(&storage.create_empty())?;
     session.set_interrupt_check(Some(Box::new(should_stop)));
     session.begin()?;
-    create_internal_tables(&session, &hash_migrations(migrations))?;
+    create_internal_tables(&session, &hash_migrations(migrations)).map_sql_error(&session)?;
     run_migrations(&session, migrations, 0)?;
     Ok(session.prepare_commit()?.expect("the transaction created tables"))
 }
@@ -72,6 +73,10 @@ pub(crate) fn run_migrations(
     session.run_with_default_settings(|| {
         migrations.iter().enumerate().skip(first_index).try_for_each(|(index, sql)| {
             crate::sql::run_migration_script(session, sql).map_err(|error| {
+                // A fault says nothing about the migration.
+                if error.is_transient() || error.is_damage() {
+                    return error;
+                }
                 CallError::not_applied(
                     ErrorCode::MigrationFailed,
                     format!("migrations[{index}] failed: {error}"),
@@ -107,11 +112,14 @@ pub(crate) fn read_applied_hashes(session: &Session) -> Result<Vec<u64>, CallErr
 
 /// Returns the format version and the result of [`read_applied_hashes`].
 fn read_schema_row(session: &Session) -> Result<(u32, Vec<u64>), CallError> {
-    let (format_version, migration_count, hash_bytes): (u32, u32, Vec<u8>) =
-        session.prepare_internal("SELECT * FROM _pindb_schema")?.query_row([], |row| {
-            let hash_bytes = if row.as_ref().column_count() > 2 { row.get(2)? } else { Vec::new() };
-            Ok((row.get(0)?, row.get(1)?, hash_bytes))
-        })?;
+    let read_row = |row: &rusqlite::Row<'_>| {
+        let hash_bytes = if row.as_ref().column_count() > 2 { row.get(2)? } else { Vec::new() };
+        Ok((row.get(0)?, row.get(1)?, hash_bytes))
+    };
+    let (format_version, migration_count, hash_bytes): (u32, u32, Vec<u8>) = session
+        .prepare_internal("SELECT * FROM _pindb_schema")
+        .and_then(|mut statement| statement.query_row([], read_row))
+        .map_sql_error(session)?;
     if !(1..=FORMAT_VERSION).contains(&format_version) {
         let message =
             format!("the entity has format version {format_version}; this build reads {FORMAT_VERSION}");
@@ -135,7 +143,7 @@ pub(crate) fn upgrade_format(session: &Session) -> rusqlite::Result<bool> {
 
 /// Gives [`upgrade_format`] its own commit, so that idempotency keys work even if a migration of the class fails.
 fn commit_format_upgrade(store: &mut Store<'_>) -> Result<(), CallError> {
-    if upgrade_format(store.begin()?).map_err(|error| store.abort(error.into()))? {
+    if upgrade_format(store.begin()?).map_sql_error(&store.session).map_err(|error| store.abort(error))? {
         store.commit(|| Ok(()))?;
     }
     Ok(())
@@ -159,7 +167,7 @@ pub(crate) fn apply_pending_migrations(session: &Session, class: &Class) -> Resu
     if applied_count < known_count {
         run_migrations(session, &class.definition.migrations, applied_count)?;
         hashes.extend(&class.migration_hashes[applied_count..]);
-        replace_applied_hashes(session, &hashes)?;
+        replace_applied_hashes(session, &hashes).map_sql_error(session)?;
     }
     Ok(())
 }
@@ -271,19 +279,22 @@ pub(crate) fn reset_schema(session: &Session, class: &Class) -> Result<(), CallE
         WHERE type <> 'index' AND (name NOT GLOB 'sqlite_*' OR name GLOB 'sqlite_stat*') AND name NOT GLOB '_pindb_*' \
         ORDER BY rootpage <> 0, type <> 'table', rowid DESC";
     let objects: Vec<(String, String)> = session
-        .prepare_internal(LIST_OBJECTS)?
-        .query_map([], |row| row.try_into())?
-        .collect::<Result<_, _>>()?;
+        .prepare_internal(LIST_OBJECTS)
+        .and_then(|mut statement| statement.query_map([], |row| row.try_into())?.collect())
+        .map_sql_error(session)?;
     // This precedes the drops, so that it does not read the pages that they free and zero.
     session.erase_free_pages()?;
-    session.run_with_default_settings(|| {
-        session
-            .execute_batch("PRAGMA foreign_keys = OFF; PRAGMA user_version = 0; PRAGMA application_id = 0")?;
-        objects.iter().try_for_each(|(kind, name)| drop_object(session, kind, name))
-    })?;
+    session
+        .run_with_default_settings(|| {
+            session.execute_batch(
+                "PRAGMA foreign_keys = OFF; PRAGMA user_version = 0; PRAGMA application_id = 0",
+            )?;
+            objects.iter().try_for_each(|(kind, name)| drop_object(session, kind, name))
+        })
+        .map_sql_error(session)?;
     // The database may have had later migrations than `class`, which must run again when their code returns.
     if read_applied_hashes(session)? != class.migration_hashes {
-        replace_applied_hashes(session, &class.migration_hashes)?;
+        replace_applied_hashes(session, &class.migration_hashes).map_sql_error(session)?;
     }
     run_migrations(session, &class.definition.migrations, 0)
 }

@@ -1,6 +1,7 @@
 //! The errors of this crate.
 
 use pindb_protocol::RestoreError;
+use rusqlite::ffi::{SQLITE_CORRUPT, SQLITE_NOTADB};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StorageError {
@@ -58,6 +59,12 @@ impl From<rusqlite::Error> for StorageError {
         match error {
             // The full text of this variant repeats the SQL.
             rusqlite::Error::SqlInputError { msg: message, .. } => Self::Sql(message),
+            // SQL can cause the extended codes, such as that of a full-text index whose content table has changed.
+            rusqlite::Error::SqliteFailure(failure, _)
+                if matches!(failure.extended_code.get(), SQLITE_CORRUPT | SQLITE_NOTADB) =>
+            {
+                Self::Corrupt(error.to_string())
+            }
             error => Self::Sql(error.to_string()),
         }
     }

@@ -179,6 +179,14 @@ impl Session {
         self.get_active_connection().ok()?.get_failure()
     }
 
+    /// Returns the cause of a statement's `error`, which is `Sql` only if neither storage nor damage has failed it.
+    pub fn explain_error(&self, error: rusqlite::Error) -> StorageError {
+        // The SQL error that aborted a transaction says more than the abort does.
+        self.get_failure()
+            .filter(|failure| !matches!(failure, StorageError::Sql(_) | StorageError::TransactionAborted))
+            .unwrap_or_else(|| error.into())
+    }
+
     /// Does nothing outside a transaction.
     pub fn rollback(&self) {
         if let Ok(connection) = self.end_transaction() {

@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use super::BACKLOG_RETRY_DELAY;
 use crate::gate::Output;
-use crate::idempotency::{Cursor, erase_database_results, is_unreadable_data};
+use crate::idempotency::{Cursor, erase_database_results};
 use crate::job::Job;
 use crate::messages::ConfirmedReceipts;
 use crate::responder::Responder;
@@ -60,7 +60,7 @@ pub(crate) struct Deletion {
 /// Adds the remedy to an error with which damage has failed a deletion.
 pub(crate) fn explain_refused_deletion(error: &CallError) -> CallError {
     let message = format!(
-        "the entity's idempotency keys cannot be read; repair it, or delete it without them (--force, or force=true): {}",
+        "the entity's idempotency keys or messages cannot be read; repair it, or delete it without them (--force, or force=true): {}",
         error.message
     );
     CallError { message, ..error.clone() }
@@ -130,9 +130,20 @@ impl EntityState {
             state.delete_after_messages(slot, scope, responder, start_time, receipts)
         };
         let message_count = match scope {
-            DeletionScope::Results => Some(0),
+            DeletionScope::Results => Ok(Some(0)),
             DeletionScope::Entity => self.count_messages_to_discard(slot, start_time, responder.deadline),
             DeletionScope::DamagedEntity => self.count_messages_to_discard(slot, start_time, start_time),
+        };
+        let message_count = match message_count {
+            Err(error) if error.is_damage() && scope == DeletionScope::DamagedEntity => {
+                tracing::warn!(entity = %slot.key, %error, "cannot count the messages that a deletion discards");
+                Some(0)
+            }
+            Err(error) if error.is_damage() => {
+                return self.send_response(slot, responder, Err(explain_refused_deletion(&error)));
+            }
+            Err(error) => return self.send_response(slot, responder, Err(error)),
+            Ok(message_count) => message_count,
         };
         let Some(message_count) = message_count else {
             let repeat =
@@ -146,7 +157,7 @@ impl EntityState {
             match self.find_unconfirmed_senders(slot, &receipts) {
                 Ok(None) => {}
                 Ok(Some(senders)) => return senders.confirm_receipts(slot, receipts, responder, repeat),
-                Err(error) if is_unreadable_data(&error) => {
+                Err(error) if error.is_damage() => {
                     return self.send_response(slot, responder, Err(explain_refused_deletion(&error)));
                 }
                 Err(error) => return self.send_response(slot, responder, Err(error)),
@@ -156,7 +167,7 @@ impl EntityState {
         let has_database = match stored.read_existence(slot) {
             Ok(exists) => exists,
             // The first step reports the damage.
-            Err(error) if is_unreadable_data(&error) => stored.metadata.exists(),
+            Err(error) if error.is_damage() => stored.metadata.exists(),
             Err(error) => return self.send_response(slot, responder, Err(error)),
         };
         let next_step = match has_database && scope != DeletionScope::Results {
@@ -238,7 +249,7 @@ impl EntityState {
                         slot.enqueue_at(Instant::now() + BACKLOG_RETRY_DELAY, Job::ContinueDeletion),
                     );
                 }
-                Err(error) if is_unreadable_data(&error) => match deletion.scope {
+                Err(error) if error.is_damage() => match deletion.scope {
                     DeletionScope::Results => break Err(error),
                     DeletionScope::Entity => break Err(explain_refused_deletion(&error)),
                     DeletionScope::DamagedEntity => {

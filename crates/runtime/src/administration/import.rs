@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::Xxh3Default;
 
 use super::migration_inference::{check_schema, infer_migration_count};
 use crate::application::Class;
+use crate::error::SqlResult;
 use crate::migration_hash::UNKNOWN_HASH;
 use crate::{CallError, ErrorCode, Fingerprint, Response, Runtime, durable, messages, migrations};
 
@@ -53,7 +54,11 @@ fn find_applied_hashes(
     let scripts = &class.definition.migrations;
     let count = match stated_count {
         Some(count) => count as usize,
-        None if list_internal_tables(session)?.iter().any(|name| name == migrations::TABLE_NAME) => {
+        None if list_internal_tables(session)
+            .map_sql_error(session)?
+            .iter()
+            .any(|name| name == migrations::TABLE_NAME) =>
+        {
             let hashes = migrations::read_applied_hashes(session)?;
             if hashes.contains(&UNKNOWN_HASH)
                 && let Some(applied_scripts) = scripts.get(..hashes.len())
@@ -81,20 +86,22 @@ fn prepare_upload(
     options: &mut ImportOptions,
 ) -> Result<(), CallError> {
     let hashes = find_applied_hashes(storage, session, class, options.applied_migration_count)?;
-    migrations::drop_internal_tables(session)?;
-    messages::drop_tables(session)?;
-    if options.resumes_durable_calls && durable::adopt_calls(session, options.alarm_change)? {
+    migrations::drop_internal_tables(session).map_sql_error(session)?;
+    messages::drop_tables(session).map_sql_error(session)?;
+    if options.resumes_durable_calls
+        && durable::adopt_calls(session, options.alarm_change).map_sql_error(session)?
+    {
         options.alarm_change = Some(Some(durable::RESUME_MARKER));
     } else {
-        durable::drop_tables(session)?;
+        durable::drop_tables(session).map_sql_error(session)?;
     }
     let is_unknown = |name: &&String| !durable::TABLE_NAMES.contains(&name.as_str());
-    if let Some(name) = list_internal_tables(session)?.iter().find(is_unknown) {
+    if let Some(name) = list_internal_tables(session).map_sql_error(session)?.iter().find(is_unknown) {
         return Err(CallError::bad_request(format!(
             "the file's table {name} has a reserved name, so no SQL could read it"
         )));
     }
-    migrations::create_internal_tables(session, &hashes)?;
+    migrations::create_internal_tables(session, &hashes).map_sql_error(session)?;
     session.check_used_size()?;
     // With a stated count the migrations stay pending, so that SQL can first repair the rows that they fail on.
     match options.applied_migration_count {
@@ -106,13 +113,13 @@ fn prepare_upload(
 fn prepare_archived_state(session: &Session, class: &Class, options: ImportOptions) -> Result<(), CallError> {
     let hashes = migrations::read_applied_hashes(session)?;
     class.check_applied_migrations(&hashes)?;
-    messages::drop_tables(session)?;
+    messages::drop_tables(session).map_sql_error(session)?;
     if options.keeps_idempotency_keys {
-        migrations::upgrade_format(session)?;
+        migrations::upgrade_format(session).map_sql_error(session)?;
     } else {
-        migrations::drop_internal_tables(session)?;
-        durable::drop_tables(session)?;
-        migrations::create_internal_tables(session, &hashes)?;
+        migrations::drop_internal_tables(session).map_sql_error(session)?;
+        durable::drop_tables(session).map_sql_error(session)?;
+        migrations::create_internal_tables(session, &hashes).map_sql_error(session)?;
     }
     Ok(())
 }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
+use crate::error::SqlResult;
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::EntityState;
@@ -57,11 +58,12 @@ impl EntityState {
             let session = host.storage.open(&stored.database)?;
             session.begin()?;
             applied_migration_count = migrations::read_applied_hashes(&session)?.len() as u32;
-            schema = (session.prepare_internal(LIST_OBJECTS)?)
-                .query_map([], |row| {
-                    Ok(SchemaObject { kind: row.get(0)?, name: row.get(1)?, sql: row.get(2)? })
-                })?
-                .collect::<Result<_, _>>()?;
+            let read_object = |row: &rusqlite::Row<'_>| {
+                Ok(SchemaObject { kind: row.get(0)?, name: row.get(1)?, sql: row.get(2)? })
+            };
+            schema = (session.prepare_internal(LIST_OBJECTS))
+                .and_then(|mut statement| statement.query_map([], read_object)?.collect())
+                .map_sql_error(&session)?;
         }
         let class = host.find_class(&slot.key).ok();
         Ok(EntityDescription {

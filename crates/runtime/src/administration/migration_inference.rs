@@ -6,6 +6,7 @@ use pindb_storage::{Session, Storage, split_first_statement};
 
 use super::schema_elements::{SchemaElements, list_schema_elements};
 use crate::CallError;
+use crate::error::SqlResult;
 use crate::migrations::run_migrations;
 
 fn list_nonempty_tables(session: &Session) -> rusqlite::Result<BTreeSet<String>> {
@@ -56,8 +57,10 @@ pub(super) fn check_schema(
     file: &Session,
     migrations: &[String],
 ) -> Result<(), CallError> {
-    let expected = list_schema_elements(&create_scratch_session(storage, migrations)?)?;
-    let Some(missing) = expected.difference(&list_schema_elements(file)?).next().cloned() else {
+    let scratch = create_scratch_session(storage, migrations)?;
+    let expected = list_schema_elements(&scratch).map_sql_error(&scratch)?;
+    let Some(missing) = expected.difference(&list_schema_elements(file).map_sql_error(file)?).next().cloned()
+    else {
         return Ok(());
     };
     Err(create_inference_error(&format!(
@@ -69,11 +72,12 @@ pub(super) fn check_schema(
 /// Returns the only number of `migrations` that yields the schema of `file`, apart from elements that no migration
 /// creates.
 fn match_schema(storage: &Storage, file: &Session, migrations: &[String]) -> Result<usize, CallError> {
-    let (file_elements, scratch) = (list_schema_elements(file)?, create_scratch_session(storage, &[])?);
+    let (file_elements, scratch) =
+        (list_schema_elements(file).map_sql_error(file)?, create_scratch_session(storage, &[])?);
     let mut schemas = vec![SchemaElements::new()];
     for index in 0..migrations.len() {
         run_migrations(&scratch, &migrations[..=index], index)?;
-        schemas.push(list_schema_elements(&scratch)?);
+        schemas.push(list_schema_elements(&scratch).map_sql_error(&scratch)?);
     }
     let actual: SchemaElements = file_elements
         .into_iter()
@@ -108,8 +112,9 @@ pub(super) fn infer_migration_count(
             "it has the schema of {count} migrations, which does not show whether migrations[{index}] changed its rows"
         )));
     }
-    let seeded_tables = list_nonempty_tables(&create_scratch_session(storage, &migrations[..count])?)?;
-    match seeded_tables.difference(&list_nonempty_tables(file)?).next() {
+    let scratch = create_scratch_session(storage, &migrations[..count])?;
+    let seeded_tables = list_nonempty_tables(&scratch).map_sql_error(&scratch)?;
+    match seeded_tables.difference(&list_nonempty_tables(file).map_sql_error(file)?).next() {
         Some(table) => Err(create_inference_error(&format!(
             "it has the schema of {count} migrations, but not the rows that they insert into {table}"
         ))),

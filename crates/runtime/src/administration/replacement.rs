@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use super::{BACKLOG_RETRY_DELAY, ImportOptions};
 use crate::gate::Output;
-use crate::idempotency::{Progress, copy_keys, is_unreadable_data};
+use crate::idempotency::{Progress, copy_keys};
 use crate::job::Job;
 use crate::panic_guard::abort_on_panic;
 use crate::responder::Responder;
@@ -89,7 +89,7 @@ fn create_summary(previous: &StoredEntity, size_bytes: u64) -> Value {
 fn erase_key_store_results(slot: &Arc<Slot>) -> Result<(), CallError> {
     let mut keys = slot.keys.lock();
     keys.erase_all_key_store_results(slot).or_else(|error| {
-        if !is_unreadable_data(&error) {
+        if !error.is_damage() {
             return Err(error);
         }
         keys.discard_keys(slot, 0);

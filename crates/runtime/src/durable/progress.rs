@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::tables;
+use crate::error::SqlResult;
 use crate::instance::PendingCall;
 use crate::slot::Slot;
 use crate::state::EntityState;
@@ -123,14 +124,16 @@ impl EntityState {
         let session = slot.get_host().storage.open(&stored.database)?;
         session.begin()?;
         let describe_call = |call: &super::SuspendedCall| {
-            let (stored_call, progress) =
-                (tables::read_call(&session, call.id)?, stored.durable_progress.0.get(&call.id));
+            let (stored_call, progress) = (
+                tables::read_call(&session, call.id).map_sql_error(&session)?,
+                stored.durable_progress.0.get(&call.id),
+            );
             Ok(DurableCallDescription {
                 id: format!("{:016x}", call.id),
                 method: stored_call.method,
                 resume_time_ms: (!running_ids.contains(&call.id)).then_some(call.resume_time_ms),
                 resume_count: stored_call.resume_count,
-                finished_step_count: tables::measure_steps(&session, call.id)?.0,
+                finished_step_count: tables::measure_steps(&session, call.id).map_sql_error(&session)?.0,
                 pending_steps: progress.map(|progress| progress.pending_steps.clone()).unwrap_or_default(),
                 last_error: progress.and_then(|progress| progress.last_error.clone()),
             })

@@ -12,6 +12,7 @@ use super::row::ERASED;
 use super::table::{self, Cursor};
 use super::{Fingerprint, Progress};
 use crate::CallError;
+use crate::error::SqlResult;
 use crate::store::Store;
 
 /// A rewritten row takes about 75 bytes of page deltas.
@@ -34,7 +35,7 @@ fn erase_results(session: &Session, end_id: i64) -> rusqlite::Result<Option<i64>
 
 /// Erases the newest results in the open transaction, and leaves any others to [`finish_erasure`].
 pub(crate) fn begin_erasure(store: &mut Store<'_>) -> Result<(), CallError> {
-    if erase_results(store.begin()?, i64::MAX)?.is_some() {
+    if erase_results(store.begin()?, i64::MAX).map_sql_error(&store.session)?.is_some() {
         store.slot.keys.lock().is_erasure_finished = false;
         PENDING_ERASURE.delete_row(store)?;
         PENDING_ERASURE.insert_row(store, Progress::Started)?;
@@ -52,7 +53,7 @@ pub(super) fn is_erasure_pending(store: &mut Store<'_>, row_id: i64) -> Result<b
 pub(crate) fn finish_erasure(store: &mut Store<'_>) -> Result<(), CallError> {
     let mut next_end_id = PENDING_ERASURE.find_row_id(store)?;
     while let Some(end_id) = next_end_id {
-        next_end_id = erase_results(store.begin()?, end_id)?;
+        next_end_id = erase_results(store.begin()?, end_id).map_sql_error(&store.session)?;
         if next_end_id.is_none() {
             PENDING_ERASURE.delete_row(store)?;
         }
@@ -68,8 +69,9 @@ pub(crate) fn erase_database_results(
     store: &mut Store<'_>,
     cursor: Cursor,
 ) -> Result<Option<Cursor>, CallError> {
-    let next_cursor =
-        table::erase_results(store.begin()?, cursor).map_err(|error| store.abort(error.into()))?;
+    let next_cursor = table::erase_results(store.begin()?, cursor)
+        .map_sql_error(&store.session)
+        .map_err(|error| store.abort(error))?;
     store.commit(|| Ok(())).map(|()| next_cursor)
 }
 

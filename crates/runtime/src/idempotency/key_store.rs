@@ -19,6 +19,7 @@ use pindb_storage::{Database, PreparedCommit, Session};
 use super::table::{create_table, run_in_transaction};
 use super::unknown_keys::MAX_KEY_LEAD_MS;
 use crate::CallError;
+use crate::error::SqlResult;
 use crate::host::Host;
 use crate::page_release::{PageRelease, start_page_release};
 use crate::panic_guard::abort_on_panic;
@@ -109,9 +110,9 @@ impl KeyStore {
         self.start_page_release(slot);
         let (session, (result, commit)) = run_in_transaction(slot.get_host(), &self.database, |session| {
             if self.metadata.page_count == 0 {
-                create_table(session)?;
+                create_table(session).map_sql_error(session)?;
             }
-            Ok((update(session)?, session.prepare_commit()?))
+            Ok((update(session).map_sql_error(session)?, session.prepare_commit()?))
         })?;
         let Some(commit) = commit else { return Ok(result) };
         abort_on_panic(|| {

@@ -12,6 +12,7 @@ use super::table::{self, Cursor};
 use super::unknown_keys::MissingKeys;
 use super::{Fingerprint, Progress, expiry};
 use crate::CallError;
+use crate::error::SqlResult;
 use crate::partition::Partition;
 use crate::slot::Slot;
 
@@ -98,7 +99,7 @@ impl IdempotencyKeys {
         let host = slot.get_host();
         match &self.key_store {
             Some(store) if is_key_store_needed(host, &store.get_metadata(), entity_exists) => {
-                store.read(host, |session| Ok(table::find_row(session, fingerprint)?))
+                store.read(host, |session| table::find_row(session, fingerprint).map_sql_error(session))
             }
             _ => Ok(None),
         }
@@ -113,7 +114,7 @@ impl IdempotencyKeys {
             let (mut all_rows, mut next_cursor) = (Vec::new(), Some(Cursor::default()));
             while let Some(cursor) = next_cursor {
                 let mut rows;
-                (rows, next_cursor) = table::read_rows(session, cursor, true)?;
+                (rows, next_cursor) = table::read_rows(session, cursor, true).map_sql_error(session)?;
                 all_rows.append(&mut rows);
             }
             Ok(all_rows)

@@ -31,4 +31,4 @@ pub(crate) use restore::RestoredKeys;
 pub(crate) use row::Progress;
 pub(crate) use table::{Cursor, create_table, drop_table};
 pub(crate) use transaction::KeyChanges;
-pub(crate) use transfer::{copy_keys, is_unreadable_data};
+pub(crate) use transfer::copy_keys;

@@ -10,7 +10,7 @@ use pindb_storage::count_staging_commits;
 
 use super::key_store::{KeyStore, is_key_store_needed};
 use super::table::Cursor;
-use super::{Fingerprint, IdempotencyKeys, is_unreadable_data};
+use super::{Fingerprint, IdempotencyKeys};
 use crate::CallError;
 use crate::activation::Restore;
 use crate::host::Host;
@@ -110,7 +110,7 @@ impl IdempotencyKeys {
             result.map_err(CallError::from).and_then(|restored| self.install_keys(slot, metadata, restored));
         if let Err(error) = result {
             tracing::warn!(entity = %slot.key, %error, "cannot restore the idempotency keys outside the database");
-            if !has_expired && !is_unreadable_data(&error) {
+            if !has_expired && !error.is_damage() {
                 return Err(error);
             }
             self.record_lost_keys(time_ms);

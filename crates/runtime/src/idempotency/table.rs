@@ -44,7 +44,7 @@ pub(super) fn run_in_transaction<T>(
 ) -> Result<(Session, T), CallError> {
     let session = host.storage.open(database)?;
     session.begin()?;
-    let result = action(&session).map_err(|error| session.get_failure().map_or(error, CallError::from))?;
+    let result = action(&session)?;
     Ok((session, result))
 }
 

@@ -10,6 +10,7 @@ use super::row::ResultRow;
 use super::unknown_keys::MissingKeys;
 use super::{Fingerprint, Progress, erasure, expiry, table};
 use crate::CallError;
+use crate::error::SqlResult;
 use crate::responder::CallResult;
 use crate::slot::Slot;
 use crate::store::{Store, StoredEntity};
@@ -41,7 +42,7 @@ impl KeyChanges {
             row.sequence = sequence;
             rows.push(row);
         }
-        rows.iter().try_for_each(|row| Ok(table::upsert_row(store.begin()?, row)?))
+        rows.iter().try_for_each(|row| table::upsert_row(store.begin()?, row).map_sql_error(&store.session))
     }
 
     /// Follows a transaction that has ended without an error. `claim` runs before a commit of the key store.
@@ -68,7 +69,7 @@ pub(super) fn find_row_times_ms(
 ) -> Result<[Option<u64>; 2], CallError> {
     let key_store_row = slot.keys.lock().find_key_store_row(slot, fingerprint, store.is_some())?;
     let database_row = match store {
-        Some(store) => table::find_row(store.begin()?, fingerprint)?,
+        Some(store) => table::find_row(store.begin()?, fingerprint).map_sql_error(&store.session)?,
         None => None,
     };
     Ok([database_row, key_store_row].map(|row| row?.get_time_ms()))
@@ -78,9 +79,9 @@ impl Fingerprint {
     pub(super) fn find_row_id(&self, store: &mut Store<'_>) -> Result<Option<i64>, CallError> {
         // The lock is not held during a page fault.
         let mut hints = std::mem::take(&mut store.slot.keys.lock().bucket_hints);
-        let bucket = hints.read_bucket(store.begin()?, self.key_hash as u32)?;
+        let bucket = hints.read_bucket(store.begin()?, self.key_hash as u32).map_sql_error(&store.session)?;
         store.slot.keys.lock().bucket_hints = hints;
-        let row_id = table::search_bucket(&store.session, &bucket, self)?;
+        let row_id = table::search_bucket(&store.session, &bucket, self).map_sql_error(&store.session)?;
         store.transaction.keys.bucket = Some(bucket);
         Ok(row_id)
     }
@@ -91,7 +92,7 @@ impl Fingerprint {
             |entity_exists| slot.keys.lock().find_key_store_row(slot, self, entity_exists);
         let Some(store) = store else { return find_key_store_row(false) };
         let Some(row_id) = self.find_row_id(store)? else { return find_key_store_row(true) };
-        let mut row = ResultRow::read(&store.session, row_id)?;
+        let mut row = ResultRow::read(&store.session, row_id).map_sql_error(&store.session)?;
         // A first commit of version 0.4.0 may have copied a key without its result.
         if row.is_started()
             && let Some(key_store_row) = find_key_store_row(true)?.filter(|row| !row.body.is_empty())
@@ -151,10 +152,12 @@ impl Fingerprint {
         let row = ResultRow::new(*self, progress, store.get_sequence().next(), now_ms);
         let mut bucket = store.transaction.keys.bucket.take();
         let session = store.begin()?;
-        if expiry::delete_expired_rows(session, &host.config, self, now_ms, row.sequence)? {
+        if expiry::delete_expired_rows(session, &host.config, self, now_ms, row.sequence)
+            .map_sql_error(session)?
+        {
             (bucket, store.slot.keys.lock().missing_keys) = (None, None);
         }
-        Ok(row.insert_into(&store.session, bucket)?)
+        row.insert_into(&store.session, bucket).map_sql_error(&store.session)
     }
 
     /// Records the result of a request that has only read a name without a database, and does not create the entity.
@@ -166,7 +169,9 @@ impl Fingerprint {
 
     pub(crate) fn delete_row(&self, store: &mut Store<'_>) -> Result<(), CallError> {
         let row_id = self.find_row_id(store)?;
-        Ok(row_id.map_or(Ok(()), |row_id| ResultRow::delete(&store.session, row_id))?)
+        row_id
+            .map_or(Ok(()), |row_id| ResultRow::delete(&store.session, row_id))
+            .map_sql_error(&store.session)
     }
 
     /// Commits `error` as the result of a call that a reset has failed after an effect. If that commit is refused, the row

@@ -11,11 +11,12 @@ use super::row::ResultRow;
 use super::table::{self, Cursor, run_in_transaction};
 use super::unknown_keys::MAX_KEY_LEAD_MS;
 use super::{Fingerprint, IdempotencyKeys, Progress};
+use crate::CallError;
 use crate::durable::list_call_fingerprints;
+use crate::error::SqlResult;
 use crate::host::Host;
 use crate::slot::Slot;
 use crate::store::{Store, StoredEntity};
-use crate::{CallError, ErrorCode};
 
 /// Returns the next unexpired keys of `database`, and a cursor if more may follow. Those of unfinished durable calls are
 /// the last, and get `sequence`.
@@ -26,7 +27,7 @@ fn read_keys(
     cursor: Cursor,
 ) -> Result<(Vec<ResultRow>, Option<Cursor>), CallError> {
     let read_step = |session: &Session| {
-        let (mut rows, next_cursor) = table::read_rows(session, cursor, false)?;
+        let (mut rows, next_cursor) = table::read_rows(session, cursor, false).map_sql_error(session)?;
         rows.retain(|row| {
             row.get_time_ms()
                 .is_none_or(|time_ms| host.is_within_key_lifetime(time_ms + MAX_KEY_LEAD_MS + 1000))
@@ -34,7 +35,7 @@ fn read_keys(
         if next_cursor.is_none() {
             let now_ms = host.environment.get_wall_time_ms();
             let create_row = |fingerprint| ResultRow::new(fingerprint, Progress::Started, sequence, now_ms);
-            rows.extend(list_call_fingerprints(session)?.into_iter().map(create_row));
+            rows.extend(list_call_fingerprints(session).map_sql_error(session)?.into_iter().map(create_row));
         }
         Ok((rows, next_cursor))
     };
@@ -44,12 +45,15 @@ fn read_keys(
 /// Adds the keys of `old` that the replacement in `store` lacks. The key of a durable call that the replacement resumes is
 /// left out, because that call has yet to store its result.
 ///
-/// A replacement is how an operator repairs damage. So it succeeds without the keys that cannot be read, and ends the
+/// A replacement is how an operator repairs damage. So it succeeds without the keys that are damaged, and ends the
 /// refusal of all unknown keys. Timed keys from before the loss are still refused.
 pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(), CallError> {
     let (slot, host) = (store.slot, store.slot.get_host());
-    let mut excluded_hashes: BTreeSet<_> =
-        list_call_fingerprints(store.begin()?)?.iter().map(|fingerprint| fingerprint.key_hash).collect();
+    let mut excluded_hashes: BTreeSet<_> = list_call_fingerprints(store.begin()?)
+        .map_sql_error(&store.session)?
+        .iter()
+        .map(|fingerprint| fingerprint.key_hash)
+        .collect();
     excluded_hashes.insert(Fingerprint::LOST_KEYS.key_hash);
     Fingerprint::LOST_KEYS.delete_row(store)?;
     let mut commit_rows = |rows: Vec<ResultRow>| {
@@ -58,39 +62,38 @@ pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(),
             // A restored state keeps its own results.
             table::merge_row(session, row, |own| {
                 own.body.is_empty() && own.get_time_ms() < row.get_time_ms()
-            })?;
+            })
+            .map_sql_error(session)?;
         }
         store.commit_without_log()
     };
-    let mut copy_old_keys = || {
-        if !old.read_existence(slot)? {
-            return commit_rows(slot.keys.lock().read_merged_rows(slot)?);
-        }
-        let mut next_cursor = Some(Cursor::default());
-        while let Some(cursor) = next_cursor {
-            let rows;
-            (rows, next_cursor) = read_keys(host, &old.database, old.metadata.sequence, cursor)?;
-            commit_rows(rows)?;
-        }
-        Ok(())
+    let read_old_keys = |cursor| match old.read_existence(slot)? {
+        true => read_keys(host, &old.database, old.metadata.sequence, cursor),
+        false => Ok((slot.keys.lock().read_merged_rows(slot)?, None)),
     };
-    let mut rows = slot.keys.lock().list_loss_rows();
-    match copy_old_keys() {
-        Err(error) if old.database.is_damaged() || is_unreadable_data(&error) => {
-            tracing::warn!(entity = %slot.key, %error, "cannot keep the idempotency keys of the replaced database");
-            let store_time_ms =
-                slot.keys.lock().get_key_store_metadata().map_or(0, |store| store.commit_time_ms);
-            let time_ms = old.metadata.commit_time_ms.max(store_time_ms);
-            rows.push(ResultRow::new(Fingerprint::EXPIRY_WATERMARK, Progress::Started, Sequence(0), time_ms));
+    let (mut loss_rows, mut next_cursor) = (slot.keys.lock().list_loss_rows(), Some(Cursor::default()));
+    while let Some(cursor) = next_cursor.take() {
+        match read_old_keys(cursor) {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(entity = %slot.key, %error, "cannot keep the idempotency keys of the replaced database");
+                let store_time_ms =
+                    slot.keys.lock().get_key_store_metadata().map_or(0, |store| store.commit_time_ms);
+                let time_ms = old.metadata.commit_time_ms.max(store_time_ms);
+                loss_rows.push(ResultRow::new(
+                    Fingerprint::EXPIRY_WATERMARK,
+                    Progress::Started,
+                    Sequence(0),
+                    time_ms,
+                ));
+            }
+            result => {
+                let rows;
+                (rows, next_cursor) = result?;
+                commit_rows(rows)?;
+            }
         }
-        result => result?,
     }
-    commit_rows(rows)
-}
-
-/// Whether a repetition of the read that has failed with `error` would fail too.
-pub(crate) fn is_unreadable_data(error: &CallError) -> bool {
-    matches!(error.code, ErrorCode::Internal | ErrorCode::SqlError)
+    commit_rows(loss_rows)
 }
 
 impl IdempotencyKeys {

@@ -9,6 +9,7 @@ use pindb_protocol::ProtocolVersion;
 use super::expiry::CLOCK_MARGIN_SECONDS;
 use super::transaction::find_row_times_ms;
 use super::{Fingerprint, IdempotencyKeys, table};
+use crate::error::SqlResult;
 use crate::host::Host;
 use crate::slot::Slot;
 use crate::store::Store;
@@ -39,7 +40,8 @@ impl MissingKeys {
         };
         if let Some(store) = &mut store {
             // This lookup reads the same bucket as those below, and saves the first commit a transaction of its own.
-            let (row_id, _) = table::find_row_id(store.begin()?, &Fingerprint::PENDING_ERASURE)?;
+            let (row_id, _) = table::find_row_id(store.begin()?, &Fingerprint::PENDING_ERASURE)
+                .map_sql_error(&store.session)?;
             slot.keys.lock().is_erasure_finished |= row_id.is_none();
         }
         // A time far ahead comes from a clock that was wrong, and would refuse all keys until then.

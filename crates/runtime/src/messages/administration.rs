@@ -13,7 +13,7 @@ use super::outbox::{self, Backlog, MessageState, OutboxRow};
 use super::sending::INDEX_BITS;
 use super::{has_table, inbox, record_deleted_inbox};
 use crate::CallError;
-use crate::idempotency::is_unreadable_data;
+use crate::error::SqlResult;
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::state::EntityState;
@@ -108,9 +108,15 @@ fn select_rows(
         MessageSelection::Id(id) => (is_failed, Some(parse_id(id)?), None),
         MessageSelection::Method(method) => (is_failed, None, Some(method)),
     };
-    let count: i64 =
-        session.prepare_internal(select!("count(*)"))?.query_row(parameters, |row| row.get(0))?;
-    Ok((outbox::read_rows(session, select!("*"), parameters, MAX_CHANGED_COUNT)?, count as usize))
+    let count: i64 = session
+        .prepare_internal(select!("count(*)"))
+        .map_sql_error(session)?
+        .query_row(parameters, |row| row.get(0))
+        .map_sql_error(session)?;
+    Ok((
+        outbox::read_rows(session, select!("*"), parameters, MAX_CHANGED_COUNT).map_sql_error(session)?,
+        count as usize,
+    ))
 }
 
 impl EntityState {
@@ -165,7 +171,7 @@ impl EntityState {
             let count = rows.len();
             responder.claim()?;
             rows.into_iter().try_for_each(|row| change(store, row))?;
-            let next_timer_ms = outbox::find_next_timer_ms(&store.session)?;
+            let next_timer_ms = outbox::find_next_timer_ms(&store.session).map_sql_error(&store.session)?;
             store.transaction.outbox.as_mut().expect("the outbox is open").next_timer_ms = next_timer_ms;
             Ok((count, total_count - count))
         })?;
@@ -223,27 +229,18 @@ impl EntityState {
         slot: &Slot,
         start_time: Instant,
         deadline: Instant,
-    ) -> Option<i64> {
+    ) -> Result<Option<i64>, CallError> {
         const COUNT: &str =
             "SELECT count(*), EXISTS (SELECT 1 FROM _pindb_outbox WHERE state = 0) FROM _pindb_outbox";
         if self.get_stored().metadata.message_time_ms.is_none() {
-            return Some(0);
+            return Ok(Some(0));
         }
         let count_rows =
             |session: &Session| session.prepare_internal(COUNT)?.query_row([], |row| row.try_into());
-        let (count, has_queued_message): (i64, bool) = match self.read_table(
-            slot,
-            outbox::TABLE_NAME,
-            count_rows,
-        ) {
-            Ok(row) => row.unwrap_or_default(),
-            Err(error) => {
-                tracing::warn!(entity = %slot.key, %error, "cannot count the messages that a deletion discards");
-                return Some(0);
-            }
-        };
-        (!has_queued_message || start_time.elapsed() >= DELETION_TIMEOUT.min((deadline - start_time) / 2))
-            .then_some(count)
+        let (count, has_queued_message): (i64, bool) =
+            self.read_table(slot, outbox::TABLE_NAME, count_rows)?.unwrap_or_default();
+        let has_waited = start_time.elapsed() >= DELETION_TIMEOUT.min((deadline - start_time) / 2);
+        Ok((!has_queued_message || has_waited).then_some(count))
     }
 }
 
@@ -261,8 +258,17 @@ pub(crate) fn drop_tables(session: &Session) -> rusqlite::Result<()> {
     session.prepare_internal("DROP TABLE IF EXISTS _pindb_inbox")?.execute([]).map(drop)
 }
 
+/// Reads all of `table_name`. The error of a copy does not show which of its two databases is damaged.
+fn is_table_damaged(slot: &Slot, stored: &StoredEntity, table_name: &str) -> bool {
+    let read_rows = |session: &Session| {
+        let mut statement = session.prepare_internal(&format!("SELECT * FROM {table_name}"))?;
+        statement.query_map([], |_| Ok(()))?.collect::<rusqlite::Result<()>>()
+    };
+    stored.read_table(slot, table_name, read_rows).is_err_and(|error| error.is_damage())
+}
+
 /// Gives the replacement in `store`, which has neither table, the outbox and the inbox of `old`. A replacement is how an
-/// operator repairs damage, so it succeeds without a table that cannot be read.
+/// operator repairs damage, so it succeeds without a table that is damaged.
 pub(crate) fn copy_tables(old: &StoredEntity, store: &mut Store<'_>) -> Result<(), CallError> {
     type CopyTable = fn(&Session, &Session) -> rusqlite::Result<()>;
     let copy_outbox: CopyTable = |source, destination| {
@@ -282,12 +288,13 @@ pub(crate) fn copy_tables(old: &StoredEntity, store: &mut Store<'_>) -> Result<(
                 let destination = store.begin()?;
                 let result = has_table(&source, table_name)
                     .and_then(|exists| if exists { copy_table(&source, destination) } else { Ok(()) });
-                result.map_err(|error| source.get_failure().map_or_else(|| error.into(), CallError::from))?;
+                let failed_session = if source.get_failure().is_some() { &source } else { destination };
+                result.map_sql_error(failed_session)?;
             }
             store.commit_without_log()
         };
         match copy() {
-            Err(error) if old.database.is_damaged() || is_unreadable_data(&error) => {
+            Err(error) if error.is_damage() && is_table_damaged(slot, old, table_name) => {
                 store.roll_back();
                 tracing::error!(entity = %slot.key, table_name, %error, "cannot keep the replaced database's messages");
             }
@@ -295,7 +302,7 @@ pub(crate) fn copy_tables(old: &StoredEntity, store: &mut Store<'_>) -> Result<(
         }
     }
     if !old.exists() {
-        record_deleted_inbox(slot, store.begin()?, old.metadata.sequence)?;
+        record_deleted_inbox(slot, store.begin()?, old.metadata.sequence).map_sql_error(&store.session)?;
     }
     store.commit_without_log()
 }

@@ -15,6 +15,7 @@ use super::dispatcher::{Dispatcher, MAX_BATCH_COUNT, UNAVAILABLE_RETRY_DELAY_MS}
 use super::outbox::{self, Backlog, MessageState, OutboxRow};
 use super::sending::THROTTLE_FILL;
 use crate::alarms::compute_retry_delay_ms;
+use crate::error::SqlResult;
 use crate::gate::Output;
 use crate::slot::Slot;
 use crate::state::EntityState;
@@ -37,11 +38,14 @@ impl Store<'_> {
         let is_ignored = Mutation::IgnoreDeliveryReports.is_active() && now_ms % 2 == 0;
         if let Some(index) = report.last_delivered_index.filter(|_| !is_ignored) {
             let state = self.transaction.outbox.as_mut().expect("the outbox is open");
-            outbox::delete_delivered_rows(&self.session, &report.receiver, index, &mut state.backlog)?;
+            outbox::delete_delivered_rows(&self.session, &report.receiver, index, &mut state.backlog)
+                .map_sql_error(&self.session)?;
         }
         let Some(failure) = &report.failure else { return Ok(Duration::ZERO) };
         // A later message may have replaced it, or an operator may have discarded it.
-        let Some(row) = outbox::read_queued_row(&self.session, &report.receiver, failure.index)? else {
+        let Some(row) = outbox::read_queued_row(&self.session, &report.receiver, failure.index)
+            .map_sql_error(&self.session)?
+        else {
             return Ok(Duration::ZERO);
         };
         self.delete_message(&row)?;
@@ -70,17 +74,23 @@ impl Store<'_> {
             (MessageState::Postponed, MAX_BATCH_COUNT),
             (MessageState::Delayed, free_count.min(MAX_BATCH_COUNT)),
         ] {
-            for row in outbox::read_due_timers(&self.session, state, now_ms, max_count)? {
+            for row in outbox::read_due_timers(&self.session, state, now_ms, max_count)
+                .map_sql_error(&self.session)?
+            {
                 self.requeue_message(row)?;
             }
         }
         let state = self.transaction.outbox.as_mut().expect("the outbox is open");
-        state.next_timer_ms = outbox::find_next_timer_ms(&self.session)?;
+        state.next_timer_ms = outbox::find_next_timer_ms(&self.session).map_sql_error(&self.session)?;
         if state.backlog.compute_fill(config) < THROTTLE_FILL {
             return Ok((state.backlog, state.next_timer_ms));
         }
         // A change that shortens the backlog causes another step, which finds the delayed timers.
-        Ok((state.backlog, outbox::find_first_due_time_ms(&self.session, MessageState::Postponed)?))
+        Ok((
+            state.backlog,
+            outbox::find_first_due_time_ms(&self.session, MessageState::Postponed)
+                .map_sql_error(&self.session)?,
+        ))
     }
 }
 

@@ -13,6 +13,7 @@ use pindb_protocol::{EntityKey, Mutation};
 
 use super::{InternalOperation, Position, inbox, outbox, send_request};
 use crate::CallError;
+use crate::error::SqlResult;
 use crate::responder::CallResult;
 use crate::slot::Slot;
 use crate::state::EntityState;
@@ -112,16 +113,16 @@ impl EntityState {
             let (sequence, mut removed_count) = (store.get_sequence().next(), 0);
             let session = store.begin()?;
             for (sender, position, is_removable) in answers {
-                if *is_removable && inbox::delete_row(session, sender, *position)? {
+                if *is_removable && inbox::delete_row(session, sender, *position).map_sql_error(session)? {
                     removed_count += 1;
                 } else {
-                    inbox::touch_row(session, sender, sequence)?;
+                    inbox::touch_row(session, sender, sequence).map_sql_error(session)?;
                 }
             }
             if removed_count > 0 {
                 (header.sender_count, header.removal_sequence) =
                     (header.sender_count - removed_count, sequence);
-                inbox::write_header(session, header)?;
+                inbox::write_header(session, header).map_sql_error(session)?;
             }
             Ok(removed_count)
         })

@@ -33,10 +33,12 @@ pub(crate) use self::receiver_deletion::{ConfirmedReceipts, record_deleted_inbox
 pub use self::receiving::Delivery;
 pub(crate) use self::sending::OutboxState;
 use crate::alarms::AlarmQueue;
+use crate::error::SqlResult;
 use crate::host::Host;
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::EntityState;
+use crate::store::StoredEntity;
 use crate::{CallError, Operation, Request};
 
 /// The options of [`crate::Turn::send_message`].
@@ -157,6 +159,25 @@ async fn send_request<T: serde::de::DeserializeOwned>(
     Ok((value, response.sequence))
 }
 
+impl StoredEntity {
+    /// Runs `read` on the database as it is, with or without a deployed class. Returns `None` if it lacks `table_name`.
+    fn read_table<T>(
+        &self,
+        slot: &Slot,
+        table_name: &str,
+        read: impl FnOnce(&Session) -> rusqlite::Result<T>,
+    ) -> Result<Option<T>, CallError> {
+        if !self.read_existence(slot)? {
+            return Ok(None);
+        }
+        let session = slot.get_host().storage.open(&self.database)?;
+        session.begin()?;
+        let result =
+            has_table(&session, table_name).and_then(|exists| exists.then(|| read(&session)).transpose());
+        result.map_sql_error(&session)
+    }
+}
+
 impl EntityState {
     pub fn handle_message_request(
         &mut self,
@@ -180,22 +201,13 @@ impl EntityState {
         self.send_response(slot, responder, result);
     }
 
-    /// Runs `read` on the database as it is, with or without a deployed class. Returns `None` if it lacks `table_name`.
     fn read_table<T>(
         &mut self,
         slot: &Slot,
         table_name: &str,
         read: impl FnOnce(&Session) -> rusqlite::Result<T>,
     ) -> Result<Option<T>, CallError> {
-        let stored = self.get_stored();
-        if !stored.read_existence(slot)? {
-            return Ok(None);
-        }
-        let session = slot.get_host().storage.open(&stored.database)?;
-        session.begin()?;
-        let result =
-            has_table(&session, table_name).and_then(|exists| exists.then(|| read(&session)).transpose());
-        result.map_err(|error| session.get_failure().map_or_else(|| error.into(), CallError::from))
+        self.get_stored().read_table(slot, table_name, read)
     }
 
     /// Commits what `change` writes to the internal tables. The instance stays valid.

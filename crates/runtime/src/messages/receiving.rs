@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::inbox::{self, InboxRow, RunState};
 use super::{Message, Origin, Position, Receipt, has_table};
 use crate::durable::DurableRun;
+use crate::error::SqlResult;
 use crate::gate::Output;
 use crate::instance::{Activity, Instance, PendingCall};
 use crate::job::{Job, RequestJob};
@@ -72,13 +73,15 @@ impl Delivery {
     ) -> Result<Option<CallResult>, CallError> {
         check_no_running_message(activity, &self.origin.sender)?;
         store.begin()?;
-        let has_inbox = store.stored.messages.has_inbox || has_table(&store.session, inbox::TABLE_NAME)?;
+        let has_inbox = store.stored.messages.has_inbox
+            || has_table(&store.session, inbox::TABLE_NAME).map_sql_error(&store.session)?;
         store.stored.messages.has_inbox = has_inbox;
         if Mutation::RepeatMessages.is_active() {
             return Ok(None);
         }
         let (receipt, is_new) = match has_inbox {
-            true => check_position(&store.session, &self.origin, self.get_position())?,
+            true => check_position(&store.session, &self.origin, self.get_position())
+                .map_sql_error(&store.session)?,
             false => (None, store.stored.accepts_first_message(&self.origin)),
         };
         let is_paused = store.stored.is_deletion_waiting() && self.origin.sender != store.slot.key;
@@ -145,9 +148,10 @@ impl Store<'_> {
     fn write_inbox_row(&mut self, sender: &EntityKey, row: InboxRow) -> Result<(), CallError> {
         self.begin()?;
         if !self.stored.messages.has_inbox {
-            inbox::create_table(&self.session)?;
+            inbox::create_table(&self.session).map_sql_error(&self.session)?;
         }
-        if let Some(sender_count) = inbox::write_row(&self.session, sender, row, self.get_sequence().next())?
+        if let Some(sender_count) = inbox::write_row(&self.session, sender, row, self.get_sequence().next())
+            .map_sql_error(&self.session)?
         {
             self.slot.limit_inbox(sender_count);
         }

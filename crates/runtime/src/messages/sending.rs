@@ -8,6 +8,7 @@ use pindb_protocol::{EntityKey, EntityMetadata, ProtocolVersion};
 use super::outbox::{self, Backlog, MessageState, OutboxRow};
 use super::{Position, SendOptions, has_table};
 use crate::arguments::parse_arguments;
+use crate::error::SqlResult;
 use crate::store::Store;
 use crate::turn::ActiveTurn;
 use crate::{CallError, EntityError, ErrorCode, HostConfig};
@@ -72,10 +73,10 @@ impl Store<'_> {
             return Ok(*self.transaction.outbox.insert(state));
         }
         let mut state = OutboxState::default();
-        if has_table(&self.session, outbox::TABLE_NAME)? {
+        if has_table(&self.session, outbox::TABLE_NAME).map_sql_error(&self.session)? {
             state.has_table = true;
-            state.backlog = outbox::measure_backlog(&self.session)?;
-            state.next_timer_ms = outbox::find_next_timer_ms(&self.session)?;
+            state.backlog = outbox::measure_backlog(&self.session).map_sql_error(&self.session)?;
+            state.next_timer_ms = outbox::find_next_timer_ms(&self.session).map_sql_error(&self.session)?;
         }
         self.stored.messages.outbox = Some(Box::new(state));
         Ok(*self.transaction.outbox.insert(state))
@@ -100,10 +101,10 @@ impl Store<'_> {
         let transaction = &mut self.transaction;
         let state = transaction.outbox.as_mut().expect("the outbox is open");
         if !state.has_table {
-            outbox::create_table(&self.session)?;
+            outbox::create_table(&self.session).map_sql_error(&self.session)?;
             state.has_table = true;
         }
-        outbox::insert_row(&self.session, row, &mut state.backlog)?;
+        outbox::insert_row(&self.session, row, &mut state.backlog).map_sql_error(&self.session)?;
         match row.state {
             MessageState::Queued if transaction.receivers.last() != Some(&row.receiver) => {
                 transaction.receivers.push(row.receiver.clone());
@@ -119,7 +120,7 @@ impl Store<'_> {
     /// It follows [`Self::open_outbox`].
     pub(super) fn delete_message(&mut self, row: &OutboxRow) -> Result<(), CallError> {
         let state = self.transaction.outbox.as_mut().expect("the outbox is open");
-        Ok(outbox::delete_row(&self.session, row, &mut state.backlog)?)
+        outbox::delete_row(&self.session, row, &mut state.backlog).map_sql_error(&self.session)
     }
 
     /// Moves `row` to the end of its receiver's queue.

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 
 use super::workspace::Pacer;
 use super::{ScanPlan, ScanReply, ScanWorkspace};
+use crate::error::SqlResult;
 use crate::gate::{Output, ReadPolicy};
 use crate::partition::Partition;
 use crate::quarantine::QuarantineLevel;
@@ -233,7 +234,7 @@ impl Partition {
             let storage = &pacer.workspace.storage;
             let session = storage.open(&storage.create_empty())?;
             session.begin()?;
-            migrations::create_internal_tables(&session, &[])?;
+            migrations::create_internal_tables(&session, &[]).map_sql_error(&session)?;
             let columns =
                 pacer.run_statements(&session, || plan.task.run(&host, &key, &session, &mut Vec::new()))?;
             Ok(ScanReply { columns: Some((columns, String::new())), ..ScanReply::default() })

@@ -7,6 +7,7 @@ use pindb_storage::{Session, quote_identifier};
 
 use super::workspace::Pacer;
 use super::{ScanPage, ScanWorkspace};
+use crate::error::SqlResult;
 use crate::sql::visit_json_rows;
 use crate::{CallError, ErrorCode, SqlStatement};
 
@@ -56,10 +57,10 @@ impl Reduction {
 
     fn insert_rows(&self, rows: &[u8], pacer: &Arc<Pacer>) -> Result<(), CallError> {
         pacer.run_statements(&self.session, || {
-            let mut insert = self.session.prepare(&self.insert_sql)?;
+            let mut insert = self.session.prepare(&self.insert_sql).map_sql_error(&self.session)?;
             visit_json_rows(rows, |row| {
                 pacer.should_stop();
-                row.execute::<CallError>(&self.session, &mut insert, |_| Ok(())).map(drop)
+                row.execute(&self.session, &mut insert, |_| Ok(())).map(drop).map_err(CallError::from)
             })
         })
     }

@@ -7,6 +7,7 @@ use super::batch_body::JsonBatch;
 use super::json::{count_large_value_bytes, write_json, write_value};
 use super::statement::{create_sql_error, has_only_pragma_assignments};
 use super::{DeclaredTransaction, SqlStatement, parse_transaction_control};
+use crate::error::SqlResult;
 use crate::idempotency::{Fingerprint, Progress};
 use crate::memory::ResponseMemory;
 use crate::responder::{CallResult, Responder};
@@ -38,16 +39,16 @@ fn run_statement(
         let can_write = !read_only && !transaction.is_read_only();
         session.set_permissions(SqlPermissions { can_write, can_use_savepoints: true });
         if let Some(control) = parse_transaction_control(sql) {
-            transaction.execute_control(session, control, sql).map_err(|failure| failure.error)?;
+            transaction.execute_control(session, control, sql)?;
             output.extend_from_slice(br#"{"rows":[],"columns":[],"rows_affected":0}"#);
             continue;
         }
-        let mut prepared = session.prepare(sql)?;
+        let mut prepared = session.prepare(sql).map_sql_error(session)?;
         output.extend_from_slice(br#"{"rows":["#);
-        let changed_row_count = statement.execute::<CallError>(session, &mut prepared, |row| {
+        let changed_row_count = statement.execute(session, &mut prepared, |row| {
             output.push(b'[');
             for index in 0..row.as_ref().column_count() {
-                let value = row.get_ref(index)?;
+                let value = row.get_ref(index).map_sql_error(session)?;
                 memory.reserve_total(output.len() + count_large_value_bytes(value))?;
                 write_value(output, value);
                 output.push(b',');

@@ -6,6 +6,7 @@ use pindb_storage::{Session, SqlPermissions, Statement};
 use super::SqlStatement;
 use super::json::{count_large_value_bytes, parse_value, write_value};
 use super::statement::create_sql_error;
+use crate::error::SqlResult;
 use crate::{CallError, ErrorCode};
 
 impl SqlStatement {
@@ -21,7 +22,7 @@ impl SqlStatement {
             Ok(prepared) if prepared.column_count() == 0 => {
                 Err(create_sql_error("the statement must return rows, as a SELECT does"))
             }
-            result => Ok(result?),
+            result => result.map_sql_error(session),
         }
     }
 
@@ -39,11 +40,11 @@ impl SqlStatement {
         mut check_output: impl FnMut(&mut Vec<u8>, Option<usize>) -> Result<(), CallError>,
     ) -> Result<Vec<String>, CallError> {
         let mut prepared = self.prepare_read(session)?;
-        self.execute::<CallError>(session, &mut prepared, |row| {
+        self.execute(session, &mut prepared, |row| {
             output.push(b'[');
             output.extend_from_slice(row_prefix);
             for index in 0..row.as_ref().column_count() {
-                let value = row.get_ref(index)?;
+                let value = row.get_ref(index).map_sql_error(session)?;
                 check_output(output, Some(count_large_value_bytes(value)))?;
                 write_value(output, value);
                 output.push(b',');

@@ -4,6 +4,7 @@ use pindb_storage::{Session, SqlPermissions, split_first_statement};
 
 use super::{DeclaredTransaction, parse_transaction_control};
 use crate::CallError;
+use crate::error::SqlResult;
 
 /// The script starts with default settings, so that its effect does not depend on the migrations that run with it.
 pub(crate) fn run_migration_script(session: &Session, script: &str) -> Result<(), CallError> {
@@ -27,14 +28,12 @@ fn run_statements(
 ) -> Result<(), CallError> {
     while let Some((sql, tail)) = split_first_statement(script) {
         match parse_transaction_control(sql) {
-            Some(control) => {
-                transaction.execute_control(session, control, sql).map_err(|failure| failure.error)?
-            }
-            None => session.execute_batch(sql)?,
+            Some(control) => transaction.execute_control(session, control, sql)?,
+            None => session.execute_batch(sql).map_sql_error(session)?,
         }
         // Nobody reads the result of a migration's `PRAGMA foreign_key_check`, so the commit makes that check.
         if !session.enforces_foreign_keys() {
-            session.forbid_new_orphans()?;
+            session.forbid_new_orphans().map_sql_error(session)?;
         }
         script = tail;
     }

@@ -6,6 +6,8 @@ use rusqlite::types::ValueRef;
 use rusqlite::{Row, Statement};
 use serde::{Deserialize, Serialize};
 
+use super::stream_types::StepError;
+use crate::error::SqlResult;
 use crate::{CallError, ErrorCode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,7 +74,7 @@ pub(super) fn has_only_pragma_assignments(sql: &str) -> bool {
 }
 
 impl SqlStatement {
-    fn bind_parameters(&self, prepared: &mut Statement<'_>) -> Result<(), CallError> {
+    fn bind_parameters(&self, session: &Session, prepared: &mut Statement<'_>) -> Result<(), CallError> {
         let (expected_count, positional_count) =
             (prepared.parameter_count(), self.positional_parameters.len());
         if positional_count > expected_count
@@ -90,22 +92,22 @@ impl SqlStatement {
                 name.and_then(|name| named_values.get(name).or_else(|| named_values.get(&name[1..])));
             let value = (named_value.copied().or_else(|| self.positional_parameters.get(index - 1)))
                 .ok_or_else(|| create_sql_error(format!("parameter {} has no value", name.unwrap_or("?"))))?;
-            prepared.raw_bind_parameter(index, value.as_value_ref())?;
+            prepared.raw_bind_parameter(index, value.as_value_ref()).map_sql_error(session)?;
         }
         Ok(())
     }
 
     /// Runs `prepared` with this statement's parameters, and returns the number of rows that it changed.
-    pub(crate) fn execute<E: From<CallError> + From<rusqlite::Error>>(
+    pub(crate) fn execute(
         &self,
         session: &Session,
         prepared: &mut Statement<'_>,
         mut visit_row: impl FnMut(&Row<'_>) -> Result<(), CallError>,
-    ) -> Result<u64, E> {
-        self.bind_parameters(prepared)?;
+    ) -> Result<u64, StepError> {
+        self.bind_parameters(session, prepared)?;
         let initial_changes = session.get_total_changes();
         let mut rows = prepared.raw_query();
-        while let Some(row) = rows.next()? {
+        while let Some(row) = rows.next().map_err(|error| StepError::from_sqlite(error, session))? {
             visit_row(row)?;
         }
         // SQLite keeps the count of an earlier statement if this one is not an INSERT, UPDATE or DELETE.

@@ -11,6 +11,7 @@ use super::statement::create_sql_error;
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
 use super::{SqlStatement, SqlValue};
+use crate::error::SqlResult;
 use crate::memory::ResponseMemory;
 use crate::responder::Responder;
 use crate::store::Store;
@@ -86,7 +87,7 @@ fn prepare_statement<'a>(session: &'a Session, sql: &str) -> Result<pindb_storag
                  client.migrate(), or use drizzle-kit's dialect sqlite with the entity's foreign-keys-off/ URL",
             )
             .into(),
-            _ => error.into(),
+            _ => StepError::from_sqlite(error, session),
         }
     })
 }
@@ -155,7 +156,7 @@ impl StreamRunner<'_, '_> {
             SqlCommand::Execute { statement, returns_rows } => {
                 match parse_transaction_control(&statement.sql) {
                     Some(_) if has_multiple_statements(&statement.sql) => {
-                        return Err(rusqlite::Error::MultipleStatement.into());
+                        return Err(create_sql_error(rusqlite::Error::MultipleStatement.to_string()).into());
                     }
                     Some(control) => self.control_transaction(control, &statement.sql)?,
                     None => return self.execute_statement(statement, *returns_rows),
@@ -233,7 +234,7 @@ impl StreamRunner<'_, '_> {
             && let Err(error) = session.check_deferred_constraints()
         {
             session.discard_change_count();
-            result = Err(error.into());
+            result = Err(StepError::from_sqlite(error, session));
         }
         // `defer_foreign_keys` ends with a transaction, but SQLite starts none for a statement such as a pragma.
         let is_without_transaction =
@@ -268,12 +269,12 @@ impl StreamRunner<'_, '_> {
         let result = self.run_in_transaction(|session, _| {
             let size = &mut *size.borrow_mut();
             let (mut prepared, mut rows) = (prepare_statement(session, &statement.sql)?, Vec::new());
-            let changed_row_count = statement.execute::<StepError>(session, &mut prepared, |row| {
+            let changed_row_count = statement.execute(session, &mut prepared, |row| {
                 if returns_rows {
                     let column_count = row.as_ref().column_count();
                     let mut values = Vec::with_capacity(column_count);
                     for index in 0..column_count {
-                        values.push(size.copy_value(row.get_ref(index)?)?);
+                        values.push(size.copy_value(row.get_ref(index).map_sql_error(session)?)?);
                     }
                     rows.push(values);
                 }

@@ -92,9 +92,16 @@ impl From<pindb_storage::StorageError> for StepError {
     }
 }
 
-impl From<rusqlite::Error> for StepError {
-    fn from(error: rusqlite::Error) -> Self {
-        Self { sqlite_code: error.sqlite_error().map(|error| error.extended_code.get()), error: error.into() }
+impl From<StepError> for CallError {
+    fn from(failure: StepError) -> Self {
+        failure.error
+    }
+}
+
+impl StepError {
+    pub(super) fn from_sqlite(error: rusqlite::Error, session: &pindb_storage::Session) -> Self {
+        let sqlite_code = error.sqlite_error().map(|error| error.extended_code.get());
+        Self { sqlite_code, error: CallError::from_sqlite(error, session) }
     }
 }
 

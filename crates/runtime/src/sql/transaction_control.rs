@@ -118,14 +118,16 @@ impl DeclaredTransaction {
     ) -> Result<(), StepError> {
         use TransactionControl::*;
         let is_savepoint_statement = matches!(control, Savepoint(_) | Release(_) | RollBackTo(_));
-        let statement = is_savepoint_statement.then(|| session.prepare(sql)).transpose()?;
+        let convert_error = |error| StepError::from_sqlite(error, session);
+        let statement =
+            is_savepoint_statement.then(|| session.prepare(sql)).transpose().map_err(convert_error)?;
         let is_end = self.compute_depth(&control)? == 0;
         if !self.is_open() {
             session.begin_savepoint()?;
         } else if is_end && control != RollBack {
-            session.check_deferred_constraints()?;
+            session.check_deferred_constraints().map_err(convert_error)?;
         }
-        statement.map(|mut statement| statement.raw_execute()).transpose()?;
+        statement.map(|mut statement| statement.raw_execute()).transpose().map_err(convert_error)?;
         if control == RollBack {
             session.rollback_savepoint()?;
         } else if is_end {

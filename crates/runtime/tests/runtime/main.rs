@@ -25,6 +25,7 @@ mod partial_deployments;
 mod purges;
 mod queries;
 mod random_faults;
+mod read_errors;
 mod sql_batches;
 mod sql_differential;
 mod sql_streams;

@@ -56,7 +56,9 @@ fn run_on_sqlite(connection: &Connection, sql: &str) -> StatementResult {
     };
     let result =
         connection.prepare(sql).and_then(|mut statement| statement.query_map([], read_row)?.collect());
-    result.map_err(|error| StepError::from(error).sqlite_code.unwrap_or(rusqlite::ffi::SQLITE_ERROR))
+    result.map_err(|error| {
+        error.sqlite_error().map_or(rusqlite::ffi::SQLITE_ERROR, |error| error.extended_code.get())
+    })
 }
 
 /// A clone repeats the requests of the original.

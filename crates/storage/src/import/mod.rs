@@ -128,7 +128,7 @@ pub(crate) fn extract_database(connection: &VfsConnection) -> Result<Database> {
 
 fn convert_to_import_error(error: StorageError) -> StorageError {
     match error {
-        StorageError::Sql(message) => StorageError::InvalidImport(message),
+        StorageError::Sql(message) | StorageError::Corrupt(message) => StorageError::InvalidImport(message),
         error => error,
     }
 }
