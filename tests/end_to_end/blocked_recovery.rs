@@ -1,5 +1,6 @@
 //! Recoveries that could lose acknowledged writes stop until an operator decides (R7).
 
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
 use pindb_archive::{Archive, connect_object_store};
@@ -56,7 +57,16 @@ async fn an_operator_removes_lost_relays_and_accepts_the_possible_loss() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_operator_confirms_the_disk_of_a_restarted_relay_after_the_loss_of_two_others() {
+async fn a_crashed_relay_needs_no_operator_after_the_loss_of_two_others() {
+    check_restart_beside_two_lost_relays(true).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator_confirms_a_disk_without_an_exit_record_after_the_loss_of_two_others() {
+    check_restart_beside_two_lost_relays(false).await;
+}
+
+async fn check_restart_beside_two_lost_relays(has_exit_record: bool) {
     let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
     let flight = cluster.get_entity("Flight", "MF100");
     let location = cluster.wait_for_full_ensemble(&flight).await;
@@ -68,16 +78,30 @@ async fn an_operator_confirms_the_disk_of_a_restarted_relay_after_the_loss_of_tw
     for node_id in [first, second, restarted, &location.owner] {
         cluster.send_signal(node_id, Signal::STOP);
     }
+    let catalog_path = cluster.get_node(restarted).data_directory.join("relay/catalog-a");
+    let running_catalog = std::fs::read(&catalog_path).unwrap();
     cluster.stop_process(restarted, Signal::KILL).await;
+    wait_until("the exit is recorded", async || {
+        let read_exit_record = |catalog: &[u8]| catalog.rchunks(4096).next().unwrap()[512..1024].to_vec();
+        (read_exit_record(&std::fs::read(&catalog_path).unwrap()) != read_exit_record(&running_catalog))
+            .then_some(())
+    })
+    .await;
+    if !has_exit_record {
+        let catalog = std::fs::File::options().write(true).open(&catalog_path).unwrap();
+        catalog.write_all_at(&[0; 512], running_catalog.len() as u64 - 4096 + 512).unwrap();
+    }
     cluster.destroy_nodes(&[&location.owner, first, second]).await;
     cluster.start_process(restarted);
 
-    let log_id = wait_for_report(&cluster, &location.owner, "pindb node remove").await;
-    for relay in [first, second] {
-        cluster.run_command(&["node", "remove", relay]).await.expect_success();
+    if !has_exit_record {
+        let log_id = wait_for_report(&cluster, &location.owner, "pindb node remove").await;
+        for relay in [first, second] {
+            cluster.run_command(&["node", "remove", relay]).await.expect_success();
+        }
+        wait_for_report(&cluster, &location.owner, &format!("the relays {restarted} have restarted")).await;
+        cluster.run_command(&["recovery", "accept-loss", &log_id]).await.expect_success();
     }
-    wait_for_report(&cluster, &location.owner, &format!("the relays {restarted} have restarted")).await;
-    cluster.run_command(&["recovery", "accept-loss", &log_id]).await.expect_success();
     let results = flight.query_sql(&[Statement::new("SELECT seat FROM holds")]).await.unwrap();
     assert_eq!(results[0].rows, [["1A".into()]]);
 }

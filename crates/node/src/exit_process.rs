@@ -48,7 +48,8 @@ pub(crate) fn start_exit_process(exit_record: Option<&'static ExitRecord>) -> io
 extern "C" fn wait_for_parent(arguments: *mut c_void) -> c_int {
     // SAFETY: `start_exit_process` passes leaked `ChildArguments`, which nothing changes.
     let &ChildArguments { pipe_descriptor, exit_record } = unsafe { &*arguments.cast() };
-    let kept_descriptors = [pipe_descriptor, exit_record.map_or(pipe_descriptor, ExitRecord::get_descriptor)];
+    let kept_descriptors =
+        [pipe_descriptor, exit_record.and_then(ExitRecord::get_descriptor).unwrap_or(pipe_descriptor)];
     let inspected_count = INSPECTED_DESCRIPTOR_COUNT.max(kept_descriptors[0].max(kept_descriptors[1]) + 1);
     // SAFETY: The child has its own copy of the descriptor table, which nothing else uses.
     unsafe {

@@ -1,20 +1,18 @@
 //! A node as an operating system process: its threads, signals and exit.
 
-use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::OptionFuture;
 use pindb_executor::{Scheduler, count_cores, is_in_slice};
-use pindb_protocol::BootId;
 use pindb_relay::ExitRecord;
 use pindb_runtime::Application;
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::NodeConfig;
 use crate::data_directory::lock_data_directory;
-use crate::startup::{RELAY_DIRECTORY, start_node};
+use crate::startup::start_node;
 use crate::supersession::record_supersession;
 use crate::trace_export::TraceExporter;
 
@@ -56,12 +54,12 @@ async fn serve_until_signal(
     let data_directory = config.node.data_directory.clone();
     let shutdown_timeout = Duration::from_millis(config.cluster.shutdown_timeout_ms);
     let trace_exporter = TraceExporter::create(&config)?;
-    let (node, server) = tokio::select! {
+    let (node, server, exit_record) = tokio::select! {
         started = start_node(config, scheduler, native_application) => started?,
         () = wait_for_signal() => return Ok(()),
     };
     let flush_spans = trace_exporter.map(|exporter| exporter.start(&node.context.tasks));
-    let exit_record = prepare_exit_record(&data_directory, node.context.instance.boot_id);
+    let exit_record = exit_record.map(|record| &*Box::leak(Box::new(record)));
     if let Err(error) = crate::exit_process::start_exit_process(exit_record) {
         tracing::warn!(%error, "cannot start the pindb-exit process, so a crash will be detected later");
     }
@@ -91,22 +89,10 @@ async fn serve_until_signal(
     // A service manager or a container runtime may kill the child together with this process.
     node.context.tasks.cancel();
     if let Some(Err(error)) = exit_record.map(ExitRecord::write) {
-        tracing::warn!(%error, "cannot record the exit, so a copy of the relay's files will count as lost");
+        tracing::warn!(%error, "cannot record the exit, so a recovery cannot rule out a rollback of the relay's files");
     }
     tracing::info!("the node has stopped");
     Ok(())
-}
-
-/// Returns `None` if the node has no usable relay files.
-fn prepare_exit_record(data_directory: &Path, boot_id: BootId) -> Option<&'static ExitRecord> {
-    match ExitRecord::prepare(&data_directory.join(RELAY_DIRECTORY), boot_id) {
-        Ok(record) => Some(Box::leak(Box::new(record))),
-        Err(error) if error.kind() == std::io::ErrorKind::NotFound => None,
-        Err(error) => {
-            tracing::warn!(%error, "cannot open the relay's catalog, so a copy of its files will count as lost");
-            None
-        }
-    }
 }
 
 /// A crash is a fault that the protocol tolerates. A node that runs on with a broken invariant is not.

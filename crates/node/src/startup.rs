@@ -43,7 +43,7 @@ pub(crate) async fn start_node(
     mut config: NodeConfig,
     scheduler: Arc<Scheduler>,
     native_application: Option<Arc<dyn Application>>,
-) -> anyhow::Result<(Arc<Node>, Arc<HttpServer>)> {
+) -> anyhow::Result<(Arc<Node>, Arc<HttpServer>, Option<pindb_relay::ExitRecord>)> {
     let memory = crate::memory_budget::apply_memory_budget(&mut config)?;
     crate::disk_budget::apply_disk_budget(&mut config);
     crate::allocator::start_purge_thread(&config)?;
@@ -223,6 +223,7 @@ pub(crate) async fn start_node(
         Ok(())
     });
     let (relay, (), ()) = tokio::try_join!(start_relay, load_state, check_registration)?;
+    let exit_record = relay.as_ref().map(RelayService::prepare_exit_record);
     if relay.is_none() {
         answer_as_lost_relay(&context);
     }
@@ -293,7 +294,7 @@ pub(crate) async fn start_node(
     if let Some(listener) = public_listener {
         start_public_server(&node, listener, public_tls_acceptor);
     }
-    Ok((node, server))
+    Ok((node, server, exit_record))
 }
 
 /// Starts to check the object store's capabilities and to read its clock. The future yields the result of both.

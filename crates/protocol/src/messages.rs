@@ -217,9 +217,9 @@ pub struct SealReply {
 /// How a relay relates to the boot id that an ensemble records for its node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum MemberStatus {
-    /// The recorded process still runs, so it knows everything that it acknowledged.
+    /// The recorded process still runs, or the disk has its exit record. The reply covers all that it acknowledged.
     Running,
-    /// A later process, whose disk records the boot id. The disk could be an old copy.
+    /// A later process, whose disk records the boot id but not its exit. The disk could be an old copy.
     Restarted,
     /// The disk does not record the boot id, or it is corrupt.
     Lost,

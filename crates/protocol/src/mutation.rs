@@ -18,6 +18,7 @@ pub enum Mutation {
     R6IgnoreEchoedRound,
     R7SealTooFewMembers,
     R7TrustRestartedMembers,
+    R7TrustAnyExitRecord,
     R8TakeShortestTail,
     R8CloseAnyEnsemble,
     R9SkipLeaseWait,

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use pindb_executor::Environment;
 use pindb_protocol::BootId;
@@ -11,12 +12,17 @@ use crate::catalog::{
 };
 use crate::mirror::{MarkerState, read_marker, write_marker};
 use crate::state::{DataFile, MAX_FILE_BYTES, MIN_FILE_BYTES};
-use crate::{Disk, DiskLimits, DiskLog};
+use crate::{Disk, DiskFile, DiskLimits, DiskLog};
 
 /// Unreferenced files beyond this much spare space are removed instead of recycled.
 const MAX_SPARE_BYTES: u64 = 256 << 20;
 /// Zeros are synced in pieces this small so that they do not delay the flusher's fdatasync.
-const PREWRITE_CHUNK_BYTES: usize = 256 << 10;
+const ZERO_CHUNK_BYTES: usize = 256 << 10;
+
+async fn write_zeros(file: &dyn DiskFile, offset: u64) -> io::Result<()> {
+    file.write_at(offset, &vec![0; ZERO_CHUNK_BYTES])?;
+    file.sync_data().await
+}
 
 pub(crate) struct Allocator {
     pub disk: Arc<dyn Disk>,
@@ -58,9 +64,11 @@ impl Allocator {
 
     async fn recycle_files(&self, log: &DiskLog) -> io::Result<()> {
         let (mut recycled_files, mut surplus_files) = (Vec::new(), Vec::new());
+        let tick = log.tick_count.load(Ordering::Relaxed);
         {
             let state = &mut *log.state.lock();
             let mut spare_bytes = state.get_writable_bytes();
+            recycled_files.extend(state.take_overdue_spare_files(tick));
             let is_unreferenced =
                 |file: &mut DataFile| !state.locations.is_file_referenced(file.description.number);
             for file in state.full_files.extract_if(.., is_unreferenced) {
@@ -80,30 +88,38 @@ impl Allocator {
         if recycled_files.is_empty() && surplus_files.is_empty() {
             return Ok(());
         }
-        self.add_markers(log, &mut recycled_files).await?;
-        self.publish_files(log, recycled_files).await?;
-        surplus_files
-            .iter()
-            .try_for_each(|file| self.disk.remove_file(&format_file_name(file.description.number)))
-    }
-
-    /// Writes the marker of each of the unreferenced `files` that needs format 2, or whose marker is damaged or copied.
-    async fn add_markers(&self, log: &DiskLog, files: &mut [DataFile]) -> io::Result<()> {
-        let mut are_files_listed = true;
-        for file in files {
+        let (mut ready_files, mut outdated_files) = (Vec::new(), Vec::new());
+        for file in recycled_files {
             let needs_marker = match file.description.has_mirrors {
-                true => read_marker(file)? != MarkerState::Original,
+                true => read_marker(&file)? != MarkerState::Original,
                 false => log.is_mirroring_enabled(),
             };
-            if needs_marker {
-                if std::mem::take(&mut are_files_listed) {
-                    self.publish_files(log, Vec::new()).await?;
-                }
-                write_marker(file).await?;
-                file.description.has_mirrors = true;
+            match needs_marker || file.has_older_frame(tick, self.limits.erasure_tick_count) {
+                true => outdated_files.push(file),
+                false => ready_files.push(file),
             }
         }
+        self.publish_files(log, ready_files).await?;
+        for file in surplus_files {
+            self.disk.remove_file(&format_file_name(file.description.number))?;
+        }
+        for file in outdated_files {
+            self.erase_file(log, file).await?;
+        }
         Ok(())
+    }
+
+    /// Overwrites `file`, which the catalog must not list, with zeros and a marker, and makes it a spare file.
+    async fn erase_file(&self, log: &DiskLog, mut file: DataFile) -> io::Result<()> {
+        for offset in (0..file.description.size_bytes as u64).step_by(ZERO_CHUNK_BYTES) {
+            write_zeros(&*file.handle, offset).await?;
+        }
+        file.first_write_tick = None;
+        file.description.has_mirrors |= log.is_mirroring_enabled();
+        if file.description.has_mirrors {
+            write_marker(&file).await?;
+        }
+        self.publish_files(log, vec![file]).await
     }
 
     /// Creates a file if the spare space is low and the limits allow one. Returns whether it did.
@@ -135,8 +151,7 @@ impl Allocator {
         };
         // The first write to a reserved block changes file system metadata, which fdatasync must then commit.
         // Writing zeros moves that cost here, for as long as the flusher has other space to use.
-        let zeros = vec![0; PREWRITE_CHUNK_BYTES];
-        for offset in (0..size_bytes).step_by(PREWRITE_CHUNK_BYTES) {
+        for offset in (0..size_bytes).step_by(ZERO_CHUNK_BYTES) {
             let is_urgent = {
                 let state = log.state.lock();
                 state.get_used_bytes() > 0 && state.get_writable_bytes() < state.queued_bytes + size_bytes / 4
@@ -144,8 +159,7 @@ impl Allocator {
             if is_urgent {
                 break;
             }
-            handle.write_at(offset, &zeros)?;
-            handle.sync_data().await?;
+            write_zeros(&*handle, offset).await?;
         }
         let has_mirrors = log.is_mirroring_enabled();
         let description = FileDescription {
@@ -155,7 +169,7 @@ impl Allocator {
             end_offset: None,
             has_mirrors,
         };
-        let file = DataFile { description, handle };
+        let file = DataFile { description, handle, first_write_tick: None };
         if has_mirrors {
             write_marker(&file).await?;
         }
@@ -176,7 +190,8 @@ impl Allocator {
         }
         let files =
             log.state.lock().iterate_files().chain(&spare_files).map(|file| file.description).collect();
-        self.catalog_store.write_catalog(&Catalog { boot_ids: self.boot_ids.clone(), files }).await?;
+        let catalog = Catalog { boot_ids: self.boot_ids.clone(), files };
+        self.catalog_store.write_catalog(&catalog, &log.watermarks.fingerprints.catalog).await?;
         log.state.lock().writable_files.extend(spare_files);
         log.flusher_signal.notify_one();
         Ok(())

@@ -10,6 +10,7 @@ use bytes::{Buf, BufMut, Bytes};
 use pindb_protocol::{BootId, DecodeError, decode_versioned, encode_versioned};
 use serde::{Deserialize, Serialize};
 
+use crate::exit_record::Fingerprint;
 use crate::frame::{has_valid_checksum, write_checksum};
 use crate::mirror::get_mirror_area_bytes;
 use crate::{Disk, DiskFile, SECTOR_BYTES};
@@ -116,7 +117,7 @@ impl CatalogStore {
         Ok((Self { copies }, catalog))
     }
 
-    pub async fn write_catalog(&self, catalog: &Catalog) -> io::Result<()> {
+    pub async fn write_catalog(&self, catalog: &Catalog, fingerprint: &Fingerprint) -> io::Result<()> {
         let body = catalog.encode();
         let mut data = Vec::new();
         data.put_u64_le(0);
@@ -125,10 +126,12 @@ impl CatalogStore {
         write_checksum(0, 0, &mut data);
         data.resize(data.len().next_multiple_of(SECTOR_BYTES), 0);
         assert!(data.len() <= MAX_ENCODED_CATALOG_BYTES, "the catalog has {} bytes", data.len());
+        fingerprint.begin_write(&data);
         for copy in &self.copies {
             copy.write_at(0, &data)?;
             copy.sync_data().await?;
         }
+        fingerprint.end_write(&data);
         Ok(())
     }
 }

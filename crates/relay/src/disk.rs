@@ -43,6 +43,10 @@ pub trait DiskFile: Send + Sync + 'static {
         None
     }
 
+    fn get_descriptor(&self) -> Option<std::os::fd::RawFd> {
+        None
+    }
+
     /// Makes all earlier writes durable.
     fn sync_data(&self) -> BoxFuture<'_, io::Result<()>>;
 }

@@ -20,7 +20,7 @@ use crate::mirror::get_mirror_area_bytes;
 use crate::replay::{Replay, replay_files};
 use crate::state::{MIN_FILE_BYTES, State};
 use crate::watermarks::{RunProgress, Watermarks, is_rolled_back};
-use crate::{Disk, DiskContents, DiskLimits};
+use crate::{Disk, DiskContents, DiskLimits, ExitRecord};
 
 /// The largest payload of one batch: what fits in the smallest file.
 pub const MAX_PAYLOAD_BYTES: usize = MIN_FILE_BYTES as usize
@@ -88,11 +88,11 @@ impl DiskLog {
         let (worker_disk, worker_tasks) = (disk.clone(), tasks.clone());
         let open_log = async move {
             let (catalog_store, catalog) = CatalogStore::open(&*disk)?;
-            let watermarks = Watermarks::new(disk.open_file(COPY_NAMES[0])?);
+            let watermarks = Watermarks::open(disk.open_file(COPY_NAMES[0])?)?;
             let synced_ends = watermarks.read_synced_ends()?;
             let mut recorded_ends = Vec::from_iter(watermarks.read_acknowledged_end()?);
             recorded_ends.extend(synced_ends.iter().map(|end| end.file_end));
-            let Replay { state, mut contents, has_copied_data_file } =
+            let Replay { mut state, mut contents, has_copied_data_file } =
                 replay_files(&*disk, catalog.unwrap_or_default(), &recorded_ends).await?;
             let has_own_run =
                 |runs: &Vec<RunProgress>| runs.iter().any(|run| contents.boot_ids.contains(&run.boot_id));
@@ -107,6 +107,8 @@ impl DiskLog {
             contents.copied_boot_ids = watermarks
                 .detect_copied_boots(&contents.boot_ids, is_rolled_back, has_copied_data_file)
                 .await?;
+            contents.exited_boot_ids = watermarks.read_exited_boots(&contents.boot_ids)?;
+            state.erasure_tick_count = limits.erasure_tick_count;
             let expired_count = contents.boot_ids.len().saturating_sub(MAX_BOOT_COUNT - 1);
             let boot_ids = [&contents.boot_ids[expired_count..], &[boot_id]].concat();
             let log = Arc::new(Self {
@@ -121,6 +123,7 @@ impl DiskLog {
                 tasks,
             });
             log.allocator.record_boot(&log).await?;
+            log.watermarks.record_exited_boots(&contents.exited_boot_ids)?;
             log.watermarks.reset_synced_ends(boot_id).await?;
             Ok((log, contents))
         };
@@ -137,6 +140,10 @@ impl DiskLog {
     pub async fn record_publication(self: &Arc<Self>) -> io::Result<()> {
         let log = self.clone();
         self.tasks.run_blocking(move || log.watermarks.record_publication()).await
+    }
+
+    pub fn prepare_exit_record(&self) -> ExitRecord {
+        self.watermarks.prepare_exit_record(self.get_progress().boot_id)
     }
 
     /// Gives format 2 to the files that are created or recycled from now on. Protocol version 3 cannot read them.

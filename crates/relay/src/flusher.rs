@@ -41,7 +41,8 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
             let is_due = state.queued_bytes > 0 || empty_frame_tick.is_some_and(|due_tick| tick >= due_tick);
             let file_count = state.writable_files.len();
             state.release_trimmed_file();
-            let frame = if is_due && !state.has_failed { state.begin_frame() } else { None };
+            state.release_overdue_file(tick);
+            let frame = if is_due && !state.has_failed { state.begin_frame(tick) } else { None };
             if state.writable_files.len() < file_count {
                 log.allocator_signal.notify_one();
             }
@@ -70,7 +71,8 @@ pub(crate) async fn run_flusher(log: &DiskLog, listener: &dyn DiskLogListener) -
             if let Some(end) = unrecorded_end.take_if(|_| mirror_bytes.is_none()) {
                 record_synced_end(log, end).await?;
                 sync_counter.increment(1);
-            } else if !Mutation::R2SkipAcknowledgedEnd.is_active() {
+            }
+            if !Mutation::R2SkipAcknowledgedEnd.is_active() {
                 log.watermarks.record_acknowledged_end(file_end)?;
             }
         }

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File};
 use std::io;
+use std::os::fd::{AsRawFd, RawFd};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -134,6 +135,10 @@ impl DiskFile for LocalFile {
 
     fn write_at(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         self.file.write_all_at(data, offset)
+    }
+
+    fn get_descriptor(&self) -> Option<RawFd> {
+        Some(self.file.as_raw_fd())
     }
 
     fn get_creation_time_ns(&self) -> Option<u64> {

@@ -19,6 +19,8 @@ pub struct DiskContents {
     pub boot_ids: Vec<BootId>,
     /// Those of `boot_ids` whose files were copied, possibly before their last write.
     pub copied_boot_ids: Vec<BootId>,
+    /// Those of `boot_ids` that had ended on these files, which therefore hold all that they acknowledged.
+    pub exited_boot_ids: Vec<BootId>,
     /// The stored batches of each log, possibly with some that were trimmed. A corrupt disk keeps those that
     /// were written before the damaged frame.
     pub logs: BTreeMap<LogId, RangeInclusive<BatchIndex>>,
@@ -48,7 +50,7 @@ pub(crate) async fn replay_files(
             corruption.get_or_insert(format!("{name} is missing or truncated"));
             continue;
         };
-        let mut file = DataFile { description, handle };
+        let mut file = DataFile { description, handle, first_write_tick: Some(0) };
         if description.has_mirrors {
             let frame_count = restore_frames(&file, &mut data).await?;
             if frame_count > 0 {
@@ -98,6 +100,7 @@ pub(crate) async fn replay_files(
     let mut contents = DiskContents {
         boot_ids: catalog.boot_ids,
         copied_boot_ids: Vec::new(),
+        exited_boot_ids: Vec::new(),
         logs: state.locations.get_last_ranges(),
     };
     for (&log_id, range) in &contents.logs {

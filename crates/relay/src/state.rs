@@ -26,12 +26,24 @@ pub struct DiskLimits {
     pub max_disk_bytes: u64,
     /// No file is created that would leave the file system less free space than this.
     pub min_free_bytes: u64,
+    /// A file is overwritten with zeros at its first reuse this many ticks after its first frame. After twice as many,
+    /// that happens even if no space is needed.
+    pub erasure_tick_count: u64,
 }
 
 #[derive(Clone)]
 pub(crate) struct DataFile {
     pub description: FileDescription,
     pub handle: Arc<dyn DiskFile>,
+    /// The tick of the first frame since the file held only zeros.
+    pub first_write_tick: Option<u64>,
+}
+
+impl DataFile {
+    /// Whether the file may hold a frame that was written at least `tick_count` ticks before `tick`.
+    pub fn has_older_frame(&self, tick: u64, tick_count: u64) -> bool {
+        self.first_write_tick.is_some_and(|write_tick| tick.saturating_sub(write_tick) >= tick_count)
+    }
 }
 
 /// A frame that has its position and is not yet synced.
@@ -67,6 +79,8 @@ pub(crate) struct State {
     /// The size of the files that the limits still allow.
     pub growth_bytes: u64,
     pub has_failed: bool,
+    /// See [`DiskLimits::erasure_tick_count`].
+    pub erasure_tick_count: u64,
 }
 
 impl State {
@@ -126,15 +140,36 @@ impl State {
     /// noticeably. The file might otherwise never become full, because no batch beyond the credit is queued.
     /// No frame may be pending.
     pub fn release_trimmed_file(&mut self) {
-        if self.queue.is_empty()
-            && self.write_offset as u64 > self.get_credit_bytes() / 8
-            && self
-                .writable_files
-                .front()
-                .is_some_and(|file| !self.locations.is_file_referenced(file.description.number))
+        if self.write_offset as u64 > self.get_credit_bytes() / 8 && self.is_current_file_unused() {
+            self.close_current_file();
+        }
+    }
+
+    fn is_current_file_unused(&self) -> bool {
+        let is_unreferenced = |file: &DataFile| !self.locations.is_file_referenced(file.description.number);
+        self.queue.is_empty() && self.writable_files.front().is_some_and(is_unreferenced)
+    }
+
+    fn is_erasure_overdue(&self, file: &DataFile, tick: u64) -> bool {
+        file.has_older_frame(tick, self.erasure_tick_count.saturating_mul(2))
+    }
+
+    /// Lets the allocator erase the current file if that is overdue, unless a batch would then lack space until an
+    /// earlier one is trimmed. No frame may be pending.
+    pub fn release_overdue_file(&mut self, tick: u64) {
+        if self.writable_files.front().is_some_and(|file| self.is_erasure_overdue(file, tick))
+            && (self.writable_files.len() > 1 || self.is_current_file_unused())
         {
             self.close_current_file();
         }
+    }
+
+    /// Removes the first spare file whose erasure is overdue, and those behind it: a replay would mistake a gap
+    /// between two written files for damage.
+    pub fn take_overdue_spare_files(&mut self, tick: u64) -> VecDeque<DataFile> {
+        let is_overdue = |&index: &usize| self.is_erasure_overdue(&self.writable_files[index], tick);
+        let first_index = (1..self.writable_files.len()).find(is_overdue);
+        first_index.map(|index| self.writable_files.split_off(index)).unwrap_or_default()
     }
 
     fn close_current_file(&mut self) {
@@ -145,13 +180,15 @@ impl State {
     }
 
     /// Takes as many queued batches as fit in one frame. Returns `None` if no file has space.
-    pub fn begin_frame(&mut self) -> Option<PendingFrame> {
+    pub fn begin_frame(&mut self, tick: u64) -> Option<PendingFrame> {
         let min_frame_bytes = FRAME_HEADER_BYTES + self.queue.front().map_or(0, StoredBatch::get_entry_bytes);
         if self.write_offset + min_frame_bytes > self.writable_files.front()?.description.get_capacity_bytes()
         {
             self.close_current_file();
         }
-        let file = self.writable_files.front()?.clone();
+        let file = self.writable_files.front_mut()?;
+        file.first_write_tick.get_or_insert(tick);
+        let file = file.clone();
         let max_frame_bytes = MAX_FRAME_BYTES.min(file.description.get_capacity_bytes() - self.write_offset);
         let mut frame_bytes = FRAME_HEADER_BYTES;
         let mut batches = Vec::new();

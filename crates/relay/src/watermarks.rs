@@ -1,21 +1,18 @@
 //! Records that reveal the loss of synced frames: the end and the number of the last one, whether the files are
-//! a copy, whether their last run had ended when they were copied, and whether their progress was published.
+//! a copy, which runs had ended, and whether their progress was published.
 //!
 //! Each is `checksum: u64, value: u64*` in a sector of its own, behind the catalog in `catalog-a`, so it
 //! needs no free space. A record with a wrong checksum, as on the disk of an earlier release, means no information.
 
-use std::fs::File;
 use std::io;
-use std::os::fd::{AsRawFd, RawFd};
-use std::os::unix::fs::FileExt;
-use std::path::Path;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
-use pindb_protocol::BootId;
+use pindb_protocol::{BootId, Mutation};
 use serde::{Deserialize, Serialize};
 
-use crate::catalog::{COPY_NAMES, MAX_ENCODED_CATALOG_BYTES};
+use crate::catalog::MAX_ENCODED_CATALOG_BYTES;
+use crate::exit_record::{ExitRecord, Fingerprints};
 use crate::frame::{has_valid_checksum, write_checksum};
 use crate::{DiskFile, SECTOR_BYTES};
 
@@ -24,38 +21,17 @@ const FORMAT_VERSION: u64 = 0;
 const FIELD_BYTES: usize = 8;
 const ORIGIN_OFFSET: usize = MAX_ENCODED_CATALOG_BYTES;
 const PUBLICATION_OFFSET: usize = ORIGIN_OFFSET + SECTOR_BYTES;
+/// The latest runs whose exit records were found. Unused values are 0.
+const EXITED_BOOTS_OFFSET: usize = PUBLICATION_OFFSET + SECTOR_BYTES;
+const MAX_EXITED_BOOT_COUNT: usize = 32;
 /// In another page than the origin, which is rarely written.
-const EXIT_OFFSET: usize = ORIGIN_OFFSET + 4096 + SECTOR_BYTES;
+pub(crate) const EXIT_OFFSET: usize = ORIGIN_OFFSET + 4096 + SECTOR_BYTES;
 /// Written alternately, so that a torn write leaves the record of the last acknowledged frame.
 const SYNCED_END_OFFSETS: [usize; 2] = [EXIT_OFFSET - SECTOR_BYTES, EXIT_OFFSET + SECTOR_BYTES];
 /// Written without a sync, so it has a sector of its own that a power loss may tear.
 const ACKNOWLEDGED_END_OFFSET: usize = EXIT_OFFSET + 2 * SECTOR_BYTES;
 
-/// The record that a run has ended. A copy that has it holds every batch that the run acknowledged.
-pub struct ExitRecord {
-    /// Opened in advance, because its path may name an older copy by the time of the exit.
-    file: File,
-    sector: [u8; SECTOR_BYTES],
-}
-
-impl ExitRecord {
-    /// `directory` is that of the [`crate::LocalDisk`] on which the run `boot_id` has opened its disk log.
-    pub fn prepare(directory: &Path, boot_id: BootId) -> io::Result<Self> {
-        let file = File::options().write(true).open(directory.join(COPY_NAMES[0]))?;
-        Ok(Self { file, sector: encode_record(EXIT_OFFSET, [boot_id.0, 0]) })
-    }
-
-    pub fn get_descriptor(&self) -> RawFd {
-        self.file.as_raw_fd()
-    }
-
-    /// Call it only once the run can store no further batch. It neither allocates nor locks.
-    pub fn write(&self) -> io::Result<()> {
-        self.file.write_all_at(&self.sector, EXIT_OFFSET as u64)
-    }
-}
-
-fn encode_record<const N: usize>(offset: usize, values: [u64; N]) -> [u8; SECTOR_BYTES] {
+pub(crate) fn encode_record<const N: usize>(offset: usize, values: [u64; N]) -> [u8; SECTOR_BYTES] {
     let mut sector = [0; SECTOR_BYTES];
     let mut body = &mut sector[FIELD_BYTES..];
     values.into_iter().for_each(|value| body.put_u64_le(value));
@@ -100,11 +76,43 @@ pub(crate) fn is_rolled_back(
 
 pub(crate) struct Watermarks {
     file: Arc<dyn DiskFile>,
+    pub fingerprints: Arc<Fingerprints>,
 }
 
 impl Watermarks {
-    pub fn new(file: Arc<dyn DiskFile>) -> Self {
-        Self { file }
+    pub fn open(file: Arc<dyn DiskFile>) -> io::Result<Self> {
+        let fingerprints = Arc::<Fingerprints>::default();
+        fingerprints.acknowledged_end.end_write(&file.read_at(ACKNOWLEDGED_END_OFFSET as u64, FIELD_BYTES)?);
+        Ok(Self { file, fingerprints })
+    }
+
+    pub fn prepare_exit_record(&self, boot_id: BootId) -> ExitRecord {
+        ExitRecord { file: self.file.clone(), boot_id, fingerprints: self.fingerprints.clone() }
+    }
+
+    /// Returns the latest of `boot_ids` that had ended on these files. Call it before the catalog is written.
+    pub fn read_exited_boots(&self, boot_ids: &[BootId]) -> io::Result<Vec<BootId>> {
+        let stored_ids = self.read_record::<MAX_EXITED_BOOT_COUNT>(EXITED_BOOTS_OFFSET)?;
+        let mut exited_ids = Vec::from_iter(stored_ids.into_iter().flatten());
+        if let Some([boot_id, fingerprints]) = self.read_record(EXIT_OFFSET)? {
+            let catalog = self.file.read_at(0, FIELD_BYTES)?;
+            let acknowledged_end = self.file.read_at(ACKNOWLEDGED_END_OFFSET as u64, FIELD_BYTES)?;
+            if Fingerprints::match_records(fingerprints, &catalog, &acknowledged_end)
+                || Mutation::R7TrustAnyExitRecord.is_active()
+            {
+                exited_ids.push(boot_id);
+            }
+        }
+        let boot_ids: Vec<_> = boot_ids.iter().copied().filter(|id| exited_ids.contains(&id.0)).collect();
+        Ok(boot_ids[boot_ids.len().saturating_sub(MAX_EXITED_BOOT_COUNT)..].to_vec())
+    }
+
+    /// Keeps a result of [`Self::read_exited_boots`] for later runs. The catalog must already have the end offsets of
+    /// its files, which reveal an earlier copy of one.
+    pub fn record_exited_boots(&self, boot_ids: &[BootId]) -> io::Result<()> {
+        let values: [_; MAX_EXITED_BOOT_COUNT] =
+            std::array::from_fn(|index| boot_ids.get(index).map_or(0, |boot_id| boot_id.0));
+        self.write_record(EXITED_BOOTS_OFFSET, values)
     }
 
     /// Returns the valid records. Each is a lower bound.
@@ -139,7 +147,11 @@ impl Watermarks {
     /// Records `end`, whose frame must already be synced, in the page cache. That outlives the process, and so
     /// reveals an earlier copy of the data file until [`Self::record_synced_end`] has run.
     pub fn record_acknowledged_end(&self, end: FileEnd) -> io::Result<()> {
-        self.write_record(ACKNOWLEDGED_END_OFFSET, [end.salt, end.end_offset as u64])
+        let record = encode_record(ACKNOWLEDGED_END_OFFSET, [end.salt, end.end_offset as u64]);
+        self.fingerprints.acknowledged_end.begin_write(&record);
+        self.file.write_at(ACKNOWLEDGED_END_OFFSET as u64, &record)?;
+        self.fingerprints.acknowledged_end.end_write(&record);
+        Ok(())
     }
 
     pub fn read_acknowledged_end(&self) -> io::Result<Option<FileEnd>> {

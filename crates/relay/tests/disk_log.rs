@@ -17,7 +17,8 @@ use rand::{RngExt, SeedableRng};
 use tokio::sync::mpsc;
 
 const MIB: u64 = 1 << 20;
-const LIMITS: DiskLimits = DiskLimits { max_disk_bytes: 8 * MIB, min_free_bytes: MIB };
+const LIMITS: DiskLimits =
+    DiskLimits { max_disk_bytes: 8 * MIB, min_free_bytes: MIB, erasure_tick_count: u64::MAX };
 const LOG_ID: LogId = LogId(7);
 /// Where the frames start in a file of 1 MiB with mirrors.
 const FRAMES_OFFSET: u64 = 60 << 10;
@@ -474,7 +475,7 @@ async fn every_copy_of_a_data_file_that_lacks_an_acknowledged_frame_is_corruptio
     }
 }
 
-/// The limit of one sync, which docs/internals/verification.md lists as an undetectable loss.
+/// The limit of one sync. Such a disk has no exit record, so R7 does not rely on it beside a lost one.
 #[tokio::test(start_paused = true)]
 async fn overwriting_a_data_file_after_a_power_loss_is_detected_only_once_the_end_is_recorded() {
     for is_end_recorded in [false, true] {
@@ -501,6 +502,7 @@ async fn overwriting_a_data_file_after_a_power_loss_is_detected_only_once_the_en
             // The relay cannot tell this disk from one that lost power before the second batch was written.
             assert_eq!((&contents.boot_ids[..], &contents.copied_boot_ids[..]), (&[BootId(1)][..], &[][..]));
             assert_eq!(contents.logs[&LOG_ID], BatchIndex(1)..=BatchIndex(1));
+            assert_eq!(contents.exited_boot_ids, []);
         }
     }
 }
@@ -574,12 +576,12 @@ async fn copied_files_are_reported_unless_their_last_run_had_ended() {
             )
             .await
             .unwrap()
-            .1
         };
         for boot_id in [1, 2] {
-            assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, []);
+            let (log, contents) = open_log(&disk, boot_id).await;
+            assert_eq!(contents.copied_boot_ids, []);
             if exited_boot_id == Some(boot_id) {
-                pindb_relay::ExitRecord::prepare(original.path(), BootId(boot_id)).unwrap().write().unwrap();
+                log.prepare_exit_record().write().unwrap();
             }
         }
         // Creation times have the resolution of the kernel's tick.
@@ -592,7 +594,7 @@ async fn copied_files_are_reported_unless_their_last_run_had_ended() {
             copied_boot_ids.iter().copied().filter(|_| has_creation_times).map(BootId).collect();
         let disk = LocalDisk::open(copy.path()).unwrap();
         for boot_id in [3, 4] {
-            assert_eq!(open_log(&disk, boot_id).await.copied_boot_ids, expected);
+            assert_eq!(open_log(&disk, boot_id).await.1.copied_boot_ids, expected);
         }
     }
 }
@@ -744,10 +746,13 @@ async fn without_published_progress_only_a_disk_with_an_exit_record_is_trusted()
     let read_copied_boot_ids = async |boot_id| {
         let environment = Arc::new(SystemEnvironment::default());
         let open = DiskLog::open(disk.clone(), LIMITS, BootId(boot_id), None, environment, TaskScope::new());
-        open.await.unwrap().1.copied_boot_ids
+        let (log, contents) = open.await.unwrap();
+        if boot_id == 1 {
+            log.prepare_exit_record().write().unwrap();
+        }
+        contents.copied_boot_ids
     };
     assert_eq!(read_copied_boot_ids(1).await, []);
-    pindb_relay::ExitRecord::prepare(directory.path(), BootId(1)).unwrap().write().unwrap();
     assert_eq!(read_copied_boot_ids(2).await, []);
     assert_eq!(read_copied_boot_ids(3).await, [BootId(1), BootId(2)]);
 }
@@ -777,5 +782,88 @@ async fn a_replacement_disk_is_trusted_before_its_first_publication() {
         let environment = Arc::new(SystemEnvironment::default());
         let open = DiskLog::open(disk.clone(), LIMITS, boot_id, runs, environment, TaskScope::new());
         assert_eq!(open.await.unwrap().1.copied_boot_ids, []);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn exit_records_outlast_later_runs() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut expected = Vec::new();
+    for (boot_id, has_exit_record) in (1..).zip([true, false, true, true, false, false]) {
+        let mut run = Run::start(disk.clone(), boot_id).await;
+        assert_eq!(run.contents.exited_boot_ids, expected);
+        if boot_id != 4 {
+            run.store_batch(create_batch(LogId(boot_id), 1, 200_000 / boot_id as usize)).await;
+        }
+        run.tasks.cancel();
+        if has_exit_record {
+            run.log.prepare_exit_record().write().unwrap();
+            expected.push(BootId(boot_id));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exit_record_proves_nothing_after_old_files_were_copied_over_a_running_relay() {
+    for writes_afterwards in [false, true] {
+        let disk = MemoryDisk::new(64 * MIB);
+        let mut run = Run::start(disk.clone(), 1).await;
+        run.store_batch(create_batch(LOG_ID, 1, 10)).await;
+        let snapshot = disk.copy_disk();
+        // With large batches, later frames go to a file that the old catalog lacks.
+        for index in 2..=3 {
+            run.store_batch(create_batch(LOG_ID, index, if writes_afterwards { 600_000 } else { 10 })).await;
+            run.wait_until_idle().await;
+        }
+        for (name, size_bytes) in [("catalog-a", 64 << 10), ("catalog-b", 64 << 10), ("data-0000", 1 << 20)] {
+            let old_data = snapshot.open_file(name).unwrap().read_at(0, size_bytes).unwrap();
+            disk.open_file(name).unwrap().write_at(0, &old_data).unwrap();
+        }
+        if writes_afterwards {
+            run.store_batch(create_batch(LOG_ID, 4, 10)).await;
+        }
+        run.tasks.cancel();
+        run.log.prepare_exit_record().write().unwrap();
+        let contents = Run::start(disk, 2).await.contents.clone();
+        assert_eq!((&contents.boot_ids[..], &contents.exited_boot_ids[..]), (&[BootId(1)][..], &[][..]));
+    }
+}
+
+/// Bursts leave spare files, and idle periods a partly written one. A restart at any time finds every untrimmed batch.
+#[tokio::test(start_paused = true)]
+async fn trimmed_batches_leave_the_files_within_two_erasure_intervals() {
+    const ERASURE_TICK_COUNT: u64 = 3;
+    for seed in 0..12 {
+        let (mut random, disk) = (StdRng::seed_from_u64(seed), MemoryDisk::new(64 * MIB));
+        let limits = DiskLimits { erasure_tick_count: ERASURE_TICK_COUNT, ..LIMITS };
+        let mut run = Run::start_with_limits(disk.clone(), 1, limits).await;
+        let mut last_index = 0;
+        for _ in 0..12 {
+            let first_index = last_index + 1;
+            let byte_count = [100, 400_000][random.random_range(0..2)];
+            last_index += random.random_range(1..8);
+            for index in first_index..=last_index {
+                run.store_batch(create_batch(LOG_ID, index, byte_count)).await;
+                (0..random.random_range(0..3)).for_each(|_| run.log.handle_tick());
+            }
+            let crashed_disk = disk.copy_disk();
+            crashed_disk.lose_power(|| random.random());
+            let restarted = Run::start(crashed_disk, 2).await;
+            assert_eq!(restarted.contents.boot_ids, [BootId(1)], "seed {seed}");
+            assert_eq!(restarted.read_log(LOG_ID, first_index).len() as u64, last_index + 1 - first_index);
+            run.log.trim_log(LOG_ID, BatchIndex(last_index));
+        }
+        for _ in 0..2 * ERASURE_TICK_COUNT {
+            run.log.handle_tick();
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        let pattern = format!("{LOG_ID}/");
+        for name in disk.list_files().unwrap().iter().filter(|name| name.starts_with("data-")) {
+            let data = disk.open_file(name).unwrap().read_at(0, MIB as usize).unwrap();
+            assert!(
+                !data.windows(pattern.len()).any(|part| part == pattern.as_bytes()),
+                "seed {seed}, {name}"
+            );
+        }
     }
 }

@@ -1,11 +1,16 @@
 //! The `relay` section of a node's configuration.
 
 use std::io;
+use std::time::Duration;
 
 use pindb_protocol::RelayCoreConfig;
 use pindb_relay::DiskLimits;
 use serde::{Deserialize, Serialize};
 
+use crate::relay_service::TICK_INTERVAL;
+
+/// A data file is erased one to two such intervals after its first write. It is at most half the retention window.
+const MAX_ERASURE_INTERVAL: Duration = Duration::from_secs(3600);
 /// The catalog and three files: one being written, one being archived and one spare.
 const MIN_DISK_MIB: u64 = 4;
 
@@ -27,15 +32,17 @@ impl Default for RelayConfig {
 }
 
 impl RelayConfig {
-    pub(crate) fn get_disk_limits(&self) -> io::Result<DiskLimits> {
+    pub(crate) fn get_disk_limits(&self, retention: Duration) -> io::Result<DiskLimits> {
         if self.max_disk_mib < MIN_DISK_MIB {
             let message =
                 format!("relay.max_disk_mib is {}; it must be at least {MIN_DISK_MIB}", self.max_disk_mib);
             return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
         }
+        let erasure_interval = MAX_ERASURE_INTERVAL.min(retention / 2);
         Ok(DiskLimits {
             max_disk_bytes: self.max_disk_mib.saturating_mul(1 << 20),
             min_free_bytes: self.min_free_disk_mib.saturating_mul(1 << 20),
+            erasure_tick_count: erasure_interval.div_duration_f64(TICK_INTERVAL) as u64 + 1,
         })
     }
 }

@@ -31,7 +31,7 @@ use crate::recovery::run_recovery;
 use crate::wakeup::Wakeup;
 use crate::{RelayConfig, read_operator_decisions, recover_log};
 
-const TICK_INTERVAL: Duration = Duration::from_millis(250);
+pub(crate) const TICK_INTERVAL: Duration = Duration::from_millis(250);
 /// Requests are expedited for this long after a port has closed, since the recovery waits for a manifest read.
 const CRASH_READ_PERIOD: Duration = Duration::from_millis(150);
 const MAX_QUEUED_EVENTS: usize = 256;
@@ -91,7 +91,7 @@ impl RelayService {
         disk: Arc<dyn Disk>,
         config: RelayConfig,
     ) -> io::Result<Self> {
-        let limits = config.get_disk_limits()?;
+        let limits = config.get_disk_limits(Duration::from_secs(archive.config().retention_seconds))?;
         let NodeContext { instance, environment, tasks, .. } = context.clone();
         let decisions = read_operator_decisions(&archive).await.map_err(io::Error::other)?;
         if decisions.removed_nodes.contains(&instance.node_id) {
@@ -118,10 +118,12 @@ impl RelayService {
             .is_none_or(|runs| runs.iter().any(|run| contents.boot_ids.last() == Some(&run.boot_id)));
         tasks.spawn(run_publisher(archive.clone(), instance.node_id.clone(), disk_log.clone(), has_last_run));
         let logs = contents.logs.iter().map(|(&log_id, range)| (log_id, *range.end())).collect();
-        let copied_boot_ids = contents.copied_boot_ids;
-        let contents = DiskContents { boot_ids: contents.boot_ids, logs };
+        let pindb_relay::DiskContents { boot_ids, copied_boot_ids, exited_boot_ids, .. } = contents;
+        let contents = DiskContents { boot_ids, logs };
         let mut core = RelayCore::new(config.protocol, instance, contents, environment.get_monotonic_time());
         core.set_copied_boot_ids(copied_boot_ids);
+        core.set_exited_boot_ids(exited_boot_ids);
+        core.set_max_disk_bytes(limits.max_disk_bytes);
         let relay = Arc::new(Relay {
             context,
             archive,
@@ -151,6 +153,10 @@ impl RelayService {
 
     pub fn subscribe_events(&self) -> broadcast::Receiver<RelayEvent> {
         self.relay.events.subscribe()
+    }
+
+    pub fn prepare_exit_record(&self) -> pindb_relay::ExitRecord {
+        self.relay.disk_log.prepare_exit_record()
     }
 
     /// False once the disk has failed (R2).

@@ -54,8 +54,8 @@ pub enum LogFlaw {
     RecordBeforeCatchUp,
     SkipJointQuorum,
     TrustRestartedMembers,
-    /// Needs no operator if two members are lost and another has restarted.
-    CloseWithTwoLostMembers,
+    /// Needs no operator if a member is lost and others have restarted without their exit records.
+    CloseWithLostMember,
     ForgetLeasesInRestart,
     CloseAnyEnsemble,
     SkipLeaseWait,
@@ -83,12 +83,15 @@ struct Node {
     processes: [RelayProcess; 2],
     /// Whether the second process knows that it lacks the data of the first.
     has_detected_damage: bool,
+    has_exit_record: bool,
 }
 
 /// The disk on which a node's second process starts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Disk {
     Intact,
+    /// Intact, and with the first process's exit record.
+    Exited,
     /// The worst case of an old or corrupt disk and of a duplicate node id: the disk holds nothing, that goes unnoticed,
     /// and the first process keeps running.
     UndetectedDamage,
@@ -263,7 +266,10 @@ impl LogModel {
             let node = state.nodes[node_index];
             let sealed = node.processes.into_iter().enumerate().filter(|(_, process)| process.is_sealed);
             let replies = sealed.map(|(process_index, process)| SealedMember {
-                status: if process_index == member_index || self.has_flaw(LogFlaw::TrustRestartedMembers) {
+                status: if process_index == member_index
+                    || process_index > member_index && node.has_exit_record
+                    || self.has_flaw(LogFlaw::TrustRestartedMembers)
+                {
                     MemberStatus::Running
                 } else if process_index < member_index || node.has_detected_damage {
                     MemberStatus::Lost
@@ -280,6 +286,8 @@ impl LogModel {
             replies.skip(skipped_count).map(Some).chain([None]).collect()
         };
         let choices: Vec<Vec<_>> = list_members(&self.roles, ensemble_index).map(list_replies).collect();
+        // A recovery may know an earlier manifest, and a later one can only block it.
+        let archived_index = BatchIndex(0);
         let evaluate_combination = |mut number: usize| {
             let select_reply = |replies: &Vec<Option<SealedMember>>| {
                 let reply = replies[number % replies.len()];
@@ -288,13 +296,18 @@ impl LogModel {
             };
             let replies: Vec<_> = choices.iter().map(select_reply).collect();
             let evaluate = |accepts_loss| {
-                evaluate_seal(LogId(0), self.get_ensemble(ensemble_index), &replies, accepts_loss)
+                evaluate_seal(
+                    LogId(0),
+                    self.get_ensemble(ensemble_index),
+                    archived_index,
+                    &replies,
+                    accepts_loss,
+                )
             };
             let outcome = match evaluate(false) {
                 // An operator confirms only what is true: that no disk was rolled back.
                 Err(RecoveryBlocked::PossibleRollback { .. })
-                    if state.undetected_damage_count == 0
-                        || self.has_flaw(LogFlaw::CloseWithTwoLostMembers) =>
+                    if state.undetected_damage_count == 0 || self.has_flaw(LogFlaw::CloseWithLostMember) =>
                 {
                     evaluate(true)
                 }
@@ -324,7 +337,7 @@ impl LogModel {
         }
         let restart_count = state.nodes.iter().filter(|node| node.processes[1].is_running).count();
         if !node.processes[1].is_running && restart_count < self.max_restart_count {
-            let disks = [Disk::Intact, Disk::UndetectedDamage, Disk::DetectedDamage];
+            let disks = [Disk::Intact, Disk::Exited, Disk::UndetectedDamage, Disk::DetectedDamage];
             actions.extend(disks.map(|disk| LogAction::Restart { node_index, disk }));
         }
     }
@@ -452,7 +465,8 @@ impl Model for LogModel {
                 {
                     return None;
                 }
-                let is_damaged = disk != Disk::Intact;
+                state.nodes[node_index].has_exit_record = disk == Disk::Exited;
+                let is_damaged = !matches!(disk, Disk::Intact | Disk::Exited);
                 let [first, second] = &mut state.nodes[node_index].processes;
                 first.is_running = is_damaged;
                 // A restarted relay reports a lease from its start, which outlasts every round sent before.

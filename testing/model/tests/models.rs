@@ -127,26 +127,26 @@ fn three_damaged_disks_can_lose_a_commit() {
     assert!(has_counterexample(run_checker(model)));
 }
 
-/// One disk may be rolled back unnoticed, beside any number of detected losses.
+/// Two disks may be rolled back unnoticed, beside any number of detected losses.
 fn create_rollback_model(roles: &[Role], restart_count: usize) -> LogModel {
     let mut model = LogModel::new(roles, 1, 0, restart_count);
-    (model.max_undetected_damage_count, model.max_detected_damage_count) = (1, u8::MAX);
+    (model.max_undetected_damage_count, model.max_detected_damage_count) = (2, u8::MAX);
     model
 }
 
 #[test]
-fn a_rollback_beside_two_lost_disks_loses_no_commit() {
-    assert_correct("a rollback", run_checker(create_rollback_model(GROW_FROM_THREE, 3)));
+fn two_rollbacks_beside_a_lost_disk_lose_no_commit() {
+    assert_correct("two rollbacks", run_checker(create_rollback_model(GROW_FROM_THREE, 3)));
     let mut model = create_rollback_model(GROW_FROM_THREE, 3);
-    model.flaw = Some(LogFlaw::CloseWithTwoLostMembers);
+    model.flaw = Some(LogFlaw::CloseWithLostMember);
     assert!(run_checker(model).discovery("a closed log holds every commit").is_some());
 }
 
 #[test]
 #[ignore = "takes several minutes"]
-fn a_rollback_beside_any_lost_disks_loses_no_commit() {
+fn two_rollbacks_beside_any_lost_disks_lose_no_commit() {
     for roles in SMALL_CHANGES {
-        assert_correct(&format!("a rollback, {roles:?}"), run_checker(create_rollback_model(roles, 4)));
+        assert_correct(&format!("two rollbacks, {roles:?}"), run_checker(create_rollback_model(roles, 4)));
     }
 }
 

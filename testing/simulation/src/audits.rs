@@ -48,7 +48,11 @@ impl World {
         let disk = self.get_disk(node_index).copy_disk();
         disk.lose_power(generate_random);
         self.repair_disk(&disk);
-        let limits = DiskLimits { max_disk_bytes: DISK_CAPACITY_BYTES, min_free_bytes: 0 };
+        let limits = DiskLimits {
+            max_disk_bytes: DISK_CAPACITY_BYTES,
+            min_free_bytes: 0,
+            erasure_tick_count: u64::MAX,
+        };
         let (environment, tasks) = (Arc::new(SeededEnvironment::new(0)), TaskScope::new_single_threaded());
         let describe_error = |error| format!("R2: {error}");
         let (disk_log, contents) =

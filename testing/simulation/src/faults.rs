@@ -171,7 +171,7 @@ impl Injection {
         let key = world.keys[self.random.usize(..world.keys.len().min(4))].clone();
         match fault {
             Fault::Kill => {
-                process.kill();
+                process.crash();
                 world.report_closed_port(&process);
                 self.restart_after_delay(&[node_index]).await;
             }
@@ -358,7 +358,13 @@ impl Injection {
     }
 
     async fn cut_power(&mut self, nodes: &[usize]) {
-        nodes.iter().for_each(|&node_index| self.world.cut_power(node_index));
+        for &node_index in nodes {
+            // The power loss may then keep, revert or tear the exit record.
+            if self.duration.subsec_millis().is_multiple_of(2) {
+                self.world.get_process(node_index).crash();
+            }
+            self.world.cut_power(node_index);
+        }
         self.restart_after_delay(nodes).await;
     }
 

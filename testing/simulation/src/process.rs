@@ -185,6 +185,13 @@ impl Process {
         self.set_paused(false);
     }
 
+    /// Ends the process like a signal, which leaves the relay's exit record in the operating system's cache.
+    pub fn crash(&self) {
+        let relay = self.services.get().filter(|_| self.is_alive());
+        self.kill();
+        _ = relay.map(|(relay, _)| relay.prepare_exit_record().write());
+    }
+
     pub fn set_paused(&self, is_paused: bool) {
         let mut paused_tasks = self.paused_tasks.lock();
         if is_paused {

@@ -260,7 +260,7 @@ impl World {
         }
     }
 
-    /// Confirms each recovery that waits because two members are lost and another has restarted (R7). The checkers still
+    /// Confirms each recovery that waits because a member is lost and others have lost power (R7). The checkers still
     /// require every acknowledged write, since the faults damage at most two disks.
     async fn confirm_restarted_disks(&self) {
         loop {

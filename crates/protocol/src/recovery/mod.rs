@@ -45,7 +45,7 @@ impl Default for RecoveryConfig {
 pub struct RecoveryOptions {
     /// Nodes that are gone for good. One that does not reply counts as a lost member.
     pub removed_nodes: Vec<NodeId>,
-    /// Close the log although more than two members are lost.
+    /// Close the log although the lost and the restarted members may lack acknowledged batches.
     pub accepts_loss: bool,
 }
 
@@ -335,6 +335,7 @@ impl Recovery {
             evaluate_seal(
                 self.log_id,
                 &manifest.ensemble,
+                manifest.archived_index,
                 &replies.collect::<Vec<_>>(),
                 self.options.accepts_loss,
             )

@@ -1,9 +1,9 @@
 //! When seal replies suffice, and what they show (R7).
 //!
 //! Three members acknowledged each commit and granted each lease. Any `members - 2` of the recorded processes
-//! include one of the three, and a running process knows what it acknowledged. A restarted one does not, because its
-//! disk may be an old copy. So without enough running members, every member must reply, and at most one may be lost:
-//! then one of the three has an intact disk even if another disk was rolled back unnoticed.
+//! include one of the three. A running process knows what it acknowledged, and so does a disk with its exit record.
+//! Any other disk may be an old copy. So without enough running members, every member must reply, and none may be
+//! lost: then one of the three has an intact disk even if the other two were rolled back unnoticed.
 
 use std::time::Duration;
 
@@ -42,9 +42,9 @@ pub enum RecoveryBlocked {
     )]
     PossibleLoss { log_id: LogId, lost_nodes: Vec<NodeId> },
     #[error(
-        "the relays {} have lost their copies of log {log_id}, and the relays {} have restarted, so acknowledged writes \
-         are missing if a disk of those was rolled back; if none was, or once the current disks are attached, run \
-         `pindb recovery accept-loss {log_id}`",
+        "the relays {} have lost their copies of log {log_id}, and the relays {} have restarted without a record of \
+         their exit, so acknowledged writes may be missing if a disk of those was rolled back; if none was, or once the \
+         current disks are attached, run `pindb recovery accept-loss {log_id}`",
         join_nodes(lost_nodes),
         join_nodes(restarted_nodes)
     )]
@@ -55,10 +55,11 @@ fn join_nodes(nodes: &[NodeId]) -> String {
     nodes.iter().map(NodeId::as_str).collect::<Vec<_>>().join(", ")
 }
 
-/// Evaluates `replies`, which are in the order of `ensemble.members`.
+/// Evaluates `replies`, which are in the order of `ensemble.members`. `archived_index` is from the log's manifest.
 pub fn evaluate_seal(
     log_id: LogId,
     ensemble: &Ensemble,
+    archived_index: BatchIndex,
     replies: &[Option<SealedMember>],
     accepts_loss: bool,
 ) -> Result<SealOutcome, RecoveryBlocked> {
@@ -80,22 +81,29 @@ pub fn evaluate_seal(
         return Ok(SealOutcome { end_index, lease_end });
     }
 
-    let find_nodes = |status: Option<MemberStatus>| -> Vec<NodeId> {
+    let find_nodes = |is_selected: &dyn Fn(Option<SealedMember>) -> bool| -> Vec<NodeId> {
         let members = ensemble.members.iter().zip(replies);
-        let matching = members.filter(|(_, reply)| reply.map(|reply| reply.status) == status);
-        matching.map(|(member, _)| member.node_id.clone()).collect()
+        members.filter(|(_, reply)| is_selected(**reply)).map(|(member, _)| member.node_id.clone()).collect()
     };
-    let unreachable_nodes = find_nodes(None);
+    let find_statuses = |statuses: &[MemberStatus]| {
+        find_nodes(&|reply| reply.is_some_and(|reply| statuses.contains(&reply.status)))
+    };
+    let unreachable_nodes = find_nodes(&|reply| reply.is_none());
     if !unreachable_nodes.is_empty() {
         return Err(RecoveryBlocked::Unreachable { log_id, unreachable_nodes });
     }
-    let mut lost_nodes = find_nodes(Some(MemberStatus::Lost));
-    lost_nodes.extend(find_nodes(Some(MemberStatus::Copied)));
+    let mut lost_nodes = find_statuses(&[MemberStatus::Lost, MemberStatus::Copied]);
+    // Three members stored the last archived batch, so three tails that all end before it are old. A relay that has
+    // deleted a log's archived batches has no tail.
+    let nodes_with_tail = find_nodes(&|reply| reply.is_some_and(|reply| reply.last_index > BatchIndex(0)));
+    if end_index < archived_index && nodes_with_tail.len() >= WRITE_QUORUM {
+        lost_nodes = nodes_with_tail;
+    }
     if lost_nodes.len() >= WRITE_QUORUM && !accepts_loss {
         return Err(RecoveryBlocked::PossibleLoss { log_id, lost_nodes });
     }
-    if lost_nodes.len() == WRITE_QUORUM - 1 && !accepts_loss {
-        let restarted_nodes = find_nodes(Some(MemberStatus::Restarted));
+    if !lost_nodes.is_empty() && !accepts_loss {
+        let restarted_nodes = find_statuses(&[MemberStatus::Restarted]);
         assert!(!restarted_nodes.is_empty(), "members - 2 running members are a seal quorum");
         return Err(RecoveryBlocked::PossibleRollback { log_id, lost_nodes, restarted_nodes });
     }

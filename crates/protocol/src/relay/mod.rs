@@ -100,6 +100,7 @@ pub struct RelayCore {
     instance: NodeInstance,
     earlier_boot_ids: Vec<BootId>,
     copied_boot_ids: Vec<BootId>,
+    exited_boot_ids: Vec<BootId>,
     logs: BTreeMap<LogId, RelayLog>,
     seals: BTreeMap<LogId, Seal>,
     /// No lease on a log outside `logs` was granted after this time, by this process or an earlier one.
@@ -107,7 +108,8 @@ pub struct RelayCore {
     pending_stores: VecDeque<PendingStore>,
     unsynced_bytes: u64,
     free_bytes: u64,
-    capacity_bytes: Option<u64>,
+    capacity_bytes: u64,
+    max_disk_bytes: Option<u64>,
     idle_cpu_percent: Option<u8>,
     /// The number of logs that share the free space.
     active_log_count: u64,
@@ -124,13 +126,15 @@ impl RelayCore {
             instance,
             earlier_boot_ids: disk.boot_ids,
             copied_boot_ids: Vec::new(),
+            exited_boot_ids: Vec::new(),
             logs: BTreeMap::new(),
             seals: BTreeMap::new(),
             forgotten_lease_time: now,
             pending_stores: VecDeque::new(),
             unsynced_bytes: 0,
             free_bytes: 0,
-            capacity_bytes: None,
+            capacity_bytes: 0,
+            max_disk_bytes: None,
             idle_cpu_percent: None,
             active_log_count: 0,
             has_disk_failed: false,
@@ -185,6 +189,11 @@ impl RelayCore {
         self.copied_boot_ids = boot_ids;
     }
 
+    /// Sets the earlier runs that are known to have ended on this disk.
+    pub fn set_exited_boot_ids(&mut self, boot_ids: Vec<BootId>) {
+        self.exited_boot_ids = boot_ids;
+    }
+
     /// Sets the room on the disk, from which batches that are not yet synced have not been subtracted.
     pub fn set_free_bytes(&mut self, free_bytes: u64) {
         self.free_bytes = free_bytes;
@@ -192,7 +201,13 @@ impl RelayCore {
 
     /// Sets the room that the disk would have without any batch.
     pub fn set_capacity_bytes(&mut self, capacity_bytes: u64) {
-        self.capacity_bytes = Some(capacity_bytes);
+        self.capacity_bytes = capacity_bytes;
+    }
+
+    /// Sets the configured limit of the capacity, which is then reported to writers. They refuse a commit for good if
+    /// it exceeds the report, so that must not fall while other data fills the file system.
+    pub fn set_max_disk_bytes(&mut self, max_disk_bytes: u64) {
+        self.max_disk_bytes = Some(max_disk_bytes);
     }
 
     /// Sets the idle share of the CPU, which is then reported to writers.
@@ -252,7 +267,7 @@ impl RelayCore {
                         log_id,
                         RelayResponse::LeaseGranted { round, generation, progress },
                     );
-                    if is_capacity_due && let Some(disk_bytes) = self.capacity_bytes {
+                    if is_capacity_due && let Some(disk_bytes) = self.max_disk_bytes {
                         let capacity_bytes = disk_bytes / self.active_log_count.max(1);
                         self.reply(&sender.node_id, log_id, RelayResponse::Capacity { capacity_bytes });
                     }
@@ -401,7 +416,7 @@ impl RelayCore {
 
     /// The logs' credits add up to the free space, so many logs cannot fill the disk together (R12).
     fn get_progress(&self, log: &RelayLog) -> RelayProgress {
-        let reservable_bytes = self.capacity_bytes.unwrap_or(0).saturating_sub(UNRESERVED_CAPACITY_BYTES);
+        let reservable_bytes = self.capacity_bytes.saturating_sub(UNRESERVED_CAPACITY_BYTES);
         let reserve_bytes = MAX_RESERVE_BYTES.min(reservable_bytes / RESERVE_DIVISOR);
         let share_bytes = self.free_bytes.saturating_sub(self.unsynced_bytes + reserve_bytes)
             / self.active_log_count.max(1);
@@ -432,6 +447,7 @@ impl RelayCore {
             _ if self.has_disk_failed => MemberStatus::Lost,
             boot_id if boot_id == self.instance.boot_id => MemberStatus::Running,
             boot_id if self.copied_boot_ids.contains(&boot_id) => MemberStatus::Copied,
+            boot_id if self.exited_boot_ids.contains(&boot_id) => MemberStatus::Running,
             boot_id if self.earlier_boot_ids.contains(&boot_id) => MemberStatus::Restarted,
             _ => MemberStatus::Lost,
         };

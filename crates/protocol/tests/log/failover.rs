@@ -151,12 +151,15 @@ fn restarted_members_suffice_only_if_every_member_replies() {
 }
 
 #[test]
-fn restarted_members_need_no_operator_beside_one_removed_member() {
+fn members_without_exit_records_need_an_operator_beside_one_removed_member() {
     let mut harness = start_with_dead_writer(5);
     (0..4).for_each(|index| harness.restart_relay(index, true));
     harness.relays[4].is_up = false;
-    harness.start_recovery(RecoveryOptions { removed_nodes: vec!["relay-4".into()], accepts_loss: false });
-    harness.run_for(ms(3000));
+    for accepts_loss in [false, true] {
+        harness.start_recovery(RecoveryOptions { removed_nodes: vec!["relay-4".into()], accepts_loss });
+        harness.run_for(ms(3000));
+        assert_eq!(harness.manifest.is_closed(), accepts_loss);
+    }
     harness.assert_closed_without_loss();
 }
 
@@ -338,12 +341,15 @@ fn a_copied_disk_counts_as_lost() {
         ([Lost, Lost, Restarted, Running, Running], "rollback"),
         ([Lost, Copied, Restarted, Running, Running], "rollback"),
         ([Lost, Copied, Running, Running, Running], "closed"),
-        ([Copied, Restarted, Restarted, Restarted, Restarted], "closed"),
+        ([Copied, Restarted, Restarted, Restarted, Restarted], "rollback"),
+        ([Lost, Restarted, Restarted, Running, Running], "rollback"),
+        ([Restarted; 5], "closed"),
     ] {
         let replies =
             statuses.map(|status| Some(SealedMember { status, last_index: BatchIndex(1), lease_end: ms(0) }));
-        let evaluate =
-            |accepts_loss| evaluate_seal(manifest.log_id, &manifest.ensemble, &replies, accepts_loss);
+        let evaluate = |accepts_loss| {
+            evaluate_seal(manifest.log_id, &manifest.ensemble, BatchIndex(0), &replies, accepts_loss)
+        };
         let result = match evaluate(false) {
             Ok(_) => "closed",
             Err(RecoveryBlocked::PossibleLoss { .. }) => "loss",
@@ -352,5 +358,33 @@ fn a_copied_disk_counts_as_lost() {
         };
         assert_eq!(result, expected_result, "{statuses:?}");
         assert!(evaluate(true).is_ok(), "{statuses:?}");
+    }
+}
+
+#[test]
+fn tails_that_all_end_before_the_archive_block_the_recovery() {
+    let manifest = Harness::start(5).manifest;
+    for (last_indexes, is_blocked) in [
+        ([3; 5], true),
+        ([0, 0, 2, 3, 4], true),
+        ([0, 0, 0, 3, 4], false),
+        ([2, 2, 2, 2, 5], false),
+        ([0; 5], false),
+    ] {
+        let replies = last_indexes.map(|index| {
+            Some(SealedMember {
+                status: MemberStatus::Restarted,
+                last_index: BatchIndex(index),
+                lease_end: ms(0),
+            })
+        });
+        let evaluate =
+            |accepts_loss| evaluate_seal(LOG_ID, &manifest.ensemble, BatchIndex(5), &replies, accepts_loss);
+        assert_eq!(
+            matches!(evaluate(false), Err(RecoveryBlocked::PossibleLoss { .. })),
+            is_blocked,
+            "{last_indexes:?}"
+        );
+        assert!(evaluate(true).is_ok(), "{last_indexes:?}");
     }
 }

@@ -113,3 +113,20 @@ fn the_reserve_gives_no_credit_but_still_takes_batches() {
         assert_eq!(drain_responses(&mut relay), [RelayResponse::Appended(progress)]);
     }
 }
+
+#[test]
+fn the_reported_capacity_ignores_a_full_file_system() {
+    let mut relay = start_relay(DiskContents::default());
+    relay.set_max_disk_bytes(8 << 30);
+    relay.set_capacity_bytes(1 << 20);
+    let heartbeat = RelayMessage::Heartbeat {
+        log_id: LOG_ID,
+        boot_ids: [BootId(5)].into(),
+        archived_index: BatchIndex(0),
+        round: Default::default(),
+        description: None,
+        is_object_store_unreachable: false,
+    };
+    relay.handle_message(ms(0), &create_instance("writer", 1), heartbeat);
+    assert!(drain_responses(&mut relay).contains(&RelayResponse::Capacity { capacity_bytes: 8 << 30 }));
+}

@@ -124,7 +124,19 @@ async fn writes_survive_a_power_loss_of_every_member() {
         assert!(!cluster.read_manifest(log.log_id()).await.is_closed(), "every member must reply");
         cluster.restart_node(index, cluster.get_node(index).disk).await.unwrap();
     }
-    entity.assert_restored(&cluster, &cluster.wait_until_closed(log.log_id(), 5 * SECOND).await).await;
+    entity.assert_restored(&cluster, &confirm_restarted_disks(&cluster, &log).await).await;
+}
+
+/// Checks that a lost member beside members without exit records blocks the recovery, and then lets it finish.
+async fn confirm_restarted_disks(cluster: &TestCluster, log: &HostLog) -> LogManifest {
+    let TestNode { context, archive, .. } = cluster.get_observer();
+    let result = recover_log(&context, &archive, log.log_id()).await;
+    assert!(
+        matches!(result, Err(RecoveryError::Blocked(RecoveryBlocked::PossibleRollback { .. }))),
+        "{result:?}"
+    );
+    accept_loss(&archive, log.log_id()).await.unwrap();
+    recover_log(&context, &archive, log.log_id()).await.unwrap()
 }
 
 #[tokio::test(start_paused = true)]
@@ -333,8 +345,7 @@ async fn a_member_without_a_relay_counts_as_lost() {
         cluster.restart_node(index, cluster.get_node(index).disk).await.unwrap();
     }
     pindb_replication::answer_as_lost_relay(&cluster.get_node(1).context);
-    let TestNode { context, archive, .. } = cluster.get_observer();
-    entity.assert_restored(&cluster, &recover_log(&context, &archive, log.log_id()).await.unwrap()).await;
+    entity.assert_restored(&cluster, &confirm_restarted_disks(&cluster, &log).await).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -459,8 +470,7 @@ async fn a_recovery_that_needs_every_member_passes_over_an_unreadable_one() {
         cluster.restart_node(index, cluster.get_node(index).disk).await.unwrap();
         cluster.get_node(index).set_store_latency(ONE_DAY);
     }
-    let TestNode { context, archive, .. } = cluster.get_observer();
-    entity.assert_restored(&cluster, &recover_log(&context, &archive, log.log_id()).await.unwrap()).await;
+    entity.assert_restored(&cluster, &confirm_restarted_disks(&cluster, &log).await).await;
     assert!(!cluster.get_node(1).relay.is_running());
 }
 

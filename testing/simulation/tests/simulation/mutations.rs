@@ -31,6 +31,7 @@ const CASES: &[(Mutation, fn(), &str)] = &[
     (Mutation::R9ForgetAppendLease, log_is_sealed_while_appends_replace_its_heartbeats, "R9"),
     (Mutation::R7SealTooFewMembers, relay_returns_with_an_old_disk, "P1"),
     (Mutation::R7TrustRestartedMembers, relay_returns_with_an_old_disk, "P1"),
+    (Mutation::R7TrustAnyExitRecord, old_files_are_copied_over_a_running_relay, "P1"),
     (Mutation::R8TakeShortestTail, owner_and_two_most_advanced_relays_are_destroyed, "P1"),
     (Mutation::R8CloseAnyEnsemble, recovery_of_a_replaced_ensemble_resumes_after_later_writes, "P1"),
     (Mutation::R9SkipLeaseWait, log_is_sealed_while_its_owner_holds_a_fresh_lease, "R9"),

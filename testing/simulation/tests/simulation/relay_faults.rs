@@ -74,6 +74,42 @@ pub fn relay_returns_with_an_old_disk() {
 }
 
 #[test]
+pub fn old_files_are_copied_over_a_running_relay() {
+    check_returning_relay(async |world, relay, old_disk| {
+        world.damage_disk(relay, |disk| {
+            for (name, size_bytes) in
+                [("catalog-a", 64 << 10), ("catalog-b", 64 << 10), ("data-0000", 1 << 20)]
+            {
+                let old_data = old_disk.open_file(name).unwrap().read_at(0, size_bytes).unwrap();
+                disk.open_file(name).unwrap().write_at(0, &old_data).unwrap();
+            }
+        });
+        world.get_process(relay).crash();
+        world.start_process(relay);
+    });
+}
+
+#[test]
+fn third_relay_crashes_twice_while_the_owner_and_two_relays_are_destroyed() {
+    check_scenario(Settings::default(), async |world, target| {
+        target.write_past_two_relays().await;
+        for node_index in [target.owner.node_index, target.relays[3], target.relays[4]] {
+            world.destroy_node(node_index);
+        }
+        world.isolate_nodes(&target.relays[..1]);
+        for _ in 0..2 {
+            world.get_process(target.relays[2]).crash();
+            world.start_process(target.relays[2]);
+            sleep_ms(2000).await;
+        }
+        assert!(!target.is_log_closed());
+        world.clear_faults();
+        sleep_ms(20_000).await;
+        assert!(target.is_log_closed(), "the recovery must need no operator");
+    });
+}
+
+#[test]
 fn relay_returns_with_a_corrupt_disk() {
     check_returning_relay(async |world, relay, _| {
         world.cut_power(relay);
