@@ -1672,7 +1672,7 @@ components:
       type: object
       required: [format_version, main, modules]
       properties:
-        format_version: { type: integer, description: "1, or 2 for code that needs protocol version 4" }
+        format_version: { type: integer, description: "1 or 2" }
         main: { type: string }
         modules:
           type: object

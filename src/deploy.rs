@@ -66,7 +66,6 @@ fn format_parameter(name: &str, value: Option<impl Display>) -> String {
 }
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
-    let mut new_feature = None;
     let (connection, path, body) = match command {
         Command::Deployments { action: None, connection } => return list_deployments(connection).await,
         Command::Deployments { action: Some(PartialAction::Promote { percent }), connection } => {
@@ -76,9 +75,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             (connection, "/v1/deployments/abort".into(), None)
         }
         Command::Deploy { directory, force, dry_run, percent, connection } => {
-            let mut bundle = pindb_javascript::bundle_application(&directory)?;
-            new_feature = pindb_javascript::mark_new_features(&mut bundle);
-            let bundle = serde_json::to_value(bundle)?;
+            let bundle = serde_json::to_value(pindb_javascript::bundle_application(&directory)?)?;
             let parameters = format!("force={force}{}", format_parameter("percent", percent));
             if dry_run {
                 return dry_run::run(&connection.connect()?, &parameters, &bundle).await;
@@ -91,15 +88,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             None,
         ),
     };
-    let result = connection.connect()?.request_json(Method::POST, &path, body.as_ref()).await;
-    let response: Value = match (result, new_feature) {
-        (Err(error), Some(feature)) if error.to_string().contains("the bundle has format_version") => {
-            anyhow::bail!(
-                "the application uses {feature}, which this node lacks; deploy it once every node is upgraded"
-            )
-        }
-        (result, _) => result?,
-    };
+    let response: Value = connection.connect()?.request_json(Method::POST, &path, body.as_ref()).await?;
     let (deployment, classes) = (&response["deployment"], format_classes(&response["deployment"]));
     match deployment["percent"].as_u64() {
         None => println!("Deployment {} is live, with the classes {classes}.", deployment["id"]),

@@ -42,7 +42,7 @@ def deploy_application(client: Client, version: int) -> Event:
     event.arguments, event.start = version, time.monotonic()
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "pindb.toml").write_text('main = "application.js"')
-        has_shared_instance = version % 2 == 1 and client.target.supports_get_call
+        has_shared_instance = version % 2 == 1
         Path(directory, "application.js").write_text(format_application(version, has_shared_instance))
         environment = {"PINDB_URL": client.target.urls[event.node], "PINDB_TOKEN": client.target.token}
         process = subprocess.run(

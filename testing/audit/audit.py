@@ -89,7 +89,6 @@ def audit_local_cluster(arguments: argparse.Namespace) -> bool:
     settings = SETTINGS + ([] if arguments.previous_binary else OVERLOAD_SETTINGS) + arguments.set
     recorder = Recorder()
     with closing(LocalCluster(binary, directory / "cluster", settings, arguments.sites, recorder)) as cluster:
-        cluster.target.supports_get_call = not arguments.previous_binary
         run_workload(cluster.target, recorder, MAX_UNARCHIVED_MIB, lambda: run_local_scenarios(cluster, names))
         print(f"{time.monotonic():.1f} recorded the final state", flush=True)
         record_archive(cluster, recorder)

@@ -20,7 +20,6 @@ class Target:
     token: str
     binary: Path
     # False for a run that starts on a release without `ctx.getCall`.
-    supports_get_call: bool = True
 
 
 class Client:

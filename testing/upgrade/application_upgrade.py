@@ -1,4 +1,4 @@
-"""During a rolling upgrade, earlier deployments keep running, and new ones run on every node or are refused."""
+"""During a rolling upgrade, earlier deployments keep running, and new ones run on every node."""
 
 import argparse
 from pathlib import Path
@@ -22,11 +22,14 @@ export class Seat extends Entity {
   #sql = this.ctx.storage.sql;
 }
 """
-PLAIN_STEP_SOURCE = SOURCE.replace("FIELD", "value = 1").replace("RECEIVER", "this.ctx")
-UNUSED_FEATURE_SOURCE = PLAIN_STEP_SOURCE + "const createBlob = () => new Blob();"
 GET_CALL_SOURCE = SOURCE.replace("FIELD", "value = 3").replace("RECEIVER", "this.ctx.getCall()")
+PLAIN_STEP_SOURCE = SOURCE.replace("FIELD", "value = 1").replace("RECEIVER", "this.ctx")
 DECORATOR_SOURCE = SOURCE.replace("FIELD", "@double value = 1").replace("RECEIVER", "({ step: (_, run) => run() })")
-MIGRATION_OBJECT_SOURCE = DECORATOR_SOURCE + 'Ledger.migrations.push({ sql: "SELECT 1", compatible: true });'
+# Nodes of both releases have these methods, however the code names its `ctx`.
+LOCAL_CONTEXT_SOURCE = SOURCE.replace("FIELD", "value = 4; receive() {}").replace(
+    'return RECEIVER.step("read", () => this.value);',
+    'const { ctx, env } = this; ctx.send(env.Ledger.getByName("b"), "receive", []); erase(ctx); return this.value;',
+) + "function erase(ctx) { ctx.eraseResults(); }"
 
 
 def deploy_source(cluster: Cluster, binary: Path, source: str, *options: str) -> str:
@@ -54,27 +57,21 @@ def check_results(cluster: Cluster, expected_result: int) -> None:
 
 
 def check_deployments(cluster: Cluster, previous: Path, current: Path) -> None:
-    check_deploy(cluster, previous, UNUSED_FEATURE_SOURCE, "is live", 1)
-    check_deploy(cluster, previous, PLAIN_STEP_SOURCE, "is live", 1)
-    check_deploy(cluster, current, GET_CALL_SOURCE, "uses getCall (index.js:10:18), which this node lacks", 1)
-    cluster.restart_node(cluster.nodes[0], current)
-    check_deploy(cluster, previous, UNUSED_FEATURE_SOURCE, "is live", 1)
-    check_deploy(cluster, previous, PLAIN_STEP_SOURCE, "is live", 1)
-    check_deploy(cluster, current, GET_CALL_SOURCE, "uses getCall (index.js:10:18), which the cluster's oldest", 1)
+    check_deploy(cluster, previous, GET_CALL_SOURCE, "is live", 3)
     check_deploy(cluster, current, DECORATOR_SOURCE, "is live", 2)
-    check_deploy(cluster, current, MIGRATION_OBJECT_SOURCE, "uses an object as Ledger.migrations[1]", 2)
-    for option in ("--dry-run", "--percent=10"):
-        output = deploy_source(cluster, current, DECORATOR_SOURCE, option)
-        require_condition("upgraded" in output, f"expected {option} to be refused, got {output}")
+    cluster.restart_node(cluster.nodes[0], current)
+    check_results(cluster, 2)
+    check_deploy(cluster, previous, GET_CALL_SOURCE, "is live", 3)
+    check_deploy(cluster, current, LOCAL_CONTEXT_SOURCE, "is live", 4)
+    check_deploy(cluster, current, PLAIN_STEP_SOURCE, "Ledger uses ctx.step", 4)
     cluster.run_command(current, "rollback")
+    check_results(cluster, 3)
     for node in cluster.nodes[1:]:
         cluster.restart_node(node, current)
     wait_until(lambda: cluster.read_protocol_versions() == {CURRENT_VERSION}, "the new protocol version")
-    check_results(cluster, 1)
-    output = check_deploy(cluster, current, PLAIN_STEP_SOURCE, "The calls of Ledger share an instance", 1)
+    check_results(cluster, 3)
+    output = check_deploy(cluster, current, DECORATOR_SOURCE, "The calls of Ledger share an instance", 2)
     require_condition("of Seat" not in output, f"expected Seat to be stateless, got {output}")
-    check_deploy(cluster, current, PLAIN_STEP_SOURCE + "// Changed.", "Ledger uses ctx.step", 1)
-    check_deploy(cluster, current, GET_CALL_SOURCE, "is live", 3)
 
 
 def main() -> None:

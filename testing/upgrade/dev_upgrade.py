@@ -49,10 +49,8 @@ def main() -> None:
             require_output("null", "call", "Route", "LIS-MAD", "scheduleFlight", PLAN)
             require_output('"held":true', "call", "Flight", "MF101", "holdSeat", "7", "hold-1", "Ada")
         with run_dev_cluster(current, Path(directory)):
-            require_output("MF101,1,0", "query", "Flight", "SELECT held_count, has_views FROM flight", "--format=csv")
+            require_output("MF101,1", "query", "Flight", "SELECT held_count FROM flight", "--format=csv")
             search = ["call", "Route", "LIS-MAD", "searchFlights", "2030-05-17"]
-            require_output("call scheduleFlight for it again", *search)
-            require_output("null", "call", "Route", "LIS-MAD", "scheduleFlight", PLAN)
             require_output('"remainingCount":99', *search)
             require_output('"seat":7', "call", "Passenger", "name:Ada", "listSeats")
     print_progress("the example has been upgraded")

@@ -7,7 +7,7 @@ from pathlib import Path
 from cluster import Cluster, Node, print_progress, require_condition, start_cluster, wait_until
 from upgrade_workload import LEDGER_NAMES, SITE_PREFIXES, UnfinishedCall, Workload, format_path, generate_value
 
-PREVIOUS_VERSION, CURRENT_VERSION = 3, 4
+PREVIOUS_VERSION, CURRENT_VERSION = 4, 5
 # Each release then also reads the other's layers, and compacts them.
 SETTINGS = ["log.segment_interval_ms=1000", "archive.checkpoint_segment_count=3", "cluster.saturation_percent=100"]
 

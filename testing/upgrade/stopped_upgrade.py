@@ -22,7 +22,7 @@ def upgrade_cluster(cluster: Cluster, earlier: Path, current: Path, is_crash: bo
     has_durable_methods, is_previous_release = bool(earlier_versions), PREVIOUS_VERSION in earlier_versions
     operations = [workload.append_with_key, workload.append_without_key, workload.schedule_alarm]
     operations += [workload.call_durable_method] if has_durable_methods else []
-    operations += [workload.read_unwritten_name, workload.delete_entity] if is_previous_release else []
+    operations += [workload.read_unwritten_name, workload.delete_entity] if max(earlier_versions, default=1) >= 3 else []
     unfinished_calls = [UnfinishedCall(workload, "unfinished")] if has_durable_methods else []
     with workload.run_clients(operations):
         workload.import_database("imported")

@@ -11,9 +11,7 @@ use futures::future::{BoxFuture, Either};
 use pindb_cluster::{Cluster, Route, run_ordered_call};
 use pindb_flow_control::MemoryBudget;
 use pindb_javascript::ISOLATE_LOST_MESSAGE;
-use pindb_protocol::{
-    DecodeError, EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned,
-};
+use pindb_protocol::{DecodeError, EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
 use pindb_runtime::{
     CallError, CallOrder, ErrorCode, Operation, Outcome, PageSet, ROLLBACK_RESET_MESSAGE, Request, Response,
     Router, Runtime, SpanKind, TimingReport, TraceContext,
@@ -41,17 +39,13 @@ mod stale_reads;
 mod telemetry;
 
 const MESSAGE_VERSION: u8 = 1;
-/// The version of a reply that is a refusal followed by a number. Only nodes of protocol 3 send it.
-const GRANT_VERSION: u8 = 2;
 /// The version of a reply that is a result followed by its timings.
 const TIMED_RESULT_VERSION: u8 = 3;
-/// The version of a request that is followed by a list of its callers. Only nodes of protocol 3 send it.
-const CALLERS_VERSION: u8 = 5;
-/// The version of a request that is followed by its `StaleRead`. It needs protocol version 4.
+/// The version of a request that is followed by its `StaleRead`.
 const STALE_READ_VERSION: u8 = 6;
 /// The version of a reply that is a result, its timings, and the pages that the request has read.
 const READ_PAGES_VERSION: u8 = 7;
-/// The version of a request that is followed by an optional `StaleRead` and its `TraceContext`. It needs protocol version 4.
+/// The version of a request that is followed by an optional `StaleRead` and its `TraceContext`.
 const TRACED_VERSION: u8 = 8;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
@@ -71,13 +65,12 @@ struct ForwardedRequest<R> {
     request: R,
 }
 
-/// An owner of protocol version 3 gets a stale read as a linearizable one, and no trace context.
-fn encode_request(owner: &NodeId, request: &Request, cluster_version: ProtocolVersion) -> Bytes {
+fn encode_request(owner: &NodeId, request: &Request) -> Bytes {
     let forwarded = ForwardedRequest { owner: owner.clone(), request };
-    match (cluster_version >= ProtocolVersion::V4, request.stale_read, request.trace) {
-        (true, read, Some(trace)) => encode_versioned(TRACED_VERSION, &(forwarded, read, trace)),
-        (true, Some(read), None) => encode_versioned(STALE_READ_VERSION, &(forwarded, read)),
-        _ => encode_versioned(MESSAGE_VERSION, &forwarded),
+    match (request.stale_read, request.trace) {
+        (read, Some(trace)) => encode_versioned(TRACED_VERSION, &(forwarded, read, trace)),
+        (Some(read), None) => encode_versioned(STALE_READ_VERSION, &(forwarded, read)),
+        (None, None) => encode_versioned(MESSAGE_VERSION, &forwarded),
     }
 }
 
@@ -94,11 +87,7 @@ fn decode_request(payload: &[u8]) -> Result<ForwardedRequest<Request>, DecodeErr
         forwarded.request.stale_read = Some(read);
         return Ok(forwarded);
     }
-    if payload.first() != Some(&CALLERS_VERSION) {
-        return decode_versioned(MESSAGE_VERSION, payload);
-    }
-    let (forwarded, _callers): (_, Vec<(u64, u64)>) = decode_versioned(CALLERS_VERSION, payload)?;
-    Ok(forwarded)
+    decode_versioned(MESSAGE_VERSION, payload)
 }
 
 /// Whether a request for an entity on another node is sent there, or fails with `not_owner`.
@@ -357,10 +346,7 @@ impl CallRouter {
         lifetime: Range<Instant>,
     ) -> CallResult {
         if let Some(position) = position {
-            // An owner of protocol version 3 refuses an ordered call with a key.
-            let can_order =
-                self.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4;
-            let order = position.begin_routed_attempt(request).filter(|_| can_order);
+            let order = position.begin_routed_attempt(request);
             request.operation.set_call_order(order);
         }
         let result = match route {
@@ -464,8 +450,7 @@ impl CallRouter {
         let _credit = self.credits.acquire_credit(owner, request)?;
         request.sender_time_ms =
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
-        let payload =
-            encode_request(owner, request, self.context.network.accepted_peers().get_cluster_version());
+        let payload = encode_request(owner, request);
         if payload.len() + cancellation::HEADER_BYTES > MAX_MESSAGE_BYTES {
             let message = format!(
                 "the request has {} bytes, and at most {MAX_MESSAGE_BYTES} can be forwarded to another host",
@@ -511,9 +496,6 @@ impl CallRouter {
             Err(_) => {}
         }
         let reply = reply.map_err(|error| convert_request_error(ErrorCode::NoOwner, owner, error))?;
-        if let Ok((error, _)) = decode_versioned::<(CallError, u32)>(GRANT_VERSION, &reply) {
-            return Err(error);
-        }
         if reply.len() > MemoryBudget::REQUEST_OVERHEAD_BYTES && !self.memory.has_space(reply.len(), 0) {
             return Err(CallError::unknown(ErrorCode::Unavailable, CallError::out_of_memory().message));
         }
@@ -740,26 +722,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn request_with_the_callers_of_protocol_3_is_decoded() {
+    fn trace_context_and_stale_read_reach_the_owner() {
         let owner: NodeId = serde_json::from_str(r#""node-1""#).unwrap();
-        let request = create_sql_request("Ledger", "a", &serde_json::json!([]));
-        let callers: &[(u64, u64)] = &[(u64::MAX, 2)];
-        let payload =
-            encode_versioned(CALLERS_VERSION, &(ForwardedRequest { owner, request: &request }, callers));
-        assert_eq!(decode_request(&payload).unwrap().request, request);
-    }
-
-    #[test]
-    fn trace_context_reaches_only_an_owner_of_protocol_4() {
-        let owner: NodeId = serde_json::from_str(r#""node-1""#).unwrap();
-        let untraced_request = create_sql_request("Ledger", "a", &serde_json::json!([]));
-        let mut request = untraced_request.clone();
+        let mut request = create_sql_request("Ledger", "a", &serde_json::json!([]));
         request.trace = Some(TraceContext { trace_id: [7; 16], span_id: 9 });
         request.stale_read = pindb_runtime::StaleRead::new(100, 3);
-        let payload = encode_request(&owner, &request, ProtocolVersion::V4);
+        let payload = encode_request(&owner, &request);
         assert_eq!(decode_request(&payload).unwrap().request, request);
-        let expected = encode_request(&owner, &untraced_request, ProtocolVersion::V3);
-        assert_eq!(encode_request(&owner, &request, ProtocolVersion::V3), expected);
     }
 
     #[tokio::test]

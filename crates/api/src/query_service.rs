@@ -14,9 +14,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_flow_control::MemoryCharge;
-use pindb_protocol::{
-    NodeId, NodeInstance, PartitionId, PlacementGroup, ProtocolVersion, decode_versioned, encode_versioned,
-};
+use pindb_protocol::{NodeId, NodeInstance, PartitionId, PlacementGroup, decode_versioned, encode_versioned};
 use pindb_runtime::query::{Scan, ScanCursor, ScanPlan, ScanReply, ScanRequest, ScanRouter, ScanWorkspace};
 use pindb_runtime::{CallError, ErrorCode};
 use pindb_transport::{Lane, Responder, Service};
@@ -130,10 +128,6 @@ impl Node {
         plan: ScanPlan,
         cursor: Option<ScanCursor>,
     ) -> Result<Scan, CallError> {
-        if self.context.network.accepted_peers().get_cluster_version() < ProtocolVersion::V4 {
-            let message = "a query across entities needs every node of the cluster to be upgraded";
-            return Err(CallError::not_applied(ErrorCode::BadRequest, message));
-        }
         let cursor = match cursor {
             Some(cursor) => cursor,
             None => {

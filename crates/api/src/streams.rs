@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
-use pindb_protocol::{EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned};
+use pindb_protocol::{EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
 use pindb_runtime::{BodyError, BodyStream, CallError, StreamRouter, WebSocketConnection};
 use pindb_transport::{Responder, Service};
 use serde::{Deserialize, Serialize};
@@ -92,10 +92,6 @@ fn split_chunks(body: BodyStream) -> BodyStream {
 }
 
 impl StreamRouter for Streams {
-    fn is_supported_by_cluster(&self) -> bool {
-        self.exports.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4
-    }
-
     fn export_body(&self, body: BodyStream) -> String {
         let stream_id = self.exports.export_stream(split_chunks(body));
         format!("{stream_id}@{}", self.exports.context.instance.node_id)

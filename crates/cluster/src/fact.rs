@@ -19,23 +19,13 @@ pub(crate) const BUCKET_COUNT: usize = 512;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Fact {
     Node(Arc<NodeRecord>),
-    LogClosed {
-        node_id: NodeId,
-        log_id: LogId,
-    },
-    Group {
-        group: PlacementGroup,
-        root_count: u32,
-    },
+    LogClosed { node_id: NodeId, log_id: LogId },
+    Group { group: PlacementGroup, root_count: u32 },
     Route(RouteFact),
-    Version {
-        topic: String,
-        version: u64,
-    },
+    Version { topic: String, version: u64 },
     Pins(Arc<PinList>),
     Failover(Arc<FailoverEvent>),
     Standbys(Arc<StandbyList>),
-    /// Published only from protocol version 4.
     SlowNodes(Arc<SlowNodeList>),
 }
 

@@ -324,7 +324,6 @@ pub(crate) struct ReserveCapacity {
     pub donor_idle_cores: f64,
 }
 
-/// Sent only from protocol version 4.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetHostReport;
 

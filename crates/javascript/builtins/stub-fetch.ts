@@ -25,7 +25,7 @@ declare module "./host.ts" {
 
 /** The functions of `src/host/stub_bodies.rs`. */
 interface StubBodyHost {
-  /** False until every node can read a handle. */
+  /** False on a host without a stream router. */
   canExportBodies(): boolean;
   exportBody(body: PackedMessage["body"]): string;
   importBody(handle: string): PackedMessage["body"];

@@ -4,13 +4,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
-use pindb_protocol::{EntityKey, ProtocolVersion};
+use pindb_protocol::EntityKey;
 use pindb_runtime::{Application, ClassDefinition, Entity, EntityError, Worker};
 
 use crate::isolate::{Isolate, Program};
-use crate::module_table::ModuleTable;
 use crate::nesting::run_on_parser_stack;
-use crate::new_features::{CRON_FEATURE, find_new_feature};
 use crate::pool::{Instance, IsolatePool};
 use crate::statelessness::{ClassDescription, Classification, classify_classes};
 use crate::worker::JavaScriptWorker;
@@ -18,7 +16,7 @@ use crate::{Bundle, JavaScriptConfig};
 
 #[derive(Debug, thiserror::Error)]
 pub enum LoadError {
-    #[error("the bundle has format_version {0}, but this program supports only 1 to {supported}", supported = Bundle::PROTOCOL_4_FORMAT_VERSION)]
+    #[error("the bundle has format_version {0}, but this program supports only 1 to {supported}", supported = Bundle::FORMAT_VERSION)]
     UnsupportedVersion(u32),
     #[error("the application does not load: {0}")]
     Evaluation(EntityError),
@@ -28,10 +26,6 @@ struct JavaScriptApplication {
     classes: Vec<ClassDefinition>,
     pool: Arc<IsolatePool>,
     worker: Option<Arc<dyn Worker>>,
-    modules: ModuleTable,
-    /// A declaration of a class that nodes before protocol version 4 would refuse or misread.
-    new_declaration: Option<String>,
-    format_version: u32,
 }
 
 #[derive(serde::Deserialize)]
@@ -53,16 +47,6 @@ impl Application for JavaScriptApplication {
         &self.classes
     }
 
-    fn find_new_feature(&self, version: ProtocolVersion) -> Option<String> {
-        match &self.new_declaration {
-            Some(declaration) if version < ProtocolVersion::V4 => Some(declaration.clone()),
-            _ => find_new_feature(&self.modules, version).or_else(|| {
-                (version < ProtocolVersion::V4 && self.format_version >= Bundle::PROTOCOL_4_FORMAT_VERSION)
-                    .then(|| format!("format_version {}", self.format_version))
-            }),
-        }
-    }
-
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError> {
         Ok(Box::new(Instance::new(&self.pool, key)))
     }
@@ -77,7 +61,7 @@ pub fn load_application(
     bundle: &Bundle,
     config: &JavaScriptConfig,
 ) -> Result<Arc<dyn Application>, LoadError> {
-    if !(Bundle::FORMAT_VERSION..=Bundle::PROTOCOL_4_FORMAT_VERSION).contains(&bundle.format_version) {
+    if !(1..=Bundle::FORMAT_VERSION).contains(&bundle.format_version) {
         return Err(LoadError::UnsupportedVersion(bundle.format_version));
     }
     let result = run_on_parser_stack(|| {
@@ -98,8 +82,6 @@ fn evaluate_program(mut program: Program, bundle: &Bundle) -> Result<JavaScriptA
     let descriptions: Vec<ClassDescription> = serde_json::from_str(&descriptions_json)?;
     let Classification { per_call_classes, mut shared_classes } =
         classify_classes(&descriptions, &program.modules);
-    let mut new_declaration = (per_call_classes.iter().find(|(_, is_stateless)| !**is_stateless))
-        .map(|(name, _)| format!("instancePerCall in {name}, which is not stateless"));
     program.per_call_classes = per_call_classes;
     let start_time = Instant::now();
     let (isolate, classes_json) = Isolate::create(&program)?;
@@ -115,7 +97,6 @@ fn evaluate_program(mut program: Program, bundle: &Bundle) -> Result<JavaScriptA
         let read_migration = |(index, migration)| match migration {
             Migration::Sql(sql) => sql,
             Migration::Declared { sql, compatible } => {
-                new_declaration.get_or_insert_with(|| format!("an object as {name}.migrations[{index}]"));
                 compatible_migrations.extend(compatible.then_some(index));
                 sql
             }
@@ -137,20 +118,7 @@ fn evaluate_program(mut program: Program, bundle: &Bundle) -> Result<JavaScriptA
             "the main module exports no class that extends Entity from \"pindb:runtime\", and no default handler",
         ));
     }
-    if classes.is_empty() {
-        new_declaration = Some("a default export without entity classes".to_owned());
-    } else if !bundle.crons.is_empty() {
-        new_declaration = Some(CRON_FEATURE.to_owned());
-    }
     let worker = worker.map(|worker| Arc::new(worker) as _);
-    let modules = program.modules.clone();
     let pool = IsolatePool::new(program, isolate, startup_duration);
-    Ok(JavaScriptApplication {
-        classes,
-        pool,
-        worker,
-        modules,
-        new_declaration,
-        format_version: bundle.format_version,
-    })
+    Ok(JavaScriptApplication { classes, pool, worker })
 }

@@ -34,9 +34,8 @@ fn deserialize_variables<'de, D: Deserializer<'de>>(
 }
 
 impl Bundle {
-    pub const FORMAT_VERSION: u32 = 1;
-    /// The same format, for code that needs protocol version 4. Nodes of 0.4.0 refuse it.
-    pub const PROTOCOL_4_FORMAT_VERSION: u32 = 2;
+    /// Version 1 is the same format. Nodes of 0.4.0, which lack a part of the API, refuse version 2.
+    pub const FORMAT_VERSION: u32 = 2;
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

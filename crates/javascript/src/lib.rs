@@ -18,7 +18,6 @@ mod host;
 mod isolate;
 mod module_table;
 mod nesting;
-mod new_features;
 mod plain_json;
 mod pool;
 mod raw;
@@ -34,6 +33,5 @@ pub use bundler::{
 pub use config::JavaScriptConfig;
 pub use heap_budget::get_total_heap_bytes;
 pub use host::set_module_clock;
-pub use new_features::mark_new_features;
 pub use pool::ISOLATE_LOST_MESSAGE;
 pub use templates::{bundle_example, create_application};

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use pindb_javascript::{JavaScriptConfig, bundle_application, bundle_example, load_application};
-use pindb_protocol::ProtocolVersion;
 use pindb_runtime::testing::TestHost;
 use pindb_runtime::{Application, ClassDefinition};
 use rand::rngs::StdRng;
@@ -285,28 +284,6 @@ fn declaration_that_is_not_a_boolean_is_refused() {
         .map(drop)
         .unwrap_err();
     assert!(error.contains("Test.instancePerCall must be a boolean, but its type is string"), "{error}");
-}
-
-#[test]
-fn features_that_older_nodes_lack_are_found() {
-    for (source, expected) in [
-        (format_class("static instancePerCall = true; #sql = this.ctx.storage.sql;"), None),
-        (format_class("static instancePerCall = true; count = 0;"), Some("instancePerCall in Test")),
-        (format_class("run() {\nthis.ctx.getCall(); }"), Some("getCall (index.js:2:1)")),
-        (format_class("run() { this.ctx.withStorage(f); }"), Some("withStorage")),
-        (format_class("run() { this.ctx.send(stub, 'run', []); }"), Some("send")),
-        (format_class("run() { this.ctx.eraseResults(); }"), Some("eraseResults")),
-        (format_class("run() { this.eraseResults(); }"), None),
-        (format_class("run(socket) { socket.send('text'); }"), None),
-        (format_class("") + "import { storage as s } from 'pindb:runtime';", Some("storage")),
-        (format_class("") + "export { storage } from 'pindb:runtime';", Some("storage")),
-    ] {
-        let application = try_load_application(&[("index.js", &source)]).unwrap();
-        assert_eq!(application.find_new_feature(ProtocolVersion::V4), None);
-        let feature = application.find_new_feature(ProtocolVersion::V3);
-        assert_eq!(feature.is_some(), expected.is_some(), "{source}");
-        assert!(feature.unwrap_or_default().starts_with(expected.unwrap_or_default()), "{source}");
-    }
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub(crate) async fn raise_to_minimum_version(probe: &BucketProbe<'_>) -> anyhow:
         ensure!(
             nodes.is_empty(),
             "node {} is running at {}, and its cluster's protocol version is below {}, the lowest that this build can \
-             join. Stop every node before you start this build, or first upgrade every node to pindb 0.4.0",
+             join. Stop every node before you start this build, or first upgrade every node to pindb 0.5.0",
             nodes[0].node_id,
             nodes[0].address,
             ProtocolVersion::MINIMUM

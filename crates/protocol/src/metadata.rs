@@ -18,7 +18,7 @@ use std::num::NonZeroU64;
 use serde::{Deserialize, Serialize};
 
 use self::format_1::Format1Metadata;
-use crate::{EntityKey, ProtocolVersion, Sequence};
+use crate::{EntityKey, Sequence};
 
 /// An owner starts a purge within the retention window divided by this after the commit that needs it. The archive
 /// compacts a changed partition that much before its oldest layer is a window old, so that a purge delays no erasure.
@@ -57,13 +57,6 @@ pub enum MetadataFormat {
     V1,
     #[default]
     V2,
-}
-
-impl MetadataFormat {
-    /// The latest format that every node of a cluster with `cluster_version` decodes.
-    pub fn select_for_cluster(cluster_version: ProtocolVersion) -> Self {
-        if cluster_version >= ProtocolVersion::V4 { Self::V2 } else { Self::V1 }
-    }
 }
 
 /// What is known about an entity after a commit without opening its database.

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use pindb_archive::ArchiveError;
-use pindb_protocol::{BatchIndex, ProtocolVersion, WriterStatus};
+use pindb_protocol::{BatchIndex, WriterStatus};
 
 use crate::HostLog;
 use crate::read_lease::measure_clock_offset_ms;
@@ -58,6 +58,7 @@ impl HostLog {
 /// clock that steps forward after a pause thus cannot move the end of an earlier lease.
 pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
     let sample_count = lease_period.div_duration_f64(SAMPLE_INTERVAL) as usize + 3;
+    log.writer.lock().enable_append_rounds();
     let mut counted_batch_count = 0;
     let mut sampled_batch = SampledBatch(None);
     let mut offsets_ms = VecDeque::new();
@@ -67,9 +68,6 @@ pub(crate) async fn sample_log(log: Arc<HostLog>, lease_period: Duration) {
         log.lease.set_clock_offset_ms(offsets_ms.iter().copied().fold(i64::MAX, i64::min));
         let idle_cpu_percent = log.context.environment.get_idle_cpu_percent();
         log.writer.lock().set_idle_cpu_percent(idle_cpu_percent);
-        if log.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4 {
-            log.writer.lock().enable_append_rounds();
-        }
         let status = log.writer.lock().get_status();
         sampled_batch.publish_lag(&status, log.context.environment.get_monotonic_time());
         metrics::gauge!("pindb_log_queued_bytes").set(status.queued_bytes as f64);

@@ -15,7 +15,7 @@ use pindb_archive::Archive;
 use pindb_executor::Timer;
 use pindb_protocol::{
     Batch, BatchIndex, DiskContents, LinkDecoder, LinkError, LogId, LogManifest, NodeId, NodeInstance,
-    ProtocolVersion, RecoveryReply, RecoveryRequest, RelayAction, RelayCore, RelayMessage, WireMessage,
+    RecoveryReply, RecoveryRequest, RelayAction, RelayCore, RelayMessage, WireMessage,
 };
 use pindb_relay::{Disk, DiskLog, DiskLogListener, MAX_PAYLOAD_BYTES, StoredBatch};
 use pindb_transport::{NodeContext, Responder, Service};
@@ -140,7 +140,7 @@ impl RelayService {
             has_failed: AtomicBool::new(false),
         });
         relay.update_core(|core, _| core.set_free_bytes(relay.disk_log.get_credit_bytes()));
-        relay.follow_cluster_version();
+        relay.disk_log.enable_mirroring();
         relay.disk_log.start_workers(Arc::new(DiskListener(relay.clone())))?;
         register_service(&relay.context, Service::Relay, &relay, Relay::handle_relay_message);
         register_service(&relay.context, Service::Recovery, &relay, Relay::handle_recovery_request);
@@ -337,17 +337,9 @@ impl Relay {
         }
     }
 
-    /// Until the cluster's version is raised, the node can go back to a release that reads only format 1.
-    fn follow_cluster_version(&self) {
-        if self.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4 {
-            self.disk_log.enable_mirroring();
-        }
-    }
-
     async fn run_ticks(self: Arc<Self>) {
         loop {
             tokio::time::sleep(TICK_INTERVAL).await;
-            self.follow_cluster_version();
             self.disk_log.handle_tick();
             self.link_decoders.lock().retain(|&log_id, _| self.core.lock().is_log_open(log_id));
             let idle_cpu_percent = self.context.environment.get_idle_cpu_percent();

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
 
-use pindb_protocol::{EntityKey, ProtocolVersion};
+use pindb_protocol::EntityKey;
 use serde::{Deserialize, Serialize};
 
 use crate::initial_database::InitialImage;
@@ -35,11 +35,6 @@ pub trait Application: Send + Sync + 'static {
     fn create_entity(&self, key: &EntityKey) -> Result<Box<dyn Entity>, EntityError>;
 
     fn get_worker(&self) -> Option<Arc<dyn Worker>> {
-        None
-    }
-
-    /// Describes something that the application uses and that nodes of the given version lack. It may block.
-    fn find_new_feature(&self, _version: ProtocolVersion) -> Option<String> {
         None
     }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pindb_protocol::commit_events::{EventListBuilder, prepend_events};
-use pindb_protocol::{EntityMetadata, Mutation, ProtocolVersion};
+use pindb_protocol::{EntityMetadata, Mutation};
 use pindb_storage::{Database, GroupableCommit, MAX_PAGE_DELTA_BYTES, Session};
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -145,8 +145,7 @@ impl StoredEntity {
         slot.has_open_group()
             || ((self.has_deferred_jobs || slot.has_queued_job(|_| true))
                 && 2 * self.database.estimate_group_bytes() <= TARGET_GROUP_BYTES
-                && !IS_SLICE_PREEMPTIBLE.get()
-                && (slot.get_host().get_cluster_version)() >= ProtocolVersion::V4)
+                && !IS_SLICE_PREEMPTIBLE.get())
     }
 
     /// Adds `commit` to the open group or to a new one. If this returns false, the commit needs a record of its own.

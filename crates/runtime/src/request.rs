@@ -44,11 +44,11 @@ pub enum Operation {
         arguments: Bytes,
         order: Option<Box<CallOrder>>,
     },
-    /// Like `Delete`, even if damage keeps the entity's idempotency keys from being read. It needs protocol version 4.
+    /// Like `Delete`, even if damage keeps the entity's idempotency keys from being read.
     DeleteDamaged,
-    /// Erases the stored results, and keeps the keys and the data. The response is `{}`. It needs protocol version 4.
+    /// Erases the stored results, and keeps the keys and the data. The response is `{}`.
     EraseResults,
-    /// Messages from another entity. It needs protocol version 4.
+    /// Messages from another entity.
     Deliver(Box<Delivery>),
     Messages(Box<MessageRequest>),
 }

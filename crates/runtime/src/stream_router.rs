@@ -8,9 +8,6 @@ use pindb_protocol::EntityKey;
 use crate::{BodyStream, CallError, Runtime, WebSocketConnection};
 
 pub trait StreamRouter: Send + Sync + 'static {
-    /// False until every node is upgraded. This node may still read the bodies that others export.
-    fn is_supported_by_cluster(&self) -> bool;
-
     /// Returns a handle with which one reader on any node can read `body`.
     fn export_body(&self, body: BodyStream) -> String;
 

@@ -25,11 +25,8 @@ pub enum Service {
     Cluster,
     Forwarding,
     Administration,
-    /// It needs protocol version 4.
     Streams,
-    /// It needs protocol version 4.
     Replicas,
-    /// It needs protocol version 4.
     Scan,
 }
 
@@ -46,7 +43,7 @@ pub enum Lane {
     Bulk,
     /// A log's heartbeats, seals and probes.
     Lease,
-    /// The application's streamed bodies and WebSockets. It needs protocol version 4.
+    /// The application's streamed bodies and WebSockets.
     Streams,
 }
 

@@ -156,8 +156,10 @@ impl PageArrayHost {
         byte_count: usize,
     ) -> Result<std::time::Duration, AppendRefusal> {
         let time_ms = self.context.environment.get_wall_time_ms();
-        let format =
-            MetadataFormat::select_for_cluster(self.context.network.accepted_peers().get_cluster_version());
+        // The commits before an upgrade stand for the data of any earlier release.
+        let is_upgraded = self.context.network.accepted_peers().get_cluster_version()
+            == pindb_protocol::ProtocolVersion::CURRENT;
+        let format = if is_upgraded { MetadataFormat::V2 } else { MetadataFormat::V1 };
         let (database, deltas) =
             entity.database.prepare_write(&mut self.random.lock(), byte_count, time_ms, format);
         let OwnedPartition { partition, epoch, .. } = *owned;

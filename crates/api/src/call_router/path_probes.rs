@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::BoxFuture;
 use pindb_cluster::{CallPath, Cluster};
-use pindb_protocol::{EntityKey, NodeId, ProtocolVersion};
+use pindb_protocol::{EntityKey, NodeId};
 use pindb_transport::{Lane, NodeContext, Service};
 
 use super::path_monitor::PathNetwork;
@@ -23,11 +23,7 @@ impl PathNetwork for ClusterPaths {
     fn probe_path(&self, owner: &NodeId, path: &CallPath) -> BoxFuture<'static, bool> {
         // The owner refuses the probe whether or not it has this entity.
         let key = EntityKey::new("Probe", "probe").expect("the class and the name are valid");
-        let payload = encode_request(
-            owner,
-            &create_probe(key, Some(PROBE_TIMEOUT.as_millis() as u64)),
-            ProtocolVersion::V3,
-        );
+        let payload = encode_request(owner, &create_probe(key, Some(PROBE_TIMEOUT.as_millis() as u64)));
         let recipient = path.get_relay().unwrap_or(owner);
         let reply =
             self.context.network.request(recipient, Service::Forwarding, Lane::Calls, payload, PROBE_TIMEOUT);

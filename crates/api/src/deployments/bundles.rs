@@ -8,7 +8,6 @@ use std::collections::BTreeMap;
 use aws_lc_rs::digest::{SHA256, digest};
 use bytes::Bytes;
 use pindb_archive::{Archive, ArchiveError};
-use pindb_protocol::ProtocolVersion;
 use pindb_runtime::{CallError, ErrorCode};
 
 use super::{Deployment, DeploymentManifest};
@@ -42,13 +41,8 @@ pub(super) async fn put_bundle(
     archive: &Archive,
     deployment: &Deployment,
     bundle_json: Bytes,
-    cluster_version: ProtocolVersion,
 ) -> Result<(), CallError> {
-    let path = match cluster_version >= ProtocolVersion::V4 {
-        true => format_numbered_path(deployment),
-        false => format_unnumbered_path(deployment),
-    };
-    archive.put_object(&path, bundle_json).await.map_err(convert_read_error)
+    archive.put_object(&format_numbered_path(deployment), bundle_json).await.map_err(convert_read_error)
 }
 
 /// The manifest does not record which of the two paths was written, since an earlier build would drop such a field.

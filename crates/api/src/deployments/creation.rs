@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use pindb_protocol::ProtocolVersion;
 use pindb_runtime::{Application, CallError, ErrorCode, validate_migrations};
 use serde::Serialize;
 
@@ -58,14 +57,6 @@ fn check_steps(application: &dyn Application) -> Result<(), CallError> {
     Ok(())
 }
 
-fn check_features(application: &dyn Application, cluster_version: ProtocolVersion) -> Result<(), CallError> {
-    application.find_new_feature(cluster_version).map_or(Ok(()), |feature| {
-        Err(reject_request(format!(
-            "the application uses {feature}, which the cluster's oldest nodes lack; deploy it once every node is upgraded"
-        )))
-    })
-}
-
 impl Deployments {
     /// Validates a bundle by loading it, then makes it the current deployment.
     pub(crate) async fn create_deployment(
@@ -95,7 +86,7 @@ impl Deployments {
                 rollback_to,
                 percent: options.percent,
             };
-            put_bundle(&self.archive, &deployment, bundle_json, self.get_cluster_version()).await?;
+            put_bundle(&self.archive, &deployment, bundle_json).await?;
             let append_deployment = |current: &mut DeploymentManifest| {
                 current.migration_history = Some(history.clone());
                 current.append_deployment(deployment.clone());
@@ -106,10 +97,6 @@ impl Deployments {
                 return Ok(CreatedDeployment { deployment, shared_classes, warnings });
             }
         }
-    }
-
-    pub(super) fn get_cluster_version(&self) -> ProtocolVersion {
-        self.context.network.accepted_peers().get_cluster_version()
     }
 
     /// Also returns the id of the deployment that a rollback restores.
@@ -147,7 +134,7 @@ impl Deployments {
         if self.is_native {
             return Err(reject_request("this node runs an application that is compiled into its binary"));
         }
-        let (bundle_hash, cluster_version) = (hash_bundle(&bundle_json), self.get_cluster_version());
+        let bundle_hash = hash_bundle(&bundle_json);
         let application = self.load_bundle(bundle_json, manifest).await?;
         // Code that has been deployed before can always be deployed again.
         let is_new = !manifest.deployments.iter().any(|deployment| deployment.bundle_hash == bundle_hash);
@@ -158,19 +145,11 @@ impl Deployments {
             if !(1..=100).contains(&percent) {
                 return Err(reject_request(format!("percent must be 1 to 100, but is {percent}")));
             }
-            if cluster_version < ProtocolVersion::V4 {
-                return Err(reject_request("a partial deployment is possible once every node is upgraded"));
-            }
             let history = self.read_migration_history(manifest, options.is_forced).await?;
             check_partial_deployment(manifest, &history, &*application)?;
         }
         let scratch_directory = self.scratch_directory.clone();
-        let validate = move || {
-            if is_new {
-                check_features(&*application, cluster_version)?;
-            }
-            validate_migrations(&*application, &scratch_directory).map(|()| application)
-        };
+        let validate = move || validate_migrations(&*application, &scratch_directory).map(|()| application);
         self.context.tasks.run_blocking(validate).await
     }
 

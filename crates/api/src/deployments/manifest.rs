@@ -30,7 +30,7 @@ pub(crate) struct Deployment {
     pub classes: BTreeMap<String, usize>,
     /// The deployment whose code a rollback restored.
     pub rollback_to: Option<u64>,
-    /// The share of the entities that a partial deployment has. It needs protocol version 4.
+    /// The share of the entities that a partial deployment has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub percent: Option<u8>,
 }

@@ -15,7 +15,7 @@ use axum::{Json, RequestExt, Router};
 use bytes::Bytes;
 use percent_encoding::percent_decode_str;
 use pindb_cluster::Route;
-use pindb_protocol::{EntityKey, NodeId, ProtocolVersion};
+use pindb_protocol::{EntityKey, NodeId};
 use pindb_runtime::{CallError, ErrorCode, Operation, TimingReport};
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -155,29 +155,19 @@ struct DeletionParameters {
     force: bool,
 }
 
-/// An owner of an earlier protocol version could not decode `operation`.
-fn require_protocol_4(node: &Node, operation: Operation) -> ApiResult<Operation> {
-    if node.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4 {
-        return Ok(operation);
-    }
-    Err(ApiError::new(ErrorCode::BadRequest, "this operation needs every node of the cluster to be upgraded"))
-}
-
 async fn delete_entity(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
     QueryParameters(DeletionParameters { force }): QueryParameters<DeletionParameters>,
 ) -> ApiResult<Response> {
     target.permissions.require_scope(Scope::Sql)?;
-    let operation =
-        if force { require_protocol_4(&node, Operation::DeleteDamaged)? } else { Operation::Delete };
+    let operation = if force { Operation::DeleteDamaged } else { Operation::Delete };
     respond_with_operation(&node, &target, operation, "result").await
 }
 
 async fn erase_results(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Response> {
     target.permissions.require_scope(Scope::Sql)?;
-    respond_with_operation(&node, &target, require_protocol_4(&node, Operation::EraseResults)?, "result")
-        .await
+    respond_with_operation(&node, &target, Operation::EraseResults, "result").await
 }
 
 async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Json<Value>> {

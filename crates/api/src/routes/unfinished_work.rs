@@ -8,7 +8,7 @@ use axum::response::Response;
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures::{StreamExt, stream};
-use pindb_protocol::{EntityKey, ProtocolVersion};
+use pindb_protocol::EntityKey;
 use pindb_runtime::{
     EntityDescription, ErrorCode, MessageRequest, MessageSelection, Operation, Request, UnfinishedWork,
 };
@@ -36,16 +36,6 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
         .route("/v1/entities/{class}/{name}/messages", get(list_messages))
         .route("/v1/entities/{class}/{name}/messages/retry", post(retry_messages))
         .route("/v1/entities/{class}/{name}/messages/discard", post(discard_messages))
-}
-
-fn check_cluster_version(node: &Node) -> ApiResult<()> {
-    if node.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4 {
-        return Ok(());
-    }
-    Err(ApiError::new(
-        ErrorCode::BadRequest,
-        "durable calls and messages can be listed only once every node is upgraded",
-    ))
 }
 
 /// Returns `None` if the entity's work has ended since it was listed.
@@ -81,7 +71,6 @@ async fn list_work(
     work: UnfinishedWork,
 ) -> ApiResult<Json<Value>> {
     permissions.require_scope(Scope::SqlRead)?;
-    check_cluster_version(node)?;
     parameters.limit = Some(check_limit(parameters.limit.unwrap_or(DEFAULT_LIMIT), MAX_LIMIT)?);
     let (entities, next_cursor) = read_page(node, permissions, parameters, headers, Some(work)).await?;
     let descriptions = Vec::from_iter(entities.into_keys().map(|key| describe_work(node.clone(), key, work)));
@@ -114,7 +103,6 @@ async fn respond_with_request(
     target: &EntityTarget,
     request: MessageRequest,
 ) -> ApiResult<Response> {
-    check_cluster_version(node)?;
     let (result, _) = execute_operation(node, target, Operation::Messages(Box::new(request))).await;
     Ok(encode_response("result", result?))
 }

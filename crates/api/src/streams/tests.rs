@@ -22,8 +22,9 @@ fn start_nodes(network: &Arc<MemoryNetwork>, memory: &Arc<MemoryBudget>) -> [Str
         let instance =
             NodeInstance { node_id: node_id.into(), boot_id: BootId(u64::from(node_id.as_bytes()[0])) };
         let tasks = TaskScope::new_single_threaded();
-        let peers =
-            AcceptedPeers::new(instance.boot_id, tasks.clone(), |_| async { Ok(ProtocolVersion::CURRENT) });
+        let peers = AcceptedPeers::new(instance.boot_id, tasks.clone(), |_| async {
+            Ok(pindb_protocol::ProtocolVersion::CURRENT)
+        });
         let network = network.connect(instance.clone(), format_address(node_id), peers, &tasks);
         NODE_IDS.iter().for_each(|peer| network.set_address(&(*peer).into(), format_address(peer)));
         let environment = Arc::new(SeededEnvironment::new(1));

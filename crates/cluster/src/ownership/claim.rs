@@ -12,8 +12,7 @@ use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, P
 use tokio::sync::OnceCell;
 
 use super::owned_log::{OwnedLog, ServedPartition};
-use super::reservation::{Reservation, ReservationOutcome, are_reservations_checked};
-use super::split_reads::end_split_reads;
+use super::reservation::{Reservation, ReservationOutcome};
 use super::stalled_claim::{monitor_claim, open_or_hand_over};
 use super::warm_up::read_speculatively;
 use crate::Cluster;
@@ -243,7 +242,7 @@ impl ClaimBatch {
                 reservation.cancel_reservation(cluster, partition).await;
                 return Ok::<_, ArchiveError>(None);
             };
-            if reservation.is_stored_for(manifest.epoch) && are_reservations_checked(cluster) {
+            if reservation.is_stored_for(manifest.epoch) {
                 membership.context.tasks.spawn(raise_epoch_record(cluster.clone(), manifest.clone()));
             } else {
                 cluster.archive.confirm_latest_claim(&manifest).await?;
@@ -299,8 +298,7 @@ impl ClaimBatch {
         loop {
             let Some(manifest) = self.load_manifest(partition).await? else { return Ok(None) };
             let previous_log_end = match &manifest.ownership {
-                Ownership::Released if end_split_reads(cluster, &manifest).await? => None,
-                Ownership::Released => return Ok(None),
+                Ownership::Released => None,
                 Ownership::Split { children } => {
                     return create_children(cluster, &manifest, children).await.map(|()| None);
                 }

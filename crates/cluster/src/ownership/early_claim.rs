@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::claim::ClaimBatch;
 use super::owned_log::OwnedLog;
-use super::reservation::{Reservation, are_reservations_checked};
+use super::reservation::Reservation;
 use super::stalled_claim::monitor_claim;
 use super::warm_up::read_manifest;
 use crate::Cluster;
@@ -25,7 +25,7 @@ const REQUEST_ROUND_TRIP_COUNT: u32 = 3;
 
 /// Asks each successor to reserve its partitions, which `log_id` is about to give up.
 pub(crate) fn request_reservations(cluster: &Cluster, assignment: Assignment, log_id: LogId) {
-    for (successor, partitions) in assignment.into_iter().filter(|_| are_reservations_checked(cluster)) {
+    for (successor, partitions) in assignment {
         send_message(&cluster.membership.context, &successor, ReserveClaims { partitions, log_id });
     }
 }

@@ -8,7 +8,6 @@ pub(crate) mod owned_log;
 pub(crate) mod reclaim;
 pub(crate) mod release;
 mod reservation;
-mod split_reads;
 mod stalled_claim;
 pub(crate) mod sweep;
 pub(crate) mod warm_up;

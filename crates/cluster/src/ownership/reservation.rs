@@ -7,7 +7,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use pindb_archive::{ArchiveError, ClaimReservation, ReservationRejection, UpdateError};
 use pindb_protocol::partition_manifest::PartitionManifest;
-use pindb_protocol::{BatchIndex, Epoch, LogManifest, Mutation, PartitionId, ProtocolVersion};
+use pindb_protocol::{BatchIndex, Epoch, LogManifest, Mutation, PartitionId};
 
 use super::owned_log::OwnedLog;
 use crate::Cluster;
@@ -29,11 +29,6 @@ pub(super) enum ReservationOutcome {
 /// The latest reservation that a claim has sent, and whether it is known to be stored.
 #[derive(Default)]
 pub(super) struct Reservation(Mutex<Option<(ClaimReservation, bool)>>);
-
-/// A node of protocol version 3 ignores reservations.
-pub(super) fn are_reservations_checked(cluster: &Cluster) -> bool {
-    cluster.membership.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4
-}
 
 impl Reservation {
     pub fn is_stored_for(&self, epoch: Epoch) -> bool {

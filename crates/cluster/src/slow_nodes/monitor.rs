@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pindb_protocol::ProtocolVersion;
 use tokio::sync::Notify;
 
 use super::detector::{Comparison, PeerReport};
@@ -37,10 +36,6 @@ impl Cluster {
     /// host may be left.
     pub(crate) fn get_receiving_log(&self) -> Option<Arc<OwnedLog>> {
         self.get_accepting_log().filter(|_| !self.is_on_probation())
-    }
-
-    fn can_exchange_latencies(&self) -> bool {
-        self.membership.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V4
     }
 }
 
@@ -79,7 +74,6 @@ async fn observe_relays(cluster: &Cluster, observed: &Notify, compared: &Notify)
         observed.notify_waiters();
         report_changes(&std::mem::replace(&mut reported_nodes, nodes.clone()), &nodes);
         if nodes != published_nodes
-            && cluster.can_exchange_latencies()
             && let Some(record) = membership.get_own_record()
         {
             (published_nodes, list_number) = (nodes.clone(), list_number + 1);
@@ -120,9 +114,7 @@ async fn compare_with_peers(cluster: &Cluster, observed: &Notify, compared: &Not
             |slow: &&SlowNode| slow.symptom == Symptom::Disk && slow.node == *membership.node_id();
         let disk_reports =
             Vec::from_iter(membership.read_directory().iter_slow_nodes().filter(is_disk_report).cloned());
-        if !cluster.can_exchange_latencies()
-            || !cluster.slow_node_detector.lock().begin_comparison(&disk_reports)
-        {
+        if !cluster.slow_node_detector.lock().begin_comparison(&disk_reports) {
             delay = CHECK_INTERVAL;
             continue;
         }

@@ -18,7 +18,7 @@ fn get_router(ctx: &Ctx<'_>) -> Result<Arc<dyn StreamRouter>> {
 
 pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("canExportBodies", |ctx: Ctx<'js>| {
-        use_turn(&ctx, |turn| turn.get_stream_router().is_some_and(|router| router.is_supported_by_cluster()))
+        use_turn(&ctx, |turn| turn.get_stream_router().is_some())
     })?;
     host.define("exportBody", |ctx: Ctx<'js>, body: HostBody| match body {
         HostBody::Stream(stream) => Ok(get_router(&ctx)?.export_body(stream)),

@@ -1,7 +1,6 @@
 //! What is absent, and what a rolling upgrade refuses. tests/applications/web-apis.test.ts compares the rest with workerd.
 
 use pindb_javascript::JavaScriptConfig;
-use pindb_protocol::ProtocolVersion;
 use pindb_runtime::testing::TestHost;
 use serde_json::json;
 
@@ -26,20 +25,4 @@ async fn web_assembly_gets_a_clear_error() {
     let source = format_main_module("import module from './a.wasm';", "");
     let result = load_files(&[("index.js", &source), ("a.wasm", "\0asm")], &JavaScriptConfig::default());
     assert_contains(&result.err().unwrap(), "a.wasm is WebAssembly");
-}
-
-#[test]
-fn a_cluster_with_older_nodes_refuses_the_new_classes() {
-    for (prelude, is_refused) in [
-        ("const create = () => new ReadableStream();", true),
-        ("class Blob {} new Blob();", false),
-        ("typeof FormData;", false),
-        ("import 'package';", false),
-    ] {
-        let source = format_main_module(prelude, "");
-        let files = [("index.js", &*source), ("node_modules/package/index.js", "() => new Blob();")];
-        let application = load_files(&files, &JavaScriptConfig::default()).unwrap();
-        assert_eq!(application.find_new_feature(ProtocolVersion::V3).is_some(), is_refused, "{prelude}");
-        assert_eq!(application.find_new_feature(ProtocolVersion::V4), None);
-    }
 }

@@ -143,8 +143,7 @@ fn open_replacement(
     let snapshot = create_source_snapshot(slot, source.database, stored, options.fingerprint)?;
     let summary = create_summary(stored, snapshot.get_size_bytes());
     let session = slot.get_host().storage.open(&stored.database)?;
-    let format = MetadataFormat::select_for_cluster((slot.get_host().get_cluster_version)());
-    session.begin_replacement(snapshot.into_consuming(), format)?;
+    session.begin_replacement(snapshot.into_consuming(), MetadataFormat::V2)?;
     if options.requires_new_entity && stored.exists() {
         return Err(CallError::not_applied(
             ErrorCode::AlreadyExists,

@@ -7,7 +7,6 @@ use rusqlite::types::{Value, ValueRef};
 
 use super::key_index::Bucket;
 use super::{Fingerprint, expiry};
-use crate::host::Host;
 use crate::responder::CallResult;
 use crate::{CallError, ErrorCode, Response};
 
@@ -116,7 +115,7 @@ impl ResultRow {
     }
 
     /// Returns the answer for a retry.
-    pub fn into_result(self, host: &Host) -> CallResult {
+    pub fn into_result(self) -> CallResult {
         let create_error = |code| CallError::unknown(code, String::from_utf8_lossy(&self.body));
         match self.status {
             SUCCEEDED => Ok(Response { body: self.body, sequence: Sequence(self.sequence as u64) }),
@@ -124,7 +123,7 @@ impl ResultRow {
             REFUSED_BY_SQLITE => Err(create_error(ErrorCode::SqlError)),
             REFUSED_FOR_SIZE => Err(create_error(ErrorCode::TooLarge)),
             ERASED => Err(CallError::unknown(
-                if host.has_key_error_codes() { ErrorCode::ResultErased } else { ErrorCode::CallInterrupted },
+                ErrorCode::ResultErased,
                 "the first request with this idempotency key has run, and its result has since been erased; use a \
                  new key to run the request again",
             )),

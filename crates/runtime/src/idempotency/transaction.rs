@@ -107,7 +107,7 @@ impl Fingerprint {
 
     fn answer_retry(&self, slot: &Slot, row: ResultRow) -> Result<CallResult, CallError> {
         slot.get_host().metrics.replayed_requests.increment(1);
-        self.check_same_request(&row.fingerprint).map(|()| row.into_result(slot.get_host()))
+        self.check_same_request(&row.fingerprint).map(|()| row.into_result())
     }
 
     /// Returns the answer for a request that is or may be a retry, or `None` if the key is new.

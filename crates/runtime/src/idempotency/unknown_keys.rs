@@ -4,8 +4,6 @@
 //! that much longer than its lifetime. So a removed key's time is below a bound that follows from its row's time, whatever
 //! the clock of its client shows.
 
-use pindb_protocol::ProtocolVersion;
-
 use super::expiry::CLOCK_MARGIN_SECONDS;
 use super::transaction::find_row_times_ms;
 use super::{Fingerprint, IdempotencyKeys, table};
@@ -22,13 +20,6 @@ pub(super) const MAX_KEY_LEAD_MS: u64 = 10_000;
 pub(super) struct MissingKeys {
     loss_time_ms: Option<u64>,
     watermark_ms: Option<u64>,
-}
-
-impl Host {
-    /// An older node that forwards a request cannot decode `result_erased`, `key_expired` and `clock_skew`.
-    pub(super) fn has_key_error_codes(&self) -> bool {
-        (self.get_cluster_version)() >= ProtocolVersion::V4
-    }
 }
 
 impl MissingKeys {
@@ -77,8 +68,7 @@ impl MissingKeys {
 
     /// Refuses a timed key that has no row, unless it cannot have had one.
     pub fn check_key_time(&self, host: &Host, fingerprint: &Fingerprint) -> Result<(), CallError> {
-        let Some(key_time_ms) = fingerprint.key_time_ms.map(u64::from).filter(|_| host.has_key_error_codes())
-        else {
+        let Some(key_time_ms) = fingerprint.key_time_ms.map(u64::from) else {
             return Ok(());
         };
         let now_ms = host.environment.get_wall_time_ms();

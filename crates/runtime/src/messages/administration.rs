@@ -302,7 +302,7 @@ pub(crate) fn copy_tables(old: &StoredEntity, store: &mut Store<'_>) -> Result<(
         }
     }
     if !old.exists() {
-        record_deleted_inbox(slot, store.begin()?, old.metadata.sequence).map_sql_error(&store.session)?;
+        record_deleted_inbox(store.begin()?, old.metadata.sequence).map_sql_error(&store.session)?;
     }
     store.commit_without_log()
 }

@@ -78,7 +78,7 @@ pub struct Origin {
 /// The receiver's response to a delivery. `None` if it does not know the sender.
 type Receipt = Option<InboxRow>;
 
-/// The requests about messages that run no application code. They need protocol version 4.
+/// The requests about messages that run no application code.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum MessageRequest {
     /// Responds with `{"messages": […]}`, the first of the outbox, failed ones first.

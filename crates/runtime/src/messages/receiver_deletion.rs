@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
-use pindb_protocol::{EntityKey, ProtocolVersion, Sequence};
+use pindb_protocol::{EntityKey, Sequence};
 use pindb_storage::Session;
 
 use super::inbox::{self, InboxHeader};
@@ -48,12 +48,8 @@ impl StoredEntity {
 }
 
 /// Precedes the commit that gives a database to a name with `sequence`, which is 0 unless the name was written before.
-pub(crate) fn record_deleted_inbox(
-    slot: &Slot,
-    session: &Session,
-    sequence: Sequence,
-) -> rusqlite::Result<()> {
-    if sequence == Sequence(0) || (slot.get_host().get_cluster_version)() < ProtocolVersion::V4 {
+pub(crate) fn record_deleted_inbox(session: &Session, sequence: Sequence) -> rusqlite::Result<()> {
+    if sequence == Sequence(0) {
         return Ok(());
     }
     inbox::create_table(session)?;

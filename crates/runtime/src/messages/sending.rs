@@ -3,7 +3,7 @@
 use std::num::NonZeroU64;
 use std::sync::atomic::Ordering;
 
-use pindb_protocol::{EntityKey, EntityMetadata, ProtocolVersion};
+use pindb_protocol::{EntityKey, EntityMetadata};
 
 use super::outbox::{self, Backlog, MessageState, OutboxRow};
 use super::{Position, SendOptions, has_table};
@@ -191,9 +191,6 @@ impl ActiveTurn<'_> {
         SendOptions { delay, replacement_key }: SendOptions<'_>,
     ) -> Result<(), EntityError> {
         let host = self.store.slot.get_host();
-        if (host.get_cluster_version)() < ProtocolVersion::V4 {
-            return Err(EntityError::new("send() needs every node of the cluster to be upgraded"));
-        }
         let class_name = receiver.class();
         let mut classes = self.store.class.application.list_classes().iter();
         if !classes.any(|class| class.name == class_name && class.methods.contains(method)) {

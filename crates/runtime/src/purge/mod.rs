@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pindb_protocol::{CommitFlags, EntityKey, EntityMetadata, MetadataFormat};
+use pindb_protocol::{CommitFlags, EntityKey, EntityMetadata};
 use pindb_storage::{PreparedCommit, Purge};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -29,7 +29,6 @@ const MIN_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_INTERVAL: Duration = Duration::from_secs(365 * 86_400);
 /// A new owner cannot know when a flag was set, so it waits only for the purge interval divided by this.
 const TAKEOVER_DELAY_DIVISOR: u32 = 128;
-const VERSION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a step, the entity is left to its calls for this many times the step's duration.
 const PAUSE_FACTOR: u32 = 3;
@@ -40,11 +39,6 @@ impl Partition {
     fn get_purge_interval(&self) -> Duration {
         (self.owned.source.get_retention() / pindb_protocol::PURGES_PER_RETENTION_WINDOW)
             .clamp(MIN_INTERVAL, MAX_INTERVAL)
-    }
-
-    /// Metadata of format 1 cannot store that a flag is clear.
-    fn can_clear_purge_flags(&self) -> bool {
-        MetadataFormat::select_for_cluster((self.host.get_cluster_version)()) != MetadataFormat::V1
     }
 
     /// Schedules the purge for a commit of `key` that has set `flags`.
@@ -60,20 +54,9 @@ pub(crate) fn measure_lag(partitions: &[Arc<Partition>]) -> Duration {
     partitions.iter().map(|partition| partition.purges.measure_lag()).max().unwrap_or_default()
 }
 
-/// Once every node has protocol version 4, repeats the purges that could not clear their flags.
-async fn schedule_deferred_purges(partition: Arc<Partition>, delay: Duration) {
-    while !partition.can_clear_purge_flags() {
-        tokio::time::sleep(VERSION_CHECK_INTERVAL).await;
-    }
-    for key in partition.purges.end_deferral() {
-        partition.purges.schedule(&key, CommitFlags::empty(), delay);
-    }
-}
-
 /// Runs until the partition closes.
 pub(crate) async fn run_purges(partition: Arc<Partition>) {
     let takeover_delay = partition.get_purge_interval() / TAKEOVER_DELAY_DIVISOR;
-    partition.tasks.spawn(schedule_deferred_purges(partition.clone(), takeover_delay));
     let scanned_partition = partition.clone();
     let schedule_archived_entities = move || {
         scanned_partition.owned.source.visit_active_entities(&mut |key, metadata| {
@@ -160,8 +143,7 @@ fn run_step(
     let (has_pages, byte_count) =
         (prepared.is_some(), prepared.as_ref().map_or(0, |commit| commit.deltas.len()));
     let mut cleared_flags = CommitFlags::empty();
-    let can_clear_flags = slot.partition.can_clear_purge_flags();
-    if purge.is_last_step() && can_clear_flags {
+    if purge.is_last_step() {
         cleared_flags =
             (previous.flags & CommitFlags::PURGE) - slot.partition.purges.get_waiting_flags(&slot.key);
     }
@@ -185,9 +167,7 @@ fn run_step(
     }
     purge.advance();
     if purge.is_last_step() {
-        if can_clear_flags || !slot.partition.purges.try_defer(&slot.key) {
-            slot.partition.schedule_purge(&slot.key, stored.metadata.flags);
-        }
+        slot.partition.schedule_purge(&slot.key, stored.metadata.flags);
         return Ok(StepOutcome::Complete);
     }
     let transfer_duration = Duration::from_secs_f64(byte_count as f64 / MAX_LOG_BYTES_PER_SECOND);

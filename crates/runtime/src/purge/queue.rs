@@ -16,9 +16,6 @@ struct QueueState {
     running: BTreeSet<EntityKey>,
     /// When each purge that is running, or has failed, was first due.
     due_times: BTreeMap<EntityKey, Instant>,
-    /// The entities that were purged, and whose flags the cluster's version does not yet allow to clear.
-    deferred: BTreeSet<EntityKey>,
-    is_deferral_over: bool,
 }
 
 #[derive(Default)]
@@ -51,21 +48,6 @@ impl PurgeQueue {
         state.waiting.insert(key.clone(), (start_time, previous.map_or(flags, |(_, flags)| flags)));
         state.start_times.insert((start_time, key.clone()));
         self.change.notify_one();
-    }
-
-    /// Keeps `key` for [`Self::end_deferral`]. Returns false if that has already run.
-    pub fn try_defer(&self, key: &EntityKey) -> bool {
-        let mut state = self.state.lock();
-        if !state.is_deferral_over {
-            state.deferred.insert(key.clone());
-        }
-        !state.is_deferral_over
-    }
-
-    pub fn end_deferral(&self) -> BTreeSet<EntityKey> {
-        let mut state = self.state.lock();
-        state.is_deferral_over = true;
-        std::mem::take(&mut state.deferred)
     }
 
     /// The flags that were scheduled since the running purge of `key` started, which that purge must not clear.

@@ -23,15 +23,12 @@ pub(super) struct Checkpoint {
     /// The entity's sequence after the latest of them.
     pub sequence: Sequence,
     pub connection_state: ConnectionState,
-    /// Whether the stream began with [`SqlStep::open_stream_without_foreign_keys`].
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub accepts_any_pragma: bool,
 }
 
 impl Default for Checkpoint {
     fn default() -> Self {
         let connection_state = ConnectionState::with_private_counters();
-        Self { request_count: 0, sequence: Sequence::default(), connection_state, accepts_any_pragma: false }
+        Self { request_count: 0, sequence: Sequence::default(), connection_state }
     }
 }
 
@@ -69,7 +66,7 @@ impl SqlStep {
     /// The first step of a new stream that starts with foreign keys off.
     pub fn open_stream_without_foreign_keys() -> Self {
         let connection_state = ConnectionState::with_private_counters().without_foreign_keys();
-        let checkpoint = Checkpoint { connection_state, accepts_any_pragma: true, ..Default::default() };
+        let checkpoint = Checkpoint { connection_state, ..Default::default() };
         Self::resume_stream(checkpoint.encode())
     }
 }

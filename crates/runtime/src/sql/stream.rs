@@ -13,7 +13,6 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::SqlStatement;
 use super::checkpoint::Checkpoint;
-use super::foreign_key_pragma::refuse_unchecked_request;
 use super::stream_runner::{ResponseSize, StreamRunner};
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
@@ -161,12 +160,6 @@ impl EntityState {
         // After a commit, the caller's timeout does not abandon the request.
         if continuation.is_some() && Instant::now() >= responder.deadline {
             return Err(CallError::deadline_exceeded());
-        }
-        if continuation.is_none()
-            && let Some(response) = refuse_unchecked_request(slot.get_host(), request)?
-        {
-            let sequence = self.get_stored().metadata.sequence;
-            return Ok(StreamProgress::Finished(Response { body: response.encode(), sequence }));
         }
         let is_in_transaction = request.is_in_transaction && continuation.is_none();
         let (checkpoint, results, script_offset, byte_count) = match continuation {

@@ -23,7 +23,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use metrics::{Counter, counter};
 use parking_lot::RwLock;
-use pindb_protocol::{EntityKey, Mutation, ProtocolVersion, Sequence};
+use pindb_protocol::{EntityKey, Mutation, Sequence};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
@@ -193,10 +193,7 @@ impl Runtime {
     /// request, which this may change, to the owner.
     pub async fn read_replica(&self, request: &mut Request) -> Option<CallResult> {
         let (read, reads) = (get_stale_read(request)?, &self.stale_reads);
-        // An owner of an earlier protocol version answers no pull.
-        if (self.host.get_cluster_version)() < ProtocolVersion::V4
-            || self.host.find_class(&request.key).is_err()
-        {
+        if self.host.find_class(&request.key).is_err() {
             return None;
         }
         let freshness = Freshness::for_read(&read);

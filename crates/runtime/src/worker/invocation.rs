@@ -126,9 +126,9 @@ impl Invocation {
         url: String,
         headers: Vec<(String, String)>,
     ) -> Result<OperationId, EntityError> {
-        let router = self.host.stream_router.get().filter(|router| router.is_supported_by_cluster());
+        let router = self.host.stream_router.get();
         let router =
-            router.ok_or_else(|| EntityError::new("a WebSocket to an entity needs every node upgraded"))?;
+            router.ok_or_else(|| EntityError::new("this host cannot open a WebSocket to an entity"))?;
         let (opening, (sender, receiver)) = (router.open_web_socket(key, url, headers), oneshot::channel());
         let operation_id = self.start_operation(OperationKind::Task, async move {
             OperationOutput::EntityCall(opening.await.map(|mut connection| {

@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use futures::future::join_all;
 use pindb_protocol::commit_events::{iterate_commit_events, split_events};
-use pindb_protocol::{AppendRefusal, CommitFlags, LogRecord, ProtocolVersion, RestoreError};
+use pindb_protocol::{AppendRefusal, CommitFlags, LogRecord, RestoreError};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -278,16 +278,6 @@ async fn groups_of_large_rows_fit_one_entry_of_the_log() {
     }
     let records = host.log.take_confirmed_records();
     assert!(records.len() <= 20 && records.iter().all(|record| record.deltas.len() <= 32 << 10));
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_group_forms_until_every_node_speaks_protocol_4() {
-    let host = start_simulated_host(HostConfig::default());
-    for (version, expected_record_count) in [(ProtocolVersion::V3, 4), (ProtocolVersion::V4, 1)] {
-        *host.cluster_version.lock() = version;
-        join_all((0..4).map(|_| call_counter(&host, "add", json!([1])))).await;
-        assert_eq!(host.log.take_confirmed_records().len(), expected_record_count);
-    }
 }
 
 #[tokio::test(start_paused = true)]

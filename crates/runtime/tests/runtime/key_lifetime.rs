@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pindb_executor::Environment;
-use pindb_protocol::{PartitionSource, ProtocolVersion};
+use pindb_protocol::PartitionSource;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fixtures::*;
@@ -33,16 +33,6 @@ async fn a_new_key_is_admitted_from_its_lifetime_ago_until_ten_seconds_ahead() {
         }
     }
     assert_eq!(get_value(&host, "Counter", "a").await, 2);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_cluster_with_an_older_node_gets_no_new_error_code() {
-    let host = start_simulated_host(HostConfig::default());
-    *host.cluster_version.lock() = ProtocolVersion::V3;
-    let request = create_timed_request(&host, MINUTE_MS, 0, true);
-    host.runtime.execute(request.clone()).await.unwrap();
-    host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
-    assert_error(host.runtime.execute(request).await, ErrorCode::CallInterrupted, Outcome::Unknown);
 }
 
 /// Runs random requests from clients with wrong clocks, between deletions, restores, erasures, failovers and jumps of time.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{EntityKey, PartitionSource, ProtocolVersion};
+use pindb_protocol::{EntityKey, PartitionSource};
 
 use crate::fixtures::*;
 
@@ -372,12 +372,4 @@ async fn a_late_copy_of_a_delivery_runs_nothing_after_a_restore_or_a_cleanup() {
         host.runtime.execute(request).await.unwrap();
     }
     assert_eq!(read_final_log(&host, "b").await, [0; 0]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_cluster_with_an_older_node_refuses_to_send() {
-    let host = start_mailboxes(HostConfig::default());
-    *host.cluster_version.lock() = ProtocolVersion::V3;
-    let message = assert_refused(send_values(&host, &[1], 0, None).await, ErrorCode::ApplicationError);
-    assert!(message.contains("upgraded"), "{message}");
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures::{TryStreamExt, stream};
 use pindb_protocol::{
-    AppendRefusal, CommitFlags, EntityMetadata, PartitionSource, ProtocolVersion, RestoreError, RestoredPages,
+    AppendRefusal, CommitFlags, EntityMetadata, PartitionSource, RestoreError, RestoredPages,
 };
 use pindb_runtime::testing::TestHost;
 use pindb_runtime::{HostConfig, ImportOptions, Operation, Request};
@@ -107,21 +107,6 @@ async fn a_purge_is_retried_and_reported_while_its_entity_cannot_be_restored() {
     sleep(TAKEOVER_DELAY + PURGE_DURATION).await;
     assert!(!has_archived_term(&host, 7).await && !needs_purge(&host, "a"));
     assert_eq!(host.measure_purge_lag(), Duration::ZERO);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_mixed_cluster_purges_and_clears_the_flags_after_its_upgrade() {
-    let host = start_purging_host();
-    *host.cluster_version.lock() = ProtocolVersion::V3;
-    create_index(&host, "fts5", 100).await;
-    for row_id in [7, 8] {
-        delete_row(&host, row_id).await;
-        sleep(INTERVAL + PURGE_DURATION).await;
-        assert!(!has_archived_term(&host, row_id).await && needs_purge(&host, "a"));
-    }
-    *host.cluster_version.lock() = ProtocolVersion::CURRENT;
-    sleep(INTERVAL + PURGE_DURATION).await;
-    assert!(!needs_purge(&host, "a"));
 }
 
 #[tokio::test(start_paused = true)]

@@ -452,12 +452,8 @@ async fn an_accepted_request_leaves_foreign_keys_on() {
 }
 
 #[tokio::test]
-async fn in_a_mixed_cluster_the_owner_refuses_to_leave_foreign_keys_off() {
-    let (host, mut stream) = (start_host_with_tables(), Stream::new("a"));
-    *host.cluster_version.lock() = pindb_protocol::ProtocolVersion::V3;
-    stream.execute_sql(&host, "PRAGMA foreign_keys = OFF").await.unwrap().unwrap_err();
-    stream.execute_sql(&host, "DROP TABLE parent").await.unwrap_err();
-
+async fn a_stream_that_began_without_foreign_keys_can_turn_them_off_again() {
+    let host = start_host_with_tables();
     let SqlCommand::Describe(checkpoint) = SqlStep::open_stream_without_foreign_keys().command else {
         panic!("the first step has no checkpoint")
     };

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::ProtocolVersion;
 use pindb_runtime::{ErrorCode, HostConfig, Operation, QuarantineLevel, QuarantineList, Request};
 use tokio::time::{Instant, sleep};
 
@@ -147,12 +146,4 @@ async fn a_replica_refuses_effects_and_quarantined_code() {
     cluster.hosts[1].runtime.set_quarantine(QuarantineList { version: 1, levels });
     let error = cluster.read(1, create_read("a", "SELECT 'x'", 1000, 0)).await.unwrap_err();
     assert_eq!(error.code, ErrorCode::Quarantined);
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_replica_exists_before_every_node_is_upgraded() {
-    let cluster = Cluster::start(HostConfig::default());
-    *cluster.hosts[1].cluster_version.lock() = ProtocolVersion::V3;
-    assert_eq!(read_sum(&cluster, 1, 1, 2).await, ("0:0".into(), Source::Snapshot));
-    assert_eq!(cluster.hosts[1].runtime.measure_replicas(), (0, 0));
 }

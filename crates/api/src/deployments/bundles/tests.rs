@@ -51,16 +51,11 @@ async fn read_manifest(archive: &Archive) -> DeploymentManifest {
 }
 
 /// Makes the requests of one attempt of `Deployments::create_deployment`.
-async fn deploy_bundle(archive: &Archive, bundle_json: Bytes, cluster_version: ProtocolVersion) {
-    deploy_share(archive, bundle_json, cluster_version, None).await;
+async fn deploy_bundle(archive: &Archive, bundle_json: Bytes, is_path_numbered: bool) {
+    deploy_share(archive, bundle_json, is_path_numbered, None).await;
 }
 
-async fn deploy_share(
-    archive: &Archive,
-    bundle_json: Bytes,
-    cluster_version: ProtocolVersion,
-    percent: Option<u8>,
-) {
+async fn deploy_share(archive: &Archive, bundle_json: Bytes, is_path_numbered: bool, percent: Option<u8>) {
     let manifest = read_manifest(archive).await;
     let deployment = Deployment {
         id: manifest.get_next_id(),
@@ -70,7 +65,10 @@ async fn deploy_share(
         rollback_to: None,
         percent,
     };
-    put_bundle(archive, &deployment, bundle_json, cluster_version).await.unwrap();
+    match is_path_numbered {
+        true => put_bundle(archive, &deployment, bundle_json).await.unwrap(),
+        false => archive.put_object(&format_unnumbered_path(&deployment), bundle_json).await.unwrap(),
+    }
     let append = |current: &mut DeploymentManifest| current.append_deployment(deployment.clone());
     try_update_manifest(archive, manifest.version, append).await.unwrap();
 }
@@ -93,16 +91,15 @@ async fn run_seed(seed: u64, collector: Collector) -> Vec<String> {
     let bucket = &Arc::new(InMemory::new());
     let archive = &open_archive(bucket, ThrottleConfig::default());
     for index in 0..MAX_HISTORY_LENGTH {
-        let cluster_version = if index < 3 { ProtocolVersion::V3 } else { ProtocolVersion::V4 };
-        deploy_bundle(archive, format!("bundle {index}").into(), cluster_version).await;
+        deploy_bundle(archive, format!("bundle {index}").into(), index >= 3).await;
     }
     let run_deployer = async |index| {
         let random = &mut StdRng::seed_from_u64(seed * (DEPLOYER_COUNT + 1) + index);
         for _ in 0..ATTEMPTS_PER_DEPLOYER {
             // Code returns after it has left the history, and a node may not know the cluster's version yet.
             let bundle_json = format!("bundle {}", random.random_range(0..2 * MAX_HISTORY_LENGTH));
-            let version = if random.random_bool(0.05) { ProtocolVersion::V3 } else { ProtocolVersion::V4 };
-            deploy_bundle(&open_delayed_archive(bucket, random), bundle_json.into(), version).await;
+            let is_path_numbered = !random.random_bool(0.05);
+            deploy_bundle(&open_delayed_archive(bucket, random), bundle_json.into(), is_path_numbered).await;
             run_collector(&open_delayed_archive(bucket, random), collector).await;
         }
     };
@@ -149,7 +146,7 @@ async fn both_running_bundles_outlast_any_number_of_partial_deployments() {
     let archive = &open_archive(&Arc::default(), ThrottleConfig::default());
     for index in 0..3 * MAX_HISTORY_LENGTH {
         let percent = (index > 5).then_some(10);
-        deploy_share(archive, format!("bundle {index}").into(), ProtocolVersion::V4, percent).await;
+        deploy_share(archive, format!("bundle {index}").into(), true, percent).await;
         delete_expired_bundles(archive).await.unwrap();
     }
     let (manifest, mut bundles) = (read_manifest(archive).await, Vec::new());
@@ -165,8 +162,8 @@ async fn both_stored_paths_are_read_and_a_new_upload_replaces_a_damaged_one() {
     const PATH: &str = "application/bundles/44136fa355b3678a1146ad16f7e8649e94fb4fc21fe77e8310c060f61caaff8a";
     let archive = &open_archive(&Arc::default(), ThrottleConfig::default());
     let numbered_path = format!("{PATH}-2");
-    for (version, path) in [(ProtocolVersion::V3, PATH), (ProtocolVersion::V4, &numbered_path)] {
-        deploy_bundle(archive, "{}".into(), version).await;
+    for (is_path_numbered, path) in [(false, PATH), (true, &numbered_path)] {
+        deploy_bundle(archive, "{}".into(), is_path_numbered).await;
         assert_eq!(archive.get_object(path).await.unwrap(), "{}");
         let manifest = read_manifest(archive).await;
         assert_eq!(read_bundle(archive, &manifest, &manifest.deployments[0]).await.unwrap(), "{}");
