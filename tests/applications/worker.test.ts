@@ -3,8 +3,9 @@
 import assert from "node:assert/strict";
 import { createHash, randomBytes } from "node:crypto";
 import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
 import { connect as connectHttp2, type IncomingHttpHeaders } from "node:http2";
-import { connect } from "node:net";
+import { type AddressInfo, connect } from "node:net";
 import { join } from "node:path";
 import { text as readText } from "node:stream/consumers";
 import { after, test } from "node:test";
@@ -251,6 +252,39 @@ test("a client that stops reading slows the entity's stream, and one that leaves
     await (await openReader(`${url}/room/${room}/events`)).cancel();
     assert.deepEqual(await waitForValues(url, room, 1), ["cancelled"]);
   }
+});
+
+test("an abort before the response's headers cancels the entity's stream", async () => {
+  for (const index of [0, 1]) {
+    const room = `abandoned-${index}`;
+    const url = (await locateRoom(room))[index];
+    assert.equal(await (await fetch(`${url}/abandon/${room}`)).text(), "AbortError");
+    assert.deepEqual(await waitForValues(url, room, 1), ["cancelled"]);
+  }
+});
+
+test("a request that aborts the fetch of another request keeps its own operations", async () => {
+  const [url] = await locateRoom("searches");
+  const pendingResponses: ServerResponse[] = [];
+  const origin = createServer((_, response) => pendingResponses.push(response)).listen(0, "127.0.0.1");
+  await once(origin, "listening");
+  const searchUrl = `${url}/search?origin=http://127.0.0.1:${(origin.address() as AddressInfo).port}/`;
+  const results: Promise<string>[] = [];
+  try {
+    // A search gets an isolate of its own while the pool can grow.
+    const statuses: string[] = [];
+    while (statuses.length < 2) {
+      const count = results.push(fetch(searchUrl).then(async (response) => response.text()));
+      void results[count - 1].then((status) => statuses.push(status));
+      await waitUntil("the search has begun", () => pendingResponses.length >= count || statuses.length >= 2);
+    }
+  } finally {
+    origin.on("request", (_, response: ServerResponse) => response.end());
+    for (const response of pendingResponses) response.end();
+  }
+  const statuses = await Promise.all(results);
+  origin.close();
+  assert.deepEqual(new Set(statuses), new Set(["rejected", "fulfilled"]));
 });
 
 test("an idempotency key applies a call or a fetch once, through any node and a failover", async () => {

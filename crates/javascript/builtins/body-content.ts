@@ -2,10 +2,9 @@
 // `ReadableStream` only if the application asks for one, and pass through the isolate unread if it does not read that.
 
 import { bodyHost, type BodySource, type HostBody } from "./body-host.ts";
-import { getContext } from "./context.ts";
 import type { AbortSignal } from "./events.ts";
 import { loadModule } from "./host.ts";
-import { cancelOperation, waitForOperation } from "./session.ts";
+import { createCanceller, waitForOperation } from "./session.ts";
 import type { ReadableStream } from "./web/streams.ts";
 
 type Bytes = Uint8Array<ArrayBuffer>;
@@ -18,7 +17,7 @@ export class Content {
   /** Set once the signal of `setAbortSignal` has aborted. */
   #failure: { reason: unknown } | undefined;
   #removeAbortListener: (() => void) | undefined;
-  #pendingRead: { operationId: number; reject: (reason: unknown) => void } | undefined;
+  #pendingRead: { cancel: () => void; reject: (reason: unknown) => void } | undefined;
   /** The length of a streamed body, if it is known. */
   readonly length: number | undefined;
 
@@ -117,21 +116,16 @@ export class Content {
   }
 
   cancel(): void {
-    if (this.#pendingRead) cancelOperation(this.#pendingRead.operationId);
+    this.#pendingRead?.cancel();
     if (this.#data && !(this.#data instanceof Uint8Array)) bodyHost.closeSource(this.#data);
     this.#data = this.#pendingRead = undefined;
     this.#removeAbortListener?.();
   }
 
   #waitForRead<T>(operationId: number): Promise<T> {
-    const cancellationCallbacks = (getContext().handler.cancellationCallbacks ??= new Set());
-    const cancel = (): void => cancelOperation(operationId);
     return new Promise<T>((resolve, reject) => {
-      this.#pendingRead = { operationId, reject };
-      cancellationCallbacks.add(cancel);
-      void waitForOperation<T>(operationId)
-        .then(resolve, reject)
-        .then(() => cancellationCallbacks.delete(cancel));
+      this.#pendingRead = { cancel: createCanceller(operationId), reject };
+      waitForOperation<T>(operationId).then(resolve, reject);
     });
   }
 }

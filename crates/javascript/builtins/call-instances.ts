@@ -7,7 +7,7 @@ import { env } from "./classes.ts";
 import { currentSession, type Handler } from "./context.ts";
 import { removeSections } from "./gate.ts";
 import { host } from "./host.ts";
-import type { Instance, Session } from "./session.ts";
+import { discardCancelledOperations, type Instance, type Session } from "./session.ts";
 import { bindState, EntityState, revokeState } from "./state.ts";
 
 /** Runs `invoke` on a new instance. The constructor is a part of the handler, with its permission and its failure. */
@@ -36,15 +36,12 @@ export function takeSpareInstance(session: Session, owner: Handler | undefined):
   bindState(state, owner);
 }
 
-/**
- * Ends the instances of `handlers`: their jobs are discarded, and their `ctx` throws. Returns false if other handlers
- * wait for a section of theirs, so that the entity must be reset.
- */
-export function endCallInstances(session: Session, handlers: Iterable<Handler>): boolean {
+/** Ends the instances of `handlers` with their operations and sections. Their jobs are discarded, and their `ctx` throws. */
+export function endCallInstances(session: Session, handlers: Iterable<Handler>): void {
   for (const handler of handlers) {
     handler.isCancelled = true;
-    if (handler.cancellationCallbacks) for (const callback of handler.cancellationCallbacks) callback();
     if (handler.state !== undefined) revokeState(handler.state);
   }
-  return removeSections(session);
+  discardCancelledOperations(session);
+  removeSections(session);
 }

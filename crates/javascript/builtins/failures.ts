@@ -6,7 +6,7 @@ import { endCallInstances, takeSpareInstance } from "./call-instances.ts";
 import { attributeWrites, currentTurnId, type Handler, turnHandlers } from "./context.ts";
 import { cancelCall, failCausingCalls, newHandler, queueFailure, type TurnFailures } from "./handler.ts";
 import { host } from "./host.ts";
-import type { Session } from "./session.ts";
+import { isSessionIdle, removeFinishedBackgroundWork, type Session } from "./session.ts";
 import { undoChanges } from "./undo-log.ts";
 
 /**
@@ -50,8 +50,9 @@ export function endRolledBackTurn(session: Session, failures: TurnFailures, isRe
   for (const handler of failures.responses.keys())
     queueFailure(handler, failures, isRefused || !mayHaveQueuedJob(session, handler));
   takeSpareInstance(session, newHandler);
-  if (session.entityClass.hasInstancePerCall && endCallInstances(session, turnHandlers)) host.keepInstance();
-  else host.resetAfterRollback(host.hasBusyNeighbors());
+  if (!session.entityClass.hasInstancePerCall) return host.resetAfterRollback();
+  endCallInstances(session, turnHandlers);
+  host.keepInstance();
 }
 
 /** Ends each failed call's own instance, unless that has other work. A limiter would never get a discarded job's slot back. */
@@ -69,7 +70,7 @@ function endIdleCallInstances(session: Session, failures: TurnFailures): void {
 
 /** Follows failures that roll nothing back. An `Entity` instance without other work ends, for the outcome `not_applied`. */
 function endFailedTurn(session: Session, failures: TurnFailures): void {
-  const { entityClass, unansweredCallCount, operations, gate } = session;
+  const { entityClass } = session;
   // This ends the write transaction that a failed statement has opened, unless it may hold a running call's step.
   if (
     !entityClass.isDurableObject &&
@@ -79,8 +80,8 @@ function endFailedTurn(session: Session, failures: TurnFailures): void {
     host.rollBackFailedWrites();
   if (failures.responses.size === 0) return;
   if (entityClass.hasInstancePerCall) return endIdleCallInstances(session, failures);
-  const isIdle = unansweredCallCount === 0 && !operations?.size && gate === undefined;
-  const endsInstance = isIdle && !entityClass.isDurableObject;
+  removeFinishedBackgroundWork(session);
+  const endsInstance = isSessionIdle(session) && !entityClass.isDurableObject;
   if (endsInstance) host.endInstance();
   for (const handler of failures.responses.keys())
     queueFailure(handler, failures, endsInstance && !mayHaveQueuedJob(session, handler));

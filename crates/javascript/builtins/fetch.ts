@@ -10,7 +10,7 @@ import {
   type Response,
   unpackResponse,
 } from "./http.ts";
-import { cancelOperation, getSession, waitForOperation } from "./session.ts";
+import { createCanceller, getSession, waitForOperation } from "./session.ts";
 import { enterTransaction } from "./transaction.ts";
 
 export async function fetch(input: Request | string, options?: RequestOptions): Promise<Response> {
@@ -22,9 +22,7 @@ export async function fetch(input: Request | string, options?: RequestOptions): 
   const operationId = host.startFetch(packed, request.redirect === "follow");
   let reply;
   try {
-    reply = await raceWithSignal(waitForOperation(operationId), request.signal, () =>
-      cancelOperation(operationId),
-    );
+    reply = await raceWithSignal(waitForOperation(operationId), request.signal, createCanceller(operationId));
   } catch (error) {
     throw bodyErrors.length > 0 ? bodyErrors[0] : error;
   }

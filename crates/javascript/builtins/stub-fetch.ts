@@ -15,7 +15,7 @@ import {
   unpackResponse,
 } from "./http.ts";
 import { WORKER_CLASS } from "./namespace.ts";
-import { getSession, waitForOperation } from "./session.ts";
+import { addBackgroundWork, getSession, waitForOperation } from "./session.ts";
 
 declare module "./host.ts" {
   interface LazyModules {
@@ -60,6 +60,11 @@ function importMessage(message: StubMessage): PackedMessage {
   return bodyHandle === undefined ? message : { ...message, body: bodyHost.importBody(bodyHandle) };
 }
 
+/** The exporter keeps a streamed body until its reader has finished or cancelled it. */
+function cancelBody(message: unknown): void {
+  new Content(importMessage(message as StubMessage).body).cancel();
+}
+
 /** Runs an entity's `fetch` handler for a stub, and returns the call's result. */
 export function serveStubFetch(packed: unknown, invokeHandler: (request: Request) => unknown): unknown {
   const message = packed as StubMessage;
@@ -96,7 +101,14 @@ export async function fetchFromEntity(
   const message = exportMessage({ ...packRequest(request), acceptsHandle }, acceptsHandle);
   // Without an await, the call keeps its position among the caller's other calls.
   const reply = message instanceof Promise ? message.then(send) : send(message);
-  const result = (await raceWithSignal(reply, request.signal)) as StubMessage;
+  let result: StubMessage;
+  try {
+    result = (await raceWithSignal(reply, request.signal)) as StubMessage;
+  } catch (error) {
+    // After a disconnect, the Worker's request would otherwise end before the reply arrives.
+    addBackgroundWork(reply.then(cancelBody, () => undefined));
+    throw error;
+  }
   const response = unpackResponse({ ...importMessage(result), url: request.url }, request);
   if (
     request.redirect === "follow" &&

@@ -61,17 +61,18 @@ impl InstanceCache {
         }
     }
 
-    /// Asks each instance with unfinished work to check its timeouts. Drops the idle instances of earlier deployments,
-    /// which would keep their application in memory.
+    /// Asks each instance that has unfinished work or outdated code to check its timeouts. The latter would keep its
+    /// application in memory.
     pub fn check_timeouts(&self) {
         let slots: Vec<_> = self.slots.lock().iter().cloned().collect();
         for slot in slots {
-            let is_busy = slot.state.try_lock().is_none_or(|mut state| {
-                state.instance.take_if(|instance| instance.activity.is_idle() && instance.is_outdated(&slot));
+            let needs_check = slot.state.try_lock().is_none_or(|state| {
                 let is_waited_for = !state.deferred_jobs.is_empty();
-                state.instance.as_ref().is_some_and(|instance| is_waited_for || !instance.activity.is_idle())
+                state.instance.as_ref().is_some_and(|instance| {
+                    is_waited_for || !instance.activity.is_idle() || instance.is_outdated(&slot)
+                })
             });
-            if is_busy {
+            if needs_check {
                 slot.enqueue(Job::CheckTimeouts);
             }
         }

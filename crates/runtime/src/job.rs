@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use pindb_flow_control::Flow;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::activation::Restore;
 use crate::arguments::CheckedArguments;
@@ -22,6 +23,8 @@ pub(crate) struct RequestJob {
     pub call_depth: u32,
     /// Whether an outdated instance may be waiting for this call, or for a later one from the same entity.
     pub may_be_awaited: bool,
+    /// Whether [`EntityState::begin_sql_wait`] has deferred this request.
+    pub has_waited_for_handlers: bool,
     pub responder: Responder,
 }
 
@@ -34,6 +37,7 @@ impl RequestJob {
             checked_arguments: None,
             call_depth: 0,
             may_be_awaited: false,
+            has_waited_for_handlers: false,
             responder,
         }
     }
@@ -67,6 +71,8 @@ pub(crate) enum Job {
     ContinueReplacement,
     ContinueDeletion,
     CheckTimeouts,
+    /// The partition waits for the token before it closes.
+    PrepareClose(TaskTrackerToken),
 }
 
 impl Job {
@@ -82,7 +88,8 @@ impl Job {
             | Self::Restored(_)
             | Self::ContinueReplacement
             | Self::ContinueDeletion
-            | Self::CheckTimeouts => false,
+            | Self::CheckTimeouts
+            | Self::PrepareClose(_) => false,
         }
     }
 

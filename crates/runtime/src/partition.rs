@@ -123,6 +123,7 @@ impl Partition {
     pub async fn close_after_draining(self: &Arc<Self>) -> Result<(), LogEnded> {
         let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
         self.drain.wait_for_work(drain_timeout).await;
+        self.record_queued_work().await;
         self.close();
         self.unconfirmed_commits.wait().await;
         if self.is_discarded.load(Ordering::SeqCst) { Err(LogEnded) } else { Ok(()) }

@@ -214,6 +214,7 @@ impl Runtime {
                     idempotency_key,
                     call_depth,
                     may_be_awaited: false,
+                    has_waited_for_handlers: false,
                     responder,
                 })
             };

@@ -1,6 +1,6 @@
 //! WebSockets on an entity. An idle socket needs neither an instance nor a database.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -22,7 +22,8 @@ use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::submission::{LatePolicy, Submission};
 use crate::{
-    CallError, ErrorCode, HostConfig, Response, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState,
+    CANCELLATION_MESSAGE, CallError, ErrorCode, HostConfig, Outcome, ROLLBACK_RESET_MESSAGE, Response,
+    WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState,
 };
 
 /// "Service Restart": the entity has moved, and the client should connect again.
@@ -30,6 +31,7 @@ pub const RECONNECT_CLOSE_CODE: u16 = 1012;
 /// "Try Again Later".
 const BACKLOG_CLOSE_CODE: u16 = 1013;
 pub(crate) const ABNORMAL_CLOSE_CODE: u16 = 1006;
+const MAX_RESTART_COUNT: usize = 2;
 /// The memory of a queued frame besides its payload.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 /// `wait_for_replies` doubles its polling interval from the first of these to the second.
@@ -275,7 +277,22 @@ impl WebSocketInput {
         charge: MemoryCharge,
     ) -> Result<(), CallError> {
         let byte_count = get_message_bytes(&message).saturating_sub(charge.get_byte_count());
-        self.deliver_event(WebSocketEvent::Message(message), None, byte_count).await?;
+        for restart_count in 0.. {
+            let result = self.deliver_event(WebSocketEvent::Message(message.clone()), None, byte_count).await;
+            let Err(error) = result else { break };
+            // Another handler's rollback leaves the socket open. As with a call, a handler without an effect starts again.
+            let can_restart = error.message == ROLLBACK_RESET_MESSAGE && error.outcome == Outcome::NotApplied;
+            if can_restart && restart_count < MAX_RESTART_COUNT {
+                continue;
+            }
+            if can_restart
+                || ![ROLLBACK_RESET_MESSAGE, CANCELLATION_MESSAGE].contains(&error.message.as_str())
+            {
+                return Err(error);
+            }
+            tracing::warn!(entity = %self.slot.key, %error, "a WebSocket handler has ended before its completion");
+            break;
+        }
         self.call_id_bound.store(self.slot.get_host().allocate_id(), Ordering::Relaxed);
         Ok(())
     }
@@ -346,11 +363,12 @@ impl WebSocketInput {
 }
 
 impl EntityState {
-    /// Follows the end of an instance. See [`WebSocketState::ends_with_instance`].
-    pub fn close_instance_sockets(&mut self, slot: &Arc<Slot>) {
+    /// Follows the end of an instance. Closes `unserved_ids`, and see [`WebSocketState::ends_with_instance`].
+    pub fn close_instance_sockets(&mut self, slot: &Arc<Slot>, unserved_ids: &BTreeSet<WebSocketId>) {
         let Some(stored) = &self.stored else { return };
         let socket_ids: Vec<_> = (self.web_sockets.0.iter())
             .filter_map(|(socket_id, (_, state))| state.ends_with_instance.then_some(*socket_id))
+            .chain(unserved_ids.iter().copied())
             .collect();
         for socket_id in socket_ids {
             let frame = WebSocketFrame::Close {

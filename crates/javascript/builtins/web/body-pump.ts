@@ -2,8 +2,7 @@
 // transaction in which it starts. The receiver sees an end only if every write has succeeded.
 
 import { bodyHost, type BodySource, concatenateBytes } from "../body-host.ts";
-import { getContext } from "../context.ts";
-import { cancelOperation, waitForOperation } from "../session.ts";
+import { createCanceller, waitForOperation } from "../session.ts";
 import { copyChunk } from "./body-streams.ts";
 import type { ReadableStream } from "./streams.ts";
 
@@ -16,7 +15,7 @@ const CHUNK_OVERHEAD_BYTES = 16;
 export function startPump(stream: ReadableStream, onError: (error: unknown) => void): BodySource {
   const [sink, source, pipeOperationId] = bodyHost.openPipe();
   const reader = stream.getReader();
-  const cancellationCallbacks = (getContext().handler.cancellationCallbacks ??= new Set());
+  const cancelPipe = createCanceller(pipeOperationId);
   let queue: Uint8Array[] = [];
   let queuedBytes = 0;
   /** `failed` still sends the queue. */
@@ -26,8 +25,7 @@ export function startPump(stream: ReadableStream, onError: (error: unknown) => v
 
   function closePipe(): void {
     state = "closed";
-    cancellationCallbacks.delete(closePipe);
-    cancelOperation(pipeOperationId);
+    cancelPipe();
   }
 
   function cancelStream(reason: unknown): void {
@@ -80,7 +78,6 @@ export function startPump(stream: ReadableStream, onError: (error: unknown) => v
     }
   }
 
-  cancellationCallbacks.add(closePipe);
   void waitForOperation(pipeOperationId).then(() => {
     closePipe();
     cancelStream(new TypeError("the body's receiver has cancelled it"));

@@ -53,6 +53,9 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
             )
         },
     )?;
+    host.define("setWebSocketBusy", |ctx: Ctx<'js>, socket_id: u64, is_busy: bool| {
+        use_turn(&ctx, |turn| turn.set_web_socket_busy(WebSocketId(socket_id), is_busy))
+    })?;
     host.define("sendWebSocketMessage", |ctx: Ctx<'js>, socket_id: u64, data: Value<'js>| {
         let message = match data.as_string() {
             Some(text) => WebSocketMessage::Text(text.to_string()?),

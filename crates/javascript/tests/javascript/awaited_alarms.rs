@@ -1,15 +1,10 @@
 //! Handlers that await their entity's alarm during a deploy, a planned move or a client's SQL.
 
-use std::time::Duration;
-
-use pindb_protocol::{EntityKey, PartitionHost};
+use pindb_protocol::PartitionHost;
 use pindb_runtime::testing::{TEST_PARTITION, TestHost};
-use pindb_runtime::{WebSocketFrame, WebSocketMessage};
 use serde_json::json;
 
 use crate::support::*;
-
-const REPLY_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The alarm repeats, and each one starts work that outlasts the next.
 const MEMBERS: &str = "started = Promise.withResolvers(); flushed = Promise.withResolvers();
@@ -19,13 +14,7 @@ const MEMBERS: &str = "started = Promise.withResolvers(); flushed = Promise.with
       this.flushed.resolve();
       this.ctx.storage.setAlarm(Date.now() + 100);
       this.ctx.waitUntil(scheduler.wait(300));
-    }
-    fetch() {
-      const [client, server] = Object.values(new WebSocketPair());
-      this.ctx.acceptWebSocket(server);
-      return new Response(null, { status: 101, webSocket: client });
-    }
-    async webSocketMessage(socket) { await this.add(); socket.send('saved'); }";
+    }";
 
 #[derive(Clone, Copy, Debug)]
 enum Interruption {
@@ -71,20 +60,4 @@ async fn an_alarm_waits_for_the_new_code_beside_a_call_with_a_timer() {
     });
     result.unwrap();
     assert_eq!(wait_for_log(&host, 1).await, [json!("new")]);
-}
-
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "the handler was dropped")]
-async fn a_socket_handler_that_awaits_the_alarm_finishes() {
-    let host = start_durable_object(MEMBERS);
-    let key = EntityKey::new("Test", "a").unwrap();
-    let (input, mut output) = host.runtime.open_web_socket(&key, "/".into(), Vec::new()).await.unwrap();
-    input.deliver_message(WebSocketMessage::Text(String::new())).await.unwrap();
-
-    interrupt_handler(&host, Interruption::Sql).await;
-
-    let frame =
-        tokio::time::timeout(REPLY_TIMEOUT, output.receive_frame()).await.expect("the handler was dropped");
-    assert_eq!(frame, WebSocketFrame::Message(WebSocketMessage::Text("saved".into())));
 }

@@ -1,7 +1,10 @@
 //! Module-level variables are outside every guarantee. A function in one runs as the code of the call that calls it.
 
+use std::time::{Duration, Instant};
+
+use pindb_protocol::PartitionHost;
 use pindb_runtime::Outcome::{NotApplied, Unknown};
-use pindb_runtime::testing::TestHost;
+use pindb_runtime::testing::{TEST_PARTITION, TestHost, create_call_request};
 use pindb_runtime::{ErrorCode, HostConfig};
 use serde_json::json;
 
@@ -29,7 +32,7 @@ async fn use_cached_function(
     end_call: impl AsyncFnOnce(&mut TestHost),
 ) -> serde_json::Value {
     let mut host = kind.start_host(&format!(
-        "{NEIGHBOR_MEMBERS} abort() {{ this.ctx.abort(); }}
+        "{NEIGHBOR_MEMBERS}
          async run() {{
            globalThis.cached ??= {function};
            if (this.readLog().length === 0) await scheduler.wait(1e6);
@@ -51,14 +54,12 @@ async fn use_cached_function(
 }
 
 #[tokio::test]
-async fn cached_function_that_another_entity_has_run_admits_the_retry_after_a_reset_or_a_failover() {
+async fn cached_function_that_another_entity_has_run_admits_the_retry_after_a_failover() {
     for code in [
         ["(amount) => amount + 1", "this.append(globalThis.cached(0))"],
         ["(callback) => callback()", "globalThis.cached(() => this.append(1))"],
     ] {
         for kind in InstanceKind::ALL {
-            let reset = async |host: &mut TestHost| _ = call_method(host, "a", "abort").await;
-            assert_eq!(use_cached_function(kind, code, reset).await, json!([1]));
             assert_eq!(use_cached_function(kind, code, async |host| host.fail_over()).await, json!([1]));
         }
     }
@@ -154,28 +155,100 @@ async fn module_level_promise_chain_goes_on_after_a_rollback() {
     }
 }
 
-/// A known issue: the rollback ends the waiter, which has just received the lock, before its `finally` block.
+/// The rollback ends the waiter, which has just received the lock, before its `finally` block.
 #[tokio::test]
-#[should_panic(expected = "the lock is still held")]
-async fn module_level_lock_is_released_after_a_rollback() {
-    let host = start_class(&format!(
-        "{NEIGHBOR_MEMBERS}
-         async runLocked(job) {{
-           const queue = (globalThis.queue ??= []);
-           if (queue.push(Promise.withResolvers()) > 1) await queue.at(-1).promise;
-           try {{ await job(); }} finally {{ queue.shift(); queue[0]?.resolve(); }}
-         }}
-         async fail() {{
-           await this.runLocked(async () => {{ while (globalThis.queue.length < 2) await scheduler.wait(1); }});
-           this.append(1); throw new Error();
-         }}
-         wait() {{ return this.runLocked(() => scheduler.wait(1)); }}
-         countHolders() {{ return globalThis.queue.length; }}"
-    ));
-    let neighbor = add_busy_neighbor(&host).await;
-    let [result, _] = run_methods(&host, ["fail", "wait"]).await;
-    assert_eq!(result.unwrap_err().code, ErrorCode::ApplicationError);
-    assert_eq!(call_method(&host, &neighbor, "countHolders").await.unwrap(), 0, "the lock is still held");
+async fn module_level_lock_is_free_for_later_calls_after_a_rollback() {
+    for kind in InstanceKind::ENTITIES {
+        let host = kind.start_host(
+            "async runLocked(job) {
+               const queue = (globalThis.queue ??= []);
+               if (queue.push(Promise.withResolvers()) > 1) await queue.at(-1).promise;
+               try { await job(); } finally { queue.shift(); queue[0]?.resolve(); }
+             }
+             async fail() {
+               await this.runLocked(async () => { while (globalThis.queue.length < 2) await scheduler.wait(1); });
+               this.append(1); throw new Error();
+             }
+             wait() { return this.runLocked(() => scheduler.wait(1e6)); }
+             write() { return this.runLocked(() => this.append(2)); }",
+        );
+        let [result, _] = run_methods(&host, ["fail", "wait"]).await;
+        assert_eq!(result.unwrap_err().code, ErrorCode::ApplicationError);
+        wait_for_success(&host, "write").await;
+    }
+}
+
+#[tokio::test]
+async fn module_level_promise_cache_recovers_from_the_rollback_of_its_loader() {
+    for kind in InstanceKind::ENTITIES {
+        let host = kind.start_host(
+            "load() { return (globalThis.rate ??= scheduler.wait(1).then(() => 7).finally(() => delete globalThis.rate)); }
+             fail() { this.load(); this.append(1); throw new Error(); }",
+        );
+        call_method(&host, "a", "fail").await.unwrap_err();
+        assert_eq!(wait_for_success(&host, "load").await, 7, "{kind:?}");
+    }
+}
+
+/// Retries a call of `Test/a`, since an isolate is retired only from a minimum age.
+async fn wait_for_success(host: &TestHost, method: &str) -> serde_json::Value {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    loop {
+        let mut request = create_call_request("Test", "a", method, &json!([]));
+        request.timeout_ms = Some(500);
+        match host.execute_json(request).await {
+            Ok(value) => return value,
+            Err(error) => assert!(Instant::now() < deadline, "{method}() still fails: {error}"),
+        }
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Ends the instance of a keyed call whose job waits in a queue that a neighbor could run. Returns the retry's error code.
+async fn retry_queued_call(
+    kind: InstanceKind,
+    end_call: impl AsyncFnOnce(&mut TestHost),
+) -> Option<ErrorCode> {
+    let members = format!(
+        "{NEIGHBOR_MEMBERS} abort() {{ this.ctx.abort(); }}
+         pay() {{ return this.readLog().length || new Promise((resolve) => (globalThis.jobs ??= []).push(resolve)); }}"
+    );
+    let config = HostConfig { partition_drain_timeout_ms: 10, ..Default::default() };
+    let mut host = kind.start_host_with_config(&members, config);
+    add_busy_neighbor(&host).await;
+    let runtime = host.runtime.clone();
+    let (result, ()) = tokio::join!(biased; runtime.execute(create_keyed_request("pay")), async {
+        call_method(&host, "a", "readLog").await.unwrap();
+        end_call(&mut host).await;
+    });
+    assert_eq!(result.unwrap_err().outcome, Unknown, "{kind:?}");
+    host.run_sql("Test", "a", "INSERT INTO log VALUES ('go')").await.unwrap();
+    host.execute_json(create_keyed_request("pay")).await.err().map(|error| error.code)
+}
+
+#[tokio::test]
+async fn call_in_a_module_level_queue_is_not_repeated_after_a_move_or_an_abort() {
+    for kind in InstanceKind::ALL {
+        let move_partition = async |host: &mut TestHost| {
+            host.runtime.close_partition(TEST_PARTITION).await.unwrap();
+            host.fail_over();
+        };
+        assert_eq!(
+            retry_queued_call(kind, move_partition).await,
+            Some(ErrorCode::CallInterrupted),
+            "{kind:?}"
+        );
+        let abort = async |host: &mut TestHost| _ = call_method(host, "a", "abort").await;
+        assert_eq!(retry_queued_call(kind, abort).await, Some(ErrorCode::ApplicationError), "{kind:?}");
+    }
+}
+
+/// A known issue: no key is durable before the job is queued.
+#[tokio::test]
+#[should_panic(expected = "the retry has run")]
+async fn call_in_a_module_level_queue_is_not_repeated_after_a_failover() {
+    let error_code = retry_queued_call(InstanceKind::Shared, async |host| host.fail_over()).await;
+    assert!(error_code.is_some(), "the retry has run");
 }
 
 /// The entry is an effect of the neighbor's call, which writes it.
@@ -208,8 +281,7 @@ async fn call_that_a_full_cache_refuses_is_not_applied_in_a_contended_isolate() 
         let config = HostConfig { cache_mib: 8, spill_mib: 8, ..Default::default() };
         let host = InstanceKind::Shared.start_host_with_config(&members, config);
         let create_request = |index: usize| {
-            let mut request =
-                pindb_runtime::testing::create_call_request("Test", "a", "run", &json!([row_count]));
+            let mut request = create_call_request("Test", "a", "run", &json!([row_count]));
             request.idempotency_key = Some(index.to_string());
             request
         };

@@ -13,6 +13,12 @@ pub const STEP_VALUES_PREFIX: &str = "steps:";
 /// An `Entity` method writes it right before it throws.
 pub const ROLLED_BACK_VALUE: &str = "rolled-back";
 
+/// The programs from this seed on also use pragmas and abandon transactions, and are followed by a client's SQL write.
+pub const FIRST_EXTENDED_SEED: u64 = 600;
+
+/// A call reports it as written if it has seen another call's pragma, or has lost its own.
+const WRONG_PRAGMA_VALUE: &str = "wrong-pragma";
+
 /// The memory of one instance. `values` caches the rows that it has written outside explicit transactions.
 const PRELUDE: &str = "class InstanceState {
     signals = []; batch = []; lock = Promise.resolve(); values = []; transactionCount = 0;
@@ -200,6 +206,34 @@ impl MethodGenerator<'_> {
         )
     }
 
+    /// Surrounds `body` with statements that leave state in the connection or in a transaction.
+    fn extend_body(&mut self, kind: InstanceKind, body: &str) -> String {
+        let (value, can_write) = (self.generate_value(), self.call_kind == CallKind::Ordinary);
+        let insert_row = format!("state.storage.sql.exec(`INSERT INTO log VALUES ('{ROLLED_BACK_VALUE}')`);");
+        let prefix = match self.random.random_range(0..8) {
+            0 if can_write => format!(
+                "await state.storage.transaction(async (transaction) => {{ {insert_row} transaction.rollback(); state.append({value}); }});
+                 kept.push({value});"
+            ),
+            1 if can_write && kind != InstanceKind::DurableObject => {
+                format!("try {{ state.storage.transactionSync(async () => {{ await null; {insert_row} }}); }} catch {{}}")
+            }
+            _ => String::new(),
+        };
+        if kind.is_shared() {
+            return prefix + body;
+        }
+        let check_pragma = |is_enabled: u8| {
+            format!(
+                "if (state.storage.sql.exec('PRAGMA recursive_triggers').one().recursive_triggers !== {is_enabled})
+                   kept.push('{WRONG_PRAGMA_VALUE}');"
+            )
+        };
+        let is_enabled = self.random.random_range(0..2);
+        let set_pragma = format!("state.storage.sql.exec('PRAGMA recursive_triggers = {is_enabled}');");
+        [check_pragma(0), set_pragma, prefix, body.into(), check_pragma(is_enabled)].concat()
+    }
+
     fn generate_body(&mut self, kind: InstanceKind) -> String {
         if self.call_kind == CallKind::Durable {
             return self.generate_steps();
@@ -229,8 +263,11 @@ pub fn generate_methods(kind: InstanceKind, seed: u64) -> String {
     let mut random = StdRng::seed_from_u64(seed);
     let generate_method = |call_index| {
         let call_kind = get_call_kind(seed, call_index);
-        let body = MethodGenerator { random: &mut random, call_index, call_kind, value_count: 0 }
-            .generate_body(kind);
+        let mut generator = MethodGenerator { random: &mut random, call_index, call_kind, value_count: 0 };
+        let mut body = generator.generate_body(kind);
+        if seed >= FIRST_EXTENDED_SEED {
+            body = generator.extend_body(kind, &body);
+        }
         let (name, state) = (format_method_name(seed, call_index), format_state_expression(kind));
         format!(
             "async {name}() {{ const kept = [], ctx = this.ctx, state = {state}; {body} return kept; }}\n"
@@ -249,7 +286,8 @@ pub fn generate_module(kind: InstanceKind, seeds: std::ops::Range<u64>) -> Strin
     let methods: String = seeds.map(|seed| generate_methods(kind, seed)).collect();
     let members = format!(
         "{MIGRATIONS} static durableMethods = {durable_methods:?}; {methods}
-         flush() {{ const state = {}; state.flush(); return state.values; }}",
+         flush() {{ const state = {0}; state.flush(); return state.values; }}
+         stayBusy() {{ {0}.append(`busy.${{Math.random()}}`); setTimeout(() => {{}}, 1e6); }}",
         format_state_expression(kind)
     );
     kind.format_module(PRELUDE, &members)

@@ -54,9 +54,9 @@ async fn count_charges(body: &str, charge_count: usize) -> usize {
     let (results, ()) = tokio::join!(biased; join_all(ORDER_IDS.map(|id| pay_order(&host, id))), async {
         call_method(&host, "a", "open").await.unwrap();
         wait_for_log(&host, ORDER_IDS.len() * charge_count).await;
-        host.run_sql("Test", "a", "INSERT INTO log VALUES ('resumed')").await.unwrap();
+        host.call_method("Test", "a", "append", json!(["resumed"])).await.unwrap();
         call_method(&host, "a", "reset").await.unwrap_err();
-        host.run_sql("Test", "a", "INSERT INTO log VALUES ('go')").await.unwrap();
+        host.call_method("Test", "a", "append", json!(["go"])).await.unwrap();
     });
     for result in results {
         assert_eq!(result, Ok(Value::Null), "{body}");

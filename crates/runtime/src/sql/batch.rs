@@ -74,12 +74,14 @@ fn run_statement(
     Ok(())
 }
 
+/// Sets `has_written` if the statements have changed the database. The commit of a read's idempotency key does not count.
 pub(crate) fn run_batch(
     store: &mut Store<'_>,
     responder: &Responder,
     body: &[u8],
     read_only: bool,
     idempotency_key: Option<&str>,
+    has_written: &mut bool,
 ) -> CallResult {
     let idempotency_key = idempotency_key.filter(|_| !read_only);
     let batch = JsonBatch::parse(body, idempotency_key.is_some())?;
@@ -122,9 +124,9 @@ pub(crate) fn run_batch(
     close_array(&mut output);
     memory.reserve_total(output.len())?;
 
-    let body = Bytes::from(output);
+    let (body, has_changes) = (Bytes::from(output), store.has_changes());
     match fingerprint {
-        Some(fingerprint) if store.stored.exists() || store.has_changes() => {
+        Some(fingerprint) if store.stored.exists() || has_changes => {
             fingerprint.insert_row(store, Progress::Succeeded(body.clone()))?;
         }
         Some(fingerprint) => {
@@ -135,5 +137,6 @@ pub(crate) fn run_batch(
         None => {}
     }
     store.commit(|| responder.claim())?;
+    *has_written = has_changes && store.has_committed;
     Ok(Response { body, sequence: store.get_sequence() })
 }

@@ -13,6 +13,7 @@ mod stream;
 mod stream_runner;
 mod stream_types;
 mod transaction_control;
+mod write_prediction;
 
 pub(crate) use batch::run_batch;
 pub(crate) use checkpoint::StreamRegistry;
@@ -25,3 +26,4 @@ pub(crate) use stream::OpenTransaction;
 pub use stream::starts_with_rollback;
 pub use stream_types::*;
 pub use transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
+pub(crate) use write_prediction::may_write;

@@ -16,6 +16,7 @@ use super::checkpoint::Checkpoint;
 use super::stream_runner::{ResponseSize, StreamRunner};
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
+use super::write_prediction::has_writing_step;
 use crate::application::Class;
 use crate::gate::Output;
 use crate::job::{Action, Job};
@@ -118,6 +119,26 @@ impl EntityState {
         self.continue_sql_stream(slot, request, responder, None);
     }
 
+    /// The jobs that have run since the request's previous transaction may have started handlers.
+    fn resume_sql_stream(
+        &mut self,
+        slot: &Arc<Slot>,
+        request: Arc<SqlStreamRequest>,
+        responder: Responder,
+        continuation: Continuation,
+    ) {
+        let may_write =
+            || !request.read_only && has_writing_step(&request.steps[continuation.results.len()..]);
+        if !self.begin_sql_wait(slot, responder.deadline, may_write) {
+            return self.continue_sql_stream(slot, request, responder, Some(continuation));
+        }
+        let action: Action = Box::new(move |state, slot, responder| {
+            state.end_sql_wait();
+            state.continue_sql_stream(slot, request, responder, Some(continuation));
+        });
+        self.defer_job(Job::ContinueStream(action, responder), true);
+    }
+
     fn continue_sql_stream(
         &mut self,
         slot: &Arc<Slot>,
@@ -129,13 +150,13 @@ impl EntityState {
         let mut has_committed = false;
         let progress = self.run_sql_stream(slot, &request, &responder, continuation, &mut has_committed);
         if has_committed {
-            self.invalidate_instance();
+            self.end_instance_after_sql(slot);
         }
         let result = match progress {
             Ok(StreamProgress::Finished(response)) => Ok(response),
             Ok(StreamProgress::Suspended(continuation)) => {
                 let action: Action = Box::new(move |state, slot, responder| {
-                    state.continue_sql_stream(slot, request, responder, Some(continuation));
+                    state.resume_sql_stream(slot, request, responder, continuation);
                 });
                 return self.deferred_jobs.push_back(Job::ContinueStream(action, responder));
             }

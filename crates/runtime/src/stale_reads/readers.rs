@@ -70,6 +70,7 @@ impl Readers {
                 idempotency_key: None,
                 call_depth: *call_depth,
                 may_be_awaited: false,
+                has_waited_for_handlers: false,
                 responder,
             })
         };

@@ -105,7 +105,7 @@ impl ActiveTurn<'_> {
     }
 
     /// Counts the work that the unanswered calls may have left in memory as an output. The transaction must be empty.
-    pub(super) fn record_queued_work(&mut self) {
+    pub fn record_queued_work(&mut self) {
         let result = self.record_started_calls(true).and_then(|has_started_calls| match has_started_calls {
             true => self.store.commit(|| Ok(())).map(drop),
             false => Ok(()),

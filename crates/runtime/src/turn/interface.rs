@@ -164,8 +164,8 @@ impl Turn for ActiveTurn<'_> {
         self.activity.is_stale = false;
     }
 
-    fn reset_after_rollback(&mut self, may_have_queued_work: bool) {
-        (self.needs_reset, self.may_have_queued_work) = (true, may_have_queued_work);
+    fn reset_after_rollback(&mut self) {
+        self.needs_reset = true;
     }
 
     fn roll_back(&mut self) {
@@ -397,6 +397,14 @@ impl Turn for ActiveTurn<'_> {
         }
     }
 
+    fn detach_operation(&mut self, operation_id: OperationId) {
+        self.activity.operations.remove(&operation_id);
+    }
+
+    fn replace_pragmas(&mut self, pragmas: Option<u32>) -> u32 {
+        self.store.session.replace_pragmas(pragmas)
+    }
+
     fn set_events_blocked(&mut self, is_blocked: bool) {
         self.activity.block_deadline.take_if(|_| !is_blocked);
         let blocked_since_id = self.activity.blocked_since_id;
@@ -418,6 +426,7 @@ impl Turn for ActiveTurn<'_> {
     fn end_instance(&mut self) {
         self.activity.is_stale = true;
         self.activity.operations.clear();
+        self.activity.first_background_call_id = None;
     }
 
     fn set_background_work(&mut self, first_call_id: Option<CallId>) {
@@ -442,6 +451,11 @@ impl Turn for ActiveTurn<'_> {
         {
             (state.tags, state.attachment) = (tags, attachment);
         }
+    }
+
+    fn set_web_socket_busy(&mut self, socket_id: WebSocketId, is_busy: bool) {
+        let socket_ids = &mut self.activity.busy_socket_ids;
+        _ = if is_busy { socket_ids.insert(socket_id) } else { socket_ids.remove(&socket_id) };
     }
 
     fn send_web_socket_message(&mut self, socket_id: WebSocketId, message: WebSocketMessage) {

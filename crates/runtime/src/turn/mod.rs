@@ -19,6 +19,9 @@ use crate::{CallError, CallId, Entity, EntityError, ErrorCode, Event, TraceConte
 pub const ROLLBACK_RESET_MESSAGE: &str =
     "the call's instance has ended, because another handler's writes were rolled back";
 
+/// Unlike a call that only waited, such a call does not start again by itself: it has taken part in the failure.
+pub const CANCELLATION_MESSAGE: &str = "another handler has rolled back a turn in which the call ran";
+
 struct Savepoint {
     effect_count: usize,
     alarm_change: Option<Option<u64>>,
@@ -47,7 +50,6 @@ pub(crate) struct ActiveTurn<'a> {
     refusal: Option<CallError>,
     /// See [`Turn::reset_after_rollback`].
     needs_reset: bool,
-    may_have_queued_work: bool,
     pub has_refused_effect: bool,
 }
 
@@ -75,7 +77,6 @@ impl<'a> ActiveTurn<'a> {
             failure: None,
             refusal: None,
             needs_reset: false,
-            may_have_queued_work: false,
             has_refused_effect: false,
         }
     }
@@ -103,9 +104,6 @@ impl<'a> ActiveTurn<'a> {
             return Err(failure);
         }
         if self.needs_reset && result.is_ok() {
-            if self.may_have_queued_work {
-                self.record_queued_work();
-            }
             return Err(CallError::not_applied(ErrorCode::Unavailable, ROLLBACK_RESET_MESSAGE));
         }
         result.and_then(|()| self.end_transaction()).map_err(|error| self.store.abort(error))?;
@@ -114,6 +112,7 @@ impl<'a> ActiveTurn<'a> {
             && let Some(call) = self.activity.calls.get_mut(&call_id)
         {
             claim_call(Some(call))?;
+            call.has_waited = true;
             // A stored durable call ends by itself, so the sender's next message does not wait for it.
             if call.durable_run.is_some()
                 && let Some(delivery) = call.delivery.take()

@@ -123,6 +123,10 @@ impl Turn for Invocation {
         }
     }
 
+    fn detach_operation(&mut self, operation_id: OperationId) {
+        self.operations.remove(&operation_id);
+    }
+
     fn set_background_work(&mut self, first_call_id: Option<CallId>) {
         self.has_background_work = first_call_id.is_some();
     }
@@ -181,6 +185,8 @@ impl Turn for Invocation {
 
     fn keep_instance(&mut self) {}
 
+    fn set_web_socket_busy(&mut self, _: WebSocketId, _: bool) {}
+
     // Without a database there is nothing to commit or roll back.
 
     fn commit(&mut self) {}
@@ -189,7 +195,11 @@ impl Turn for Invocation {
         false
     }
 
-    fn reset_after_rollback(&mut self, _: bool) {}
+    fn reset_after_rollback(&mut self) {}
+
+    fn replace_pragmas(&mut self, _: Option<u32>) -> u32 {
+        0
+    }
 
     fn roll_back(&mut self) {}
 

@@ -48,6 +48,17 @@ impl Session {
         self.connection_state.set(state);
     }
 
+    /// Applies the settings that an earlier call of this method has returned, or else the defaults, and returns the previous
+    /// ones. `defer_foreign_keys` belongs to the transaction, so it stays.
+    pub fn replace_pragmas(&self, pragmas: Option<u32>) -> u32 {
+        let state = self.connection_state.get();
+        let settings = pragmas
+            .map_or_else(Settings::default, Settings)
+            .with(Setting::DeferForeignKeys, state.settings.is_enabled(Setting::DeferForeignKeys));
+        self.connection_state.set(ConnectionState { settings, ..state });
+        state.settings.0
+    }
+
     /// Runs `action` as on a new connection: with default settings, and outside any explicit transaction.
     pub fn run_with_default_settings<T>(&self, action: impl FnOnce() -> T) -> T {
         let (state, scope) = (self.connection_state.take(), self.foreign_key_scope.take());

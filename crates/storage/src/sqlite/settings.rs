@@ -69,7 +69,7 @@ pub fn find_foreign_keys_values(script: &str) -> impl Iterator<Item = bool> {
 
 /// One bit per `Setting`. Clients hold it in batons, so new settings go last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Settings(u32);
+pub(crate) struct Settings(pub u32);
 
 impl Default for Settings {
     fn default() -> Self {

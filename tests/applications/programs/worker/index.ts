@@ -37,6 +37,14 @@ app.get("/later/:name", (c) => {
   );
   return c.text("accepted", 202);
 });
+app.get("/abandon/:name", async (c) => {
+  const controller = new AbortController();
+  const reply = c.env.ROOM.getByName(c.req.param("name")).fetch("http://room/events", {
+    signal: controller.signal,
+  });
+  controller.abort();
+  return c.text(await reply.then(String, (error: Error) => error.name));
+});
 app.get("/events", (c) =>
   streamSSE(c, async (stream) => {
     for (const data of ["a", "b"]) await stream.sleep(10).then(() => stream.writeSSE({ data }));
@@ -57,9 +65,23 @@ app.get("/proxy/:name/socket", async (c) => {
   return new Response(null, { status: 101, webSocket: client });
 });
 
+let abortLatestSearch: (() => void) | undefined;
+
+/** Aborts the `fetch` of the isolate's previous search, which has the same operation id as its own. */
+async function runSearch(request: Request, env: Env): Promise<Response> {
+  const [abortPreviousSearch, controller] = [abortLatestSearch, new AbortController()];
+  abortLatestSearch = (): void => controller.abort();
+  const search = fetch(new URL(request.url).searchParams.get("origin") ?? "", { signal: controller.signal });
+  const saved = env.ROOM.getByName("searches").append("search");
+  abortPreviousSearch?.();
+  const [result] = await Promise.allSettled([search, saved]);
+  return new Response(result.status);
+}
+
 const HANDLERS: Record<string, ((request: Request, env: Env) => unknown) | undefined> = {
   "/describe": describeRequest,
   "/socket": acceptEchoSocket,
+  "/search": runSearch,
   "/echo": (request) => new Response(request.body),
   "/address": (request) => new Response(request.headers.get("cf-connecting-ip")),
   "/chunks": () => new Response(createChunks(40, 1000)),

@@ -1,0 +1,34 @@
+# How an instance ends
+
+**Problem.** An instance was dropped in seven places, each with its own idea of idleness. A client's SQL write was overwritten by a busy instance, a deploy left timers running,
+eviction dropped waiting WebSocket handlers, and only a rollback stored the keys of calls whose jobs might be in a module-level queue. An instance per call had no end at all in the
+runtime, so its timers, blocks and pragmas stayed.
+
+**Choice.** `reset_instance` ends every instance that may have work. Only an idle one is evicted, and a pending handler or `waitUntil` promise is work. A deploy, a move and an SQL write
+wait for running handlers until a deadline. `endCallInstances` does the same for one handler.
+
+## A client's SQL write
+
+| Option | Result |
+|---|---|
+| Hold only the later calls | A call that was already waiting overwrites the write. |
+| End the instance without waiting | Each write fails the calls in flight. |
+| End it before the SQL runs | A read, or a write that matches no row, would fail them too. |
+| End it at any commit | A keyed read commits its key. So the batch reports whether its statements have written. |
+| Wait before, and end it after the commit (chosen) | A long poll delays the write by 5 s. |
+
+The wait is decided from the statements' keywords, and the end from the commit. So a wrong prediction costs time or fails calls, but loses no write.
+
+## Calls in a module-level queue
+
+A call may have queued a job if it has waited while another instance of its isolate was busy. Storing its key at that wait would add a commit to nearly every waiting call of a loaded host,
+and would still not precede the job. So the key is stored at the instance's end, which costs nothing until then. A failover has no such moment, and a log that refuses commits refuses that one too.
+
+A call that fails in its first turn counts only if it has left a promise pending and has no operation of its own. Otherwise backpressure would make the outcome of each `await fetch()` unknown.
+
+## Discarded code
+
+A first version reset an entity in a retired isolate as soon as a call without an operation passed its deadline. `random_programs` refused that at seed 263: a call had deadlocked by itself, and the reset
+failed an attempt that was still within its own deadline. The reset now follows 10 s later.
+
+A revoked `ctx` holds a copy of its session. Replacing the session's array of timers left the old array in that copy, so the promises of discarded timers were never rejected.
