@@ -734,6 +734,7 @@ paths:
                 required: [trials]
                 properties:
                   trials: { type: object, additionalProperties: { type: string }, description: "For each class, the trial to send to /v1/deployments/trial." }
+                  missing_classes: { type: array, items: { type: string }, description: "With force, the deployed classes that have entities and that the code lacks." }
         default: { $ref: "#/components/responses/Error" }
 
   /v1/deployments/trial:

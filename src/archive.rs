@@ -38,10 +38,18 @@ pub struct SourceArguments {
 }
 
 impl SourceArguments {
-    pub fn configure_archive(&self, archive: &Archive) {
-        if self.source_is_copy {
-            archive.relax_records();
+    pub async fn configure_archive(&self, archive: &Archive, config: &NodeConfig) -> anyhow::Result<()> {
+        if !self.source_is_copy {
+            return Ok(());
         }
+        let result = pindb_node::reject_bucket_in_use(archive, config).await;
+        if !result.context("--source-is-copy is refused, since it could hide lost commits")? {
+            eprintln!(
+                "warning: cannot check that no node runs on the bucket that --source-is-copy declares a copy"
+            );
+        }
+        archive.relax_records();
+        Ok(())
     }
 }
 
@@ -110,7 +118,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         return repair_manifest(&archive, &path, file).await;
     }
     pindb_node::check_bucket_version(&archive).await?;
-    arguments.source.configure_archive(&archive);
+    arguments.source.configure_archive(&archive, &config).await?;
     pindb_node::ignore_unordered_records(&archive).await;
     pindb_node::relax_copied_records(&archive, &config).await;
     let partitions = archive.list_root_partitions().await?;
@@ -121,7 +129,7 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         config.object_store.prefix
     );
     match arguments.command {
-        Command::Verify { json } => verify_archive(&archive, json).await,
+        Command::Verify { json } => verify_archive(&archive, &config, json).await,
         Command::Repair { .. } => unreachable!("a repair has returned"),
         Command::List(filter) => {
             list_entities(&archive, partitions, &filter).await?;
@@ -184,7 +192,7 @@ async fn require_all_manifests(archive: &Archive) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn verify_archive(archive: &Archive, is_json: bool) -> anyhow::Result<()> {
+async fn verify_archive(archive: &Archive, config: &NodeConfig, is_json: bool) -> anyhow::Result<()> {
     let progress = ProgressBar::no_length();
     let mut report = archive
         .verify_contents(|finished_count, total_count| {
@@ -193,9 +201,15 @@ async fn verify_archive(archive: &Archive, is_json: bool) -> anyhow::Result<()> 
         })
         .await?;
     report.problems.extend(find_metadata_problems(archive).await?);
-    // A backup omits this check, since a fork deletes these objects.
-    report.problems.extend(pindb_node::find_relay_progress_problems(archive).await?);
+    let copy_report = match config.object_store.connect_replicated_store()? {
+        Some(store) => store.verify_copies().await?,
+        None => Default::default(),
+    };
+    report.problems.extend(copy_report.problems);
     progress.finish_and_clear();
+    for (index, error) in copy_report.bucket_errors {
+        eprintln!("warning: the copies on bucket {index} were not all checked: {error}");
+    }
     if is_json {
         println!("{}", serde_json::to_string_pretty(&report)?);
     } else {

@@ -12,12 +12,13 @@ use super::open_archive;
 use crate::archive::{SourceArguments, WaitArguments, wait_for_acknowledged_writes};
 
 const MAX_PRINTED_PROBLEMS: usize = 50;
-/// The settings of the original cluster that would give the fork its machines' names, its credentials or a public API.
+/// The settings of the original cluster that would give the fork its machines' names, its credentials or its suspension.
 const OMITTED_SETTINGS: [(&str, &[&str]); 3] = [
-    ("http", &["public_listen"]),
+    ("host", &[SUSPENSION_KEY]),
     ("node", &["id", "site", "data_directory", "advertise_host", "advertise_url", "peer_advertise_address"]),
     ("security", &["secondary_cluster_secret", "admin_token", "certificate_file", "private_key_file"]),
 ];
+const SUSPENSION_KEY: &str = "suspends_scheduled_work";
 
 #[derive(clap::Args)]
 struct CopyArguments {
@@ -63,7 +64,8 @@ pub struct ForkArguments {
     /// The directory for the new cluster's node.toml, admin-token and ca.pem
     #[arg(long, default_value = "pindb-fork", value_name = "DIR")]
     output_directory: PathBuf,
-    /// Delete the application's secrets, so that a drill cannot act on other services in production's name
+    /// Delete the application's secrets and suspend its scheduled work, so that a drill cannot act on other services in
+    /// production's name
     #[arg(long)]
     without_secrets: bool,
     /// Keep the application's secrets, for a cluster that replaces the original. If the copy has secrets, this option
@@ -127,7 +129,7 @@ pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
     }
     copy_store.initialize_buckets().await?;
     let (source, copy) = (open_archive(&config.object_store)?, open_archive(&copy_store)?);
-    arguments.source.configure_archive(&source);
+    arguments.source.configure_archive(&source, &config).await?;
     wait_for_acknowledged_writes(&source, &config, &arguments.wait).await?;
     let (accepts_damaged_history, progress) =
         (arguments.copy.accept_damaged_history, Spinner(ProgressBar::new_spinner()));
@@ -156,9 +158,10 @@ pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
 
 pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
     let (original_config, copy_store) = arguments.copy.load_configs().await?;
-    let (files, copy_url) = (ClusterFiles::new(arguments.output_directory), copy_store.format_url());
-    let stored_secret = read_fork_secret(&files.config_path, &original_config, &copy_url);
-    let new_secret = stored_secret.clone().unwrap_or_else(Secret::generate);
+    let (files, copy_url) = (ClusterFiles::new(arguments.output_directory.clone()), copy_store.format_url());
+    let stored_config = read_fork_config(&files.config_path, &original_config, &copy_url);
+    let new_secret =
+        stored_config.as_ref().map_or_else(Secret::generate, |config| config.security.cluster_secret.clone());
     let (original, copy) = (open_archive(&original_config.object_store)?, open_archive(&copy_store)?);
     let fork = BucketFork {
         original_config: &original_config,
@@ -176,9 +179,18 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
             "the copy has application secrets, with which the fork's alarms would repeat the original's requests; add \
              --without-secrets for a drill, or --with-secrets to replace the original cluster"
         );
-        if stored_secret.is_none() {
-            files.create_directory()?;
-            files.write_config(&create_fork_config(&arguments.copy.config, &copy_store, &new_secret)?)?;
+        let create_config = || create_fork_config(&arguments, &copy_store, &new_secret);
+        match stored_config {
+            None => {
+                files.create_directory()?;
+                files.write_config(&create_config()?)?;
+            }
+            // An interrupted run had the other choice.
+            Some(config) if config.host.suspends_scheduled_work != arguments.without_secrets => {
+                files.write_pending_config(&create_config()?)?;
+                files.commit_pending_config()?;
+            }
+            Some(_) => {}
         }
         let report = fork.reconcile_copy(!arguments.no_verify, &Spinner(ProgressBar::new_spinner())).await?;
         if let Some(report) = report {
@@ -197,6 +209,9 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
     );
     print!("{copy_url} is a separate cluster, whose nodes need empty data directories. ");
     files.print_instructions("pindb status");
+    if let Some(config) = read_fork_config(&files.config_path, &original_config, &copy_url) {
+        print_fork_behavior(&config, &original_config);
+    }
     if copy_store.session_token.is_some() {
         println!(
             "\nThe keys that go with AWS_SESSION_TOKEN expire, so node.toml has none. Before a node starts, set \
@@ -232,22 +247,49 @@ fn check_report(
     Ok(())
 }
 
-/// The cluster secret that an earlier run of the same fork wrote to `path`.
-fn read_fork_secret(path: &Path, original_config: &NodeConfig, copy_url: &str) -> Option<Secret> {
+fn print_fork_behavior(config: &NodeConfig, original_config: &NodeConfig) {
+    if config.host.suspends_scheduled_work {
+        println!(
+            "\nIts alarms, messages, cron ticks and suspended durable calls wait until you remove host.{SUSPENSION_KEY} \
+             from node.toml."
+        );
+    } else {
+        println!(
+            "\nAt its start it runs the due alarms, messages, cron ticks and unfinished durable calls, also those that the \
+             original has run since the copy. To prevent that, set host.{SUSPENSION_KEY} = true in node.toml."
+        );
+    }
+    if config.http.public_listen != original_config.http.public_listen {
+        println!(
+            "\nnode.toml lacks the original's http.public_listen. Add it if the fork is to serve the Worker's visitors."
+        );
+    }
+}
+
+/// The configuration that a run of the same fork has written to `path`.
+fn read_fork_config(path: &Path, original_config: &NodeConfig, copy_url: &str) -> Option<NodeConfig> {
     let config: NodeConfig = toml::from_str(&std::fs::read_to_string(path).ok()?).ok()?;
-    let secret = config.security.cluster_secret;
-    let is_new =
-        original_config.security.list_cluster_secrets().all(|original| original.expose() != secret.expose());
-    (is_new && !secret.expose().is_empty() && config.object_store.format_url() == copy_url).then_some(secret)
+    let secret = config.security.cluster_secret.expose();
+    let is_new = original_config.security.list_cluster_secrets().all(|original| original.expose() != secret);
+    (is_new && !secret.is_empty() && config.object_store.format_url() == copy_url).then_some(config)
 }
 
 /// The original's settings, with the fork's bucket and secret.
 fn create_fork_config(
-    original_path: &Path,
+    arguments: &ForkArguments,
     copy_store: &ObjectStoreConfig,
     new_secret: &Secret,
 ) -> anyhow::Result<toml::Table> {
-    let mut config: toml::Table = std::fs::read_to_string(original_path)?.parse()?;
+    let mut config: toml::Table = std::fs::read_to_string(&arguments.copy.config)?.parse()?;
+    // Only a cluster that replaces the original serves its visitors.
+    if let Some(section) =
+        config.get_mut("http").and_then(toml::Value::as_table_mut).filter(|_| !arguments.with_secrets)
+    {
+        section.remove("public_listen");
+    }
+    if arguments.without_secrets {
+        config.remove("tracing");
+    }
     config.remove("simulation");
     for (section_name, omitted_keys) in OMITTED_SETTINGS {
         let mut section =
@@ -255,6 +297,9 @@ fn create_fork_config(
         section.retain(|key, _| !omitted_keys.contains(&key));
         if section_name == "security" {
             section.insert("cluster_secret".into(), new_secret.expose().into());
+        }
+        if section_name == "host" && arguments.without_secrets {
+            section.insert(SUSPENSION_KEY.into(), true.into());
         }
         config.insert(section_name.into(), section.into());
     }

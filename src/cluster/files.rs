@@ -12,7 +12,7 @@ use pindb_transport::ClusterAuthority;
 pub struct ClusterFiles {
     directory: PathBuf,
     pub config_path: PathBuf,
-    /// Holds the configuration of an unfinished `pindb cluster init`.
+    /// Holds the configuration of an unfinished `pindb cluster init`, or a fork's replacement of node.toml.
     pending_path: PathBuf,
     token_path: PathBuf,
     certificate_path: PathBuf,

@@ -16,6 +16,8 @@ const TRIAL_TIMEOUT: Duration = Duration::from_secs(600);
 #[derive(Deserialize)]
 struct CheckResponse {
     trials: BTreeMap<String, String>,
+    #[serde(default)]
+    missing_classes: Vec<String>,
 }
 
 /// Prints each entity whose migrations fail, and returns how many do.
@@ -41,12 +43,21 @@ async fn try_class(client: &Client, class: &str, trial: &str) -> anyhow::Result<
 /// `parameters` is the query string that the deployment would have.
 pub async fn run(client: &Client, parameters: &str, bundle: &Value) -> anyhow::Result<()> {
     let path = format!("/v1/deployments/check?{parameters}");
-    let CheckResponse { trials } = client.request_json(Method::POST, &path, Some(bundle)).await?;
+    let CheckResponse { trials, missing_classes } =
+        client.request_json(Method::POST, &path, Some(bundle)).await?;
     let mut failure_count = 0;
     for (class, trial) in &trials {
         failure_count += try_class(client, class, trial).await?;
     }
+    for class in &missing_classes {
+        println!("{class}: unknown_class: the code lacks this class, which has entities");
+    }
     ensure!(failure_count == 0, "{failure_count} entities would refuse calls; nothing was deployed");
+    ensure!(
+        missing_classes.is_empty(),
+        "the entities of {} would refuse calls; nothing was deployed",
+        missing_classes.join(", ")
+    );
     println!("Every entity can run the code. Nothing was deployed.");
     Ok(())
 }

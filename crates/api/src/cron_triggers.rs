@@ -157,7 +157,10 @@ impl CronHost for Node {
     }
 
     fn list_due_ticks(&self) -> Option<Ticks> {
-        let runtime = self.runtime.as_ref().filter(|runtime| runtime.has_application())?;
+        let runtime = self
+            .runtime
+            .as_ref()
+            .filter(|runtime| runtime.has_application() && !runtime.suspends_scheduled_work())?;
         let Some(worker) = runtime.get_worker() else { return Some(Ticks::new()) };
         let leader_key = EntityKey::new(WORKER_CLASS, "scheduled").expect("the class and the name are valid");
         matches!(self.cluster.get_route(&leader_key), Route::Local { .. })
@@ -167,7 +170,13 @@ impl CronHost for Node {
     async fn read_ticks(&self) -> anyhow::Result<Ticks> {
         let record =
             tokio::time::timeout(STORE_TIMEOUT, self.archive.read_manifest::<TickRecord>(RECORD_PATH));
-        let ticks = record.await??.unwrap_or_default().finished_ticks;
+        let ticks = match record.await? {
+            // Whether the latest ticks have run is unknown, so they run again.
+            Err(error) if error.is_damage() => {
+                self.list_due_ticks().unwrap_or_default().into_keys().map(|cron| (cron, 0)).collect()
+            }
+            result => result?.unwrap_or_default().finished_ticks,
+        };
         self.cron_progress.add_finished_ticks(&ticks);
         Ok(ticks)
     }
@@ -179,8 +188,13 @@ impl CronHost for Node {
             })
         };
         let update = async {
-            if self.archive.read_manifest::<TickRecord>(RECORD_PATH).await?.is_none() {
-                self.archive.create_manifest(RECORD_PATH, TickRecord::default()).await?;
+            match self.archive.read_manifest::<TickRecord>(RECORD_PATH).await {
+                Ok(None) => drop(self.archive.create_manifest(RECORD_PATH, TickRecord::default()).await?),
+                Err(error) if error.is_damage() => {
+                    let record = TickRecord { finished_ticks: ticks.clone() };
+                    self.archive.replace_damaged_manifest(RECORD_PATH, &record).await?;
+                }
+                result => drop(result?),
             }
             self.archive.update_manifest(RECORD_PATH, merge_record).await?;
             Ok(())

@@ -45,6 +45,15 @@ pub async fn reencrypt_secrets(
     SharedManifest::Deployments.update_body(archive, change).await.map(drop)
 }
 
+/// Fails unless `security` decrypts every application secret.
+pub async fn check_secrets(archive: &Archive, security: &SecurityConfig) -> Result<(), CallError> {
+    let manifest: DeploymentManifest = SharedManifest::Deployments.read_body(archive).await?;
+    manifest
+        .secrets
+        .iter()
+        .try_for_each(|(name, encrypted)| security.decrypt_secret(name, encrypted).map(drop))
+}
+
 pub async fn delete_all_secrets(archive: &Archive) -> Result<(), CallError> {
     let change = |manifest: &mut DeploymentManifest| {
         manifest.secrets.clear();

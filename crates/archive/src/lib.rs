@@ -28,7 +28,7 @@ pub use config::ArchiveConfig;
 pub use disk_cache::{CacheDisk, CacheFile, DiskAccess, LocalCacheDisk};
 pub use error::{ArchiveError, UpdateError};
 pub use partition_archive::PartitionArchive;
-pub use replicated_store::{ConvertingStore, ReplicatedStore, StoredCopy, TransferReport};
+pub use replicated_store::{ConvertingStore, CopyReport, ReplicatedStore, StoredCopy, TransferReport};
 pub use restore::history::RestoreTarget;
 pub use standby::{CatchUpMode, PartitionStandby};
 pub use store::claim_reservations::{ClaimReservation, ReservationRejection};

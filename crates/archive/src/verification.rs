@@ -17,7 +17,7 @@ use crate::dormant::{DormantLayers, SequenceChanges};
 use crate::error::{ArchiveError, Result};
 use crate::format::block::Piece;
 use crate::format::dormant::{Table, get_indexed_time_ms};
-use crate::format::paths::{SEGMENT_DIRECTORY, format_layer_path};
+use crate::format::paths::{EPOCH_DIRECTORY, LOG_DIRECTORY, SEGMENT_DIRECTORY, format_layer_path};
 use crate::restore::page_source::visit_pages;
 use crate::restore::reader::PartitionReader;
 use crate::restore::run::Run;
@@ -28,6 +28,10 @@ use crate::{Archive, RestoreTarget};
 const CONCURRENT_PARTITIONS: usize = 16;
 const BLOCKS_PER_READ: usize = 128;
 const MAX_COMMITS_PER_ENTITY: usize = 8;
+/// Each object in these is a manifest, unless its path has one of `NON_MANIFEST_PREFIXES`.
+const MANIFEST_DIRECTORIES: [&str; 4] = ["application", "cluster", LOG_DIRECTORY, "recovery"];
+/// The verification of the deployments reads the bundles, and a node needs the content of neither of the others.
+const NON_MANIFEST_PREFIXES: [&str; 3] = ["application/bundles", "application/forced", "recovery/blocked"];
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct VerificationReport {
@@ -167,6 +171,23 @@ impl Archive {
             report_progress(index + 1, root_count);
         }
         Ok(report)
+    }
+
+    /// Lists every stored object of the cluster that is a manifest or a record. Objects of other programs are left out,
+    /// unless they are in one of the cluster's directories.
+    pub async fn list_manifest_paths(&self) -> Result<Vec<String>> {
+        let mut paths = Vec::new();
+        for directory in MANIFEST_DIRECTORIES {
+            paths.extend(self.list_paths(directory).await?);
+        }
+        paths.extend(self.list_record_paths(EPOCH_DIRECTORY).await?);
+        // A nested backup has partitions of its own.
+        let find_backup = |path: &String| Some(format!("{}/", path.split_once("/partitions/")?.0));
+        let backup_prefixes = BTreeSet::from_iter(paths.iter().filter_map(find_backup));
+        let excluded_prefixes =
+            NON_MANIFEST_PREFIXES.into_iter().chain(backup_prefixes.iter().map(String::as_str));
+        paths.retain(|path| !excluded_prefixes.clone().any(|prefix| path.starts_with(prefix)));
+        Ok(paths)
     }
 
     async fn verify_root(&self, root: PartitionId) -> Result<VerificationReport> {

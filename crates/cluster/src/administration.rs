@@ -8,7 +8,9 @@ use std::sync::Arc;
 use crate::Cluster;
 use crate::directory::Directory;
 use crate::fact::{Fact, PinList, PinTarget};
-use crate::membership::registration::{Registration, format_registration_path, list_registered_nodes};
+use crate::membership::registration::{
+    Registration, format_registration_path, list_registered_nodes, replace_damaged_registration,
+};
 use crate::messages::{Ping, SetDrained, send_request};
 use crate::node_record::{NodeRecord, NodeState};
 
@@ -84,7 +86,12 @@ impl Cluster {
         let mark_removed = |registration: &mut Registration| {
             (registration.is_removed, registration.boot_id) = (true, BootId(0));
         };
-        let Registration { incarnation, site, .. } = self.change_registration(node_id, mark_removed).await?;
+        let mut result = self.change_registration(node_id, mark_removed).await;
+        if matches!(&result, Err(AdministrationError::Archive(error)) if error.is_damage()) {
+            replace_damaged_registration(membership, &self.archive, node_id).await?;
+            result = self.change_registration(node_id, mark_removed).await;
+        }
+        let Registration { incarnation, site, .. } = result?;
         pindb_replication::remove_node(&self.archive, node_id).await?;
         let known_record = membership.read_directory().get_node(node_id).map(|entry| entry.record.clone());
         // Other nodes list an absent node until they have a record of it.

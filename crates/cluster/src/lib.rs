@@ -44,7 +44,8 @@ pub use config::ClusterConfig;
 pub use fact::{FailoverEvent, PinTarget};
 pub use groups::{is_group_initialized, list_missing_manifests, list_placement_groups};
 pub use membership::acceptance::{
-    create_accepted_peers, read_boot_version, read_registered_boot_id, record_boot, record_boot_with_version,
+    create_accepted_peers, delete_probe_boot, read_boot_version, read_registered_boot_id, record_boot,
+    record_boot_with_version,
 };
 pub use membership::registration::{
     format_registration_path, is_node_removed, list_registered_nodes, read_registered_address,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, bail, ensure};
 use futures::{StreamExt, stream};
-use pindb_api::{SharedManifest, find_bundle_problems};
+use pindb_api::{SharedManifest, check_secrets, find_bundle_problems};
 use pindb_archive::{Archive, VerificationReport};
 use pindb_cluster::{PINS_PATH, is_group_initialized, list_missing_manifests, list_placement_groups};
 use pindb_protocol::PlacementGroup;
@@ -28,9 +28,11 @@ pub(crate) const SETTING_PATHS: [&str; 5] = [
     SharedManifest::Tokens.get_path(),
     DECISIONS_PATH,
 ];
-/// The other manifests that the verification of partitions may not read.
-const MANIFEST_PATHS: [&str; 2] = [IDENTITY_PATH, "upgrade-time"];
-const LOG_DIRECTORY: &str = "logs";
+/// The other manifests that are in no directory.
+const ROOT_PATHS: [&str; 2] = [IDENTITY_PATH, "upgrade-time"];
+/// A fork deletes or replaces the objects with these prefixes.
+const TRANSIENT_PREFIXES: [&str; 4] =
+    ["application/cron-ticks", "cluster/boots/", "cluster/coordinators/", "recovery/relays/"];
 const CONCURRENT_READS: usize = 32;
 
 /// Receives the progress of a backup or a fork.
@@ -94,6 +96,7 @@ pub async fn back_up_bucket(
     );
     ignore_unordered_records(source).await;
     let is_ordered = !relax_copied_records(source, config).await;
+    let is_live = identity.copy_state.is_none();
     let mut incomplete = identity;
     incomplete.set_copy_state(CopyState::IncompleteBackup);
     let stored = read_identity(target).await?;
@@ -141,6 +144,12 @@ pub async fn back_up_bucket(
         report = verify_copy(target, problems, progress).await?;
         // Until the last pass, the damage may be only in the copy.
         if report.is_acceptable(accepts_damaged_history && pass_number == MAX_COPY_PASSES) {
+            const ROTATION_ADVICE: &str = "the backup cannot be restored with --config, since the cluster secret was \
+                rotated; run the command again with the current node.toml";
+            complete.check_access(&config.security).context(ROTATION_ADVICE)?;
+            if is_live {
+                check_secrets(target, &config.security).await.context(ROTATION_ADVICE)?;
+            }
             update_identity(target, |identity| *identity = complete.clone()).await?;
             break;
         }
@@ -157,7 +166,7 @@ pub(crate) async fn verify_copy(
     let mut report =
         archive.verify_contents(|count, total| progress.set_verified_partitions(count, total)).await?;
     report.problems.extend(known_problems);
-    report.problems.extend(find_metadata_problems(archive).await?);
+    report.problems.extend(find_manifest_problems(archive, &TRANSIENT_PREFIXES).await?);
     let groups: BTreeSet<PlacementGroup> = list_placement_groups(archive).await?.into_iter().collect();
     let partitioned_groups = archive.list_root_partitions().await?.iter().map(|root| root.group).collect();
     for &group in groups.symmetric_difference(&partitioned_groups) {
@@ -176,16 +185,25 @@ pub(crate) async fn verify_copy(
 
 /// Describes the missing or damaged objects that hold no entity data, but that a cluster needs.
 pub async fn find_metadata_problems(archive: &Archive) -> anyhow::Result<Vec<String>> {
+    find_manifest_problems(archive, &[]).await
+}
+
+async fn find_manifest_problems(
+    archive: &Archive,
+    excluded_prefixes: &[&str],
+) -> anyhow::Result<Vec<String>> {
     let mut problems = find_partition_problems(archive).await?;
     problems.extend(find_bundle_problems(archive).await?);
-    let mut paths = BTreeSet::from_iter(archive.list_recorded_manifests().await?);
-    paths.extend(MANIFEST_PATHS.into_iter().chain(SETTING_PATHS).map(String::from));
-    paths.extend(archive.list_paths(LOG_DIRECTORY).await?);
+    let mut recorded_paths = BTreeSet::from_iter(archive.list_recorded_manifests().await?);
+    recorded_paths.extend(ROOT_PATHS.into_iter().chain(SETTING_PATHS).map(String::from));
+    let mut paths = BTreeSet::from_iter(archive.list_manifest_paths().await?);
+    paths.extend(recorded_paths.iter().cloned());
+    paths.retain(|path| !excluded_prefixes.iter().any(|prefix| path.starts_with(prefix)));
     // `find_bundle_problems` has read it.
     paths.remove(SharedManifest::Deployments.get_path());
-    let read_manifest = async |path: String| match path.starts_with(LOG_DIRECTORY) {
-        true => (archive.read_manifest::<IgnoredAny>(&path).await, path),
-        false => (archive.read_checked_manifest(&path).await, path),
+    let read_manifest = async |path: String| match recorded_paths.contains(&path) {
+        true => (archive.read_checked_manifest(&path).await, path),
+        false => (archive.read_manifest::<IgnoredAny>(&path).await, path),
     };
     let mut results = stream::iter(paths).map(read_manifest).buffered(CONCURRENT_READS);
     while let Some((result, path)) = results.next().await {

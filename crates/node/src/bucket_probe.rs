@@ -7,15 +7,16 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pindb_archive::Archive;
-use pindb_cluster::{read_boot_version, read_coordinator_addresses};
+use pindb_cluster::{delete_probe_boot, read_boot_version, read_coordinator_addresses, record_boot};
 use pindb_executor::TaskScope;
 use pindb_protocol::{BootId, NodeId, NodeInstance};
 use pindb_transport::{AcceptedPeers, Network, PeerAddress, Refusal, TcpNetwork, TcpNetworkOptions};
 
-use crate::SecurityConfig;
+use crate::{NodeConfig, SecurityConfig};
 
 /// It is no valid node id, because a peer of version 1 records the address of whoever connects.
 pub(crate) const PROBE_NODE_ID: &str = "(probe)";
+pub(crate) const COMMAND_PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A running node with the cluster's secret.
 pub(crate) struct ProbedNode {
@@ -59,6 +60,37 @@ impl BucketProbe<'_> {
         tasks.cancel();
         Ok(nodes)
     }
+}
+
+/// Fails if a node that is reachable from here runs on `archive`. It stores a boot id for the duration of the probe.
+/// Returns false if the bucket refuses that put, so that the nodes cannot be asked.
+pub async fn reject_bucket_in_use(archive: &Archive, config: &NodeConfig) -> anyhow::Result<bool> {
+    // Without the cluster secret no node answers.
+    if config.security.create_authority().is_err() {
+        return Ok(false);
+    }
+    let instance = NodeInstance { node_id: PROBE_NODE_ID.into(), boot_id: BootId(rand::random()) };
+    if !matches!(
+        tokio::time::timeout(COMMAND_PROBE_TIMEOUT, record_boot(archive, &instance)).await,
+        Ok(Ok(()))
+    ) {
+        return Ok(false);
+    }
+    let probe = BucketProbe {
+        archive,
+        security: &config.security,
+        boot_id: instance.boot_id,
+        own_address: None,
+        max_node_count: usize::MAX,
+        timeout: COMMAND_PROBE_TIMEOUT,
+    };
+    let nodes = probe.ask_coordinators().await;
+    // A record that remains has no effect.
+    _ = delete_probe_boot(archive, instance.boot_id).await;
+    if let Some(node) = nodes?.iter().find(|node| node.uses_bucket == Some(true)) {
+        anyhow::bail!("node {} at {} is running on this bucket", node.node_id, node.address);
+    }
+    Ok(true)
 }
 
 /// `boot_id` must be recorded in the bucket.

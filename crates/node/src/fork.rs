@@ -13,13 +13,11 @@ use pindb_protocol::{BootId, NodeInstance};
 use pindb_replication::delete_recovery_state;
 
 use crate::backup::{CopyProgress, INHERITED_PATHS, ignore_unordered_records, verify_copy};
-use crate::bucket_probe::{BucketProbe, PROBE_NODE_ID};
+use crate::bucket_probe::{BucketProbe, COMMAND_PROBE_TIMEOUT, PROBE_NODE_ID};
 use crate::identity::{
     BucketIdentity, CopyState, IDENTITY_PATH, create_admin_token, read_identity, update_identity,
 };
 use crate::{NodeConfig, Secret};
-
-const PROBE_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct BucketFork<'a> {
     /// The configuration of the cluster that was copied.
@@ -89,10 +87,10 @@ impl BucketFork<'_> {
             boot_id: instance.boot_id,
             own_address: None,
             max_node_count: usize::MAX,
-            timeout: PROBE_TIMEOUT,
+            timeout: COMMAND_PROBE_TIMEOUT,
         };
         let read_from_original =
-            tokio::time::timeout(PROBE_TIMEOUT, read_boot_version(self.original, &instance));
+            tokio::time::timeout(COMMAND_PROBE_TIMEOUT, read_boot_version(self.original, &instance));
         let (nodes, original_boot) = tokio::join!(probe.ask_coordinators(), read_from_original);
         let nodes = nodes?;
         if let Some(node) = nodes.iter().find(|node| node.uses_bucket == Some(true)) {

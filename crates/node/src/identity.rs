@@ -199,8 +199,17 @@ pub(crate) async fn register_process(
     let mut bucket = verify_cluster(archive, config, disk.as_ref()).await?;
     let last_boot: Option<LastBoot> = read_record(directory)?;
     if let Some(last_boot) = &last_boot {
+        let is_recorded = match read_boot_version(archive, &last_boot.instance).await {
+            // A damaged record still shows that this bucket has the boot id.
+            Err(ArchiveError::Corrupt(problem))
+                if problem.contains(&last_boot.instance.boot_id.to_string()) =>
+            {
+                true
+            }
+            result => result?.is_some(),
+        };
         ensure!(
-            read_boot_version(archive, &last_boot.instance).await?.is_some(),
+            is_recorded,
             "{} was last used with another copy of this bucket, at {}: {bucket_url} does not have boot id {}. The \
              directory may hold writes that only that copy's cluster can archive. Correct the object_store \
              settings, or start this node with an empty node.data_directory",

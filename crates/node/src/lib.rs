@@ -33,6 +33,7 @@ pub use backup::{
     CopyProgress, back_up_bucket, find_metadata_problems, find_partition_problems, ignore_unordered_records,
     relax_copied_records,
 };
+pub use bucket_probe::reject_bucket_in_use;
 pub use config::{NodeConfig, ProcessConfig, SimulationConfig};
 pub use config_loader::{ConfigError, SECRET_KEYS};
 pub use conversion::convert_cluster;
@@ -43,7 +44,6 @@ pub use pindb_api::{
     ActivitySample, ClusterActivity, HttpConfig, METRIC_CATALOG, MetricDescription, MetricKind, Permissions,
     Scope, Secret, SecurityConfig, create_application_log_layer,
 };
-pub use pindb_replication::find_relay_progress_problems;
 pub use pindb_runtime::TestActivity;
 pub use process::{limit_exit_time, run_node};
 pub use supersession::SupersededError;

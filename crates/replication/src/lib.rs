@@ -30,7 +30,6 @@ pub use operator_decisions::{
     remove_node,
 };
 pub use pindb_protocol::LogWriterConfig as LogConfig;
-pub use published_progress::find_relay_progress_problems;
 pub use recovery::{RecoveryError, recover_log, recover_log_if_silent};
 pub use relay_config::RelayConfig;
 pub use relay_service::{RelayEvent, RelayService};

@@ -4,7 +4,6 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, TryStreamExt, stream};
 use pindb_archive::{Archive, ArchiveError, UpdateError};
 use pindb_protocol::NodeId;
 use pindb_relay::{DiskLog, RunProgress};
@@ -13,7 +12,6 @@ use tokio::time::sleep;
 pub(crate) const PROGRESS_DIRECTORY: &str = "recovery/relays";
 const PUBLICATION_INTERVAL: Duration = Duration::from_secs(60);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
-const CONCURRENT_READS: usize = 32;
 const MAX_RUN_COUNT: usize = 64;
 
 fn format_progress_path(node_id: &NodeId) -> String {
@@ -32,16 +30,6 @@ pub(crate) async fn read_published_runs(
         }
         result => Ok(Some(result?.unwrap_or_default())),
     }
-}
-
-/// Describes each relay's published progress that is damaged.
-pub async fn find_relay_progress_problems(archive: &Archive) -> Result<Vec<String>, ArchiveError> {
-    let find_problem = async |path: String| match archive.read_manifest::<Vec<RunProgress>>(&path).await {
-        Err(error) if error.is_damage() => Ok(Some(error.to_string())),
-        result => result.map(|_| None),
-    };
-    let reads = stream::iter(archive.list_paths(PROGRESS_DIRECTORY).await?).map(find_problem);
-    reads.buffered(CONCURRENT_READS).try_filter_map(async |problem| Ok(problem)).try_collect().await
 }
 
 /// Publishes the progress of `disk_log` after each `PUBLICATION_INTERVAL` in which it has changed. Unless
@@ -158,9 +146,9 @@ mod tests {
         publish_progress(&archive, path, RunProgress { frame_count: 4, ..runs[0] }).await.unwrap();
         publish_progress(&archive, path, runs[0]).await.unwrap();
         assert_eq!(read_published_runs(&archive, &node_id).await.unwrap().unwrap(), runs);
-        assert_eq!(find_relay_progress_problems(&archive).await.unwrap(), [""; 0]);
+        assert!(read_published_runs(&archive, &node_id).await.unwrap().is_some());
         archive.put_object(path, "damaged").await.unwrap();
-        assert!(find_relay_progress_problems(&archive).await.unwrap()[0].contains(path));
+        assert!(read_published_runs(&archive, &node_id).await.unwrap().is_none());
         assert_eq!(read_published_runs(&archive, &node_id).await.unwrap(), None);
     }
 }

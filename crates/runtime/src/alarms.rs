@@ -278,8 +278,15 @@ async fn advance_horizon(partition: Arc<Partition>, mut first_load: Option<DueWo
 /// Loads the archived alarms and dispatches each alarm when it is due.
 pub(crate) fn start_alarms(partition: &Arc<Partition>) {
     partition.tasks.spawn(advance_horizon(partition.clone(), register_test_work(partition)));
-    for kind in &ALARM_KINDS {
+    for kind in ALARM_KINDS.iter().filter(|_| !partition.host.config.suspends_scheduled_work) {
         partition.tasks.spawn(dispatch_alarms(partition.clone(), kind));
+    }
+}
+
+impl crate::Runtime {
+    /// The setting `host.suspends_scheduled_work`.
+    pub fn suspends_scheduled_work(&self) -> bool {
+        self.host.config.suspends_scheduled_work
     }
 }
 

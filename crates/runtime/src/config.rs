@@ -18,6 +18,8 @@ pub struct HostConfig {
     /// The number of forks from which the cluster descends. The node reads it from the bucket's identity.
     #[serde(skip)]
     pub fork_count: u32,
+    /// Whether alarms, messages, cron ticks and suspended durable calls wait, as in a [drill](backup.md#restore).
+    pub suspends_scheduled_work: bool,
     /// The largest database of one entity.
     pub max_database_mib: u64,
     /// The largest response to a call or to SQL.
@@ -112,6 +114,7 @@ impl Default for HostConfig {
             spill_mib: 0,
             small_database_percent: 67,
             fork_count: 0,
+            suspends_scheduled_work: false,
             max_database_mib: 10 << 10,
             max_response_mib: 32,
             worker_threads: 0,

@@ -74,6 +74,9 @@ async fn dry_run_names_the_entities_that_the_deployment_would_fail_and_changes_n
     let edited = create_flights(&["CREATE TABLE holds (seat, fare)"]);
     deploy_with(&cluster, &edited, &["--dry-run"]).await.expect_failure("migrations[0] differs");
     deploy_with(&cluster, &edited, &["--dry-run", "--force"]).await.expect_success();
+    deploy_with(&cluster, &create_flight_source("Trip", &[TABLE]), &["--dry-run", "--force"])
+        .await
+        .expect_failure("the entities of Flight would refuse calls");
     deploy_with(&cluster, &source, &["--dry-run", "--percent", "5"])
         .await
         .expect_failure("a partial deployment");

@@ -29,7 +29,7 @@ async fn copy_prefix(directory: &Path, prefix: &str, is_included: impl Fn(&str) 
     }
 }
 
-fn create_shell_command(directory: &Path, script: &str) -> Command {
+pub fn create_shell_command(directory: &Path, script: &str) -> Command {
     let binary_directory = Path::new(env!("CARGO_BIN_EXE_pindb")).parent().unwrap();
     let mut command = Command::new("bash");
     command.args(["-euc", script]).current_dir(directory).kill_on_drop(true);
@@ -40,7 +40,12 @@ fn create_shell_command(directory: &Path, script: &str) -> Command {
 }
 
 /// `cluster_directory` holds the admin token and the certificate.
-async fn run_admin_command(directory: &Path, cluster_directory: &str, url: &str, arguments: &str) -> String {
+pub async fn run_admin_command(
+    directory: &Path,
+    cluster_directory: &str,
+    url: &str,
+    arguments: &str,
+) -> String {
     let script = format!(
         "PINDB_URL={url} PINDB_TOKEN_FILE={cluster_directory}/admin-token \
          PINDB_CA_CERTIFICATE={cluster_directory}/ca.pem pindb {arguments}"

@@ -2,6 +2,7 @@
 
 mod bucket_copies;
 mod certificates;
+mod repairs;
 mod secret_rotation;
 
 use std::path::Path;

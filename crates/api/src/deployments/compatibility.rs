@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
+use pindb_protocol::EntityKey;
 use pindb_runtime::{Application, CallError, ErrorCode, hash_migrations};
 use tokio::time::Instant;
 
@@ -33,18 +34,16 @@ pub(super) fn hash_classes(application: &dyn Application) -> ClassMigrations {
         .collect()
 }
 
-/// Fails with `conflict` if `class` has an entity.
-async fn check_class_is_empty(node: &Node, class: &str, conflict: &str) -> Result<(), CallError> {
+/// Returns an entity of `class`, if it has one. `conflict` is the reason to ask.
+pub(super) async fn find_conflicting_entity(
+    node: &Node,
+    class: &str,
+    conflict: &str,
+) -> Result<Option<EntityKey>, CallError> {
     let deadline = Instant::now() + LISTING_TIMEOUT;
     loop {
         match find_first_entity(node, class).await {
-            Ok(None) => return Ok(()),
-            Ok(Some(key)) => {
-                let message = format!(
-                    "{conflict}. The class has entities such as {key}. `pindb deploy` and `pindb rollback` proceed with --force"
-                );
-                return Err(CallError::not_applied(ErrorCode::IncompatibleDeployment, message));
-            }
+            Ok(key) => return Ok(key),
             Err(_) if Instant::now() < deadline => tokio::time::sleep(LISTING_RETRY_INTERVAL).await,
             Err(error) => {
                 let message =
@@ -55,9 +54,17 @@ async fn check_class_is_empty(node: &Node, class: &str, conflict: &str) -> Resul
     }
 }
 
+/// Fails with each of `conflicts` whose class has an entity.
 async fn check_classes_are_empty(node: &Node, conflicts: &BTreeMap<String, String>) -> Result<(), CallError> {
-    let checks = conflicts.iter().map(|(class, conflict)| check_class_is_empty(node, class, conflict));
-    try_join_all(checks).await.map(drop)
+    let lookups = conflicts.iter().map(|(class, conflict)| find_conflicting_entity(node, class, conflict));
+    let problems: String = (try_join_all(lookups).await?.into_iter().zip(conflicts.values()))
+        .filter_map(|(key, conflict)| Some(format!("{conflict}. The class has entities such as {}. ", key?)))
+        .collect();
+    if problems.is_empty() {
+        return Ok(());
+    }
+    let message = format!("{problems}`pindb deploy` and `pindb rollback` proceed with --force");
+    Err(CallError::not_applied(ErrorCode::IncompatibleDeployment, message))
 }
 
 /// Fails unless the classes of `conflicts` have no entity. If they have none, their requests wait for the deployment.

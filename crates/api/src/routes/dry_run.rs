@@ -36,9 +36,10 @@ async fn check_deployment(
     QueryParameters(query): QueryParameters<DeploymentQuery>,
     body: RequestBody,
 ) -> ApiResult<Json<Value>> {
-    let trials = node.deployments.check_deployment(&node, body.bytes, query.into()).await?;
+    let (trials, missing_classes) =
+        node.deployments.check_deployment(&node, body.bytes, query.into()).await?;
     let tokens = trials.iter().map(|(class, trial)| (class, encode_token(&(class, trial))));
-    Ok(Json(json!({ "trials": BTreeMap::from_iter(tokens) })))
+    Ok(Json(json!({ "trials": BTreeMap::from_iter(tokens), "missing_classes": missing_classes })))
 }
 
 #[derive(Deserialize)]

@@ -13,7 +13,7 @@ use tokio::sync::OnceCell;
 use super::{ChangeFeed, Shard};
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::{format_log_path, format_segment_path};
-use crate::format::segment::{Section, decode_directory, slice_range};
+use crate::format::segment::{Section, SegmentOrigin, decode_directory, slice_range};
 
 /// A directory rarely exceeds this size. The feed does not need the indexes before it.
 const SUFFIX_BYTES: u64 = 32 << 10;
@@ -139,7 +139,7 @@ impl LogCache {
         let mut suffix_offset = if is_read_whole { 0 } else { size.saturating_sub(SUFFIX_BYTES) };
         loop {
             let suffix = self.fetch_range(&path, suffix_offset..size).await?;
-            match decode_directory(&suffix) {
+            match decode_directory(&suffix, Some(SegmentOrigin::new(log_id, segment))) {
                 Ok(sections) => {
                     self.cached_bytes.fetch_add(suffix.len() + size_of_val(&sections[..]), Ordering::Relaxed);
                     return Ok(Arc::new(OpenSegment { path, sections, suffix, suffix_offset }));

@@ -14,6 +14,9 @@ use crate::format::paths::{
 };
 use crate::{Archive, replicated_store};
 
+/// Holds the deployments and their bundles.
+const APPLICATION_DIRECTORY: &str = "application";
+
 fn get_directory(path: &str) -> &str {
     path.split_once('/').map_or("", |(directory, _)| directory)
 }
@@ -35,7 +38,8 @@ impl Archive {
     /// repeated, and then copies no segment or layer again. `report_progress` receives the size of each copied object.
     ///
     /// Log manifests precede partition manifests, because a log is pruned up to the partitions' checkpoints. With an
-    /// earlier partition manifest, a restore would skip the pruned segments. The objects that manifests name come
+    /// earlier partition manifest, a restore would skip the pruned segments. The deployments follow, so that no
+    /// entity has a migration that they lack. The objects that manifests name come
     /// last. Most of them are also copied first, so that garbage collection has little time to delete the rest.
     pub async fn copy_objects(
         &self,
@@ -76,8 +80,10 @@ impl Archive {
         if !self.ignores_records() {
             copy_paths(record_paths).await?;
         }
-        let (log_paths, other_paths) =
+        let (log_paths, other_paths): (_, Vec<_>) =
             manifest_paths.into_iter().partition(|path| get_directory(path) == LOG_DIRECTORY);
+        let (application_paths, other_paths): (Vec<_>, _) =
+            other_paths.into_iter().partition(|path| get_directory(path) == APPLICATION_DIRECTORY);
         copy_paths(log_paths).await?;
         copy_paths(other_paths).await?;
         // A manifest that was created meanwhile can name objects that are newer than the listing that shows it.
@@ -101,6 +107,7 @@ impl Archive {
             copy_paths(manifests.iter().map(|manifest| format_partition_path(manifest.partition)).collect())
                 .await?;
         }
+        copy_paths(application_paths).await?;
         let mut paths = self.list_uncopied_paths(target).await?;
         paths.retain(|path| {
             ![EPOCH_DIRECTORY, VERSION_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY]

@@ -50,7 +50,9 @@ impl Archive {
         let length = self.read_index_from_disk(part, frame_end..object_bytes, |_| true).await?;
         let frame_start = frame_end.checked_sub(u32::from_le_bytes(*length.first_chunk()?).into())?;
         let is_intact = |suffix: &[u8]| has_valid_checksum(&suffix[..suffix.len() - LENGTH_BYTES]);
-        decode_directory(&self.read_index_from_disk(part, frame_start..object_bytes, is_intact).await?).ok()
+        // The origin was checked before the directory entered the cache.
+        decode_directory(&self.read_index_from_disk(part, frame_start..object_bytes, is_intact).await?, None)
+            .ok()
     }
 
     /// Returns the bytes from the first index of `sections` to the last.

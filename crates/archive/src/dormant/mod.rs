@@ -6,6 +6,7 @@
 pub mod cursor;
 mod index_damage;
 mod listing;
+mod metadata;
 pub mod pins;
 mod sequences;
 
@@ -16,7 +17,7 @@ use std::sync::atomic::AtomicBool;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use pindb_protocol::partition_manifest::{Checkpoint, LayerKind, LayerReference};
-use pindb_protocol::{EntityKey, EntityMetadata, Mutation};
+use pindb_protocol::{EntityKey, Mutation};
 use tokio::sync::OnceCell;
 
 use self::index_damage::IndexDamage;
@@ -25,15 +26,12 @@ use crate::Archive;
 use crate::disk_cache::CachedPart;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::Piece;
-use crate::format::dormant::{DormantIndex, IndexBuilder, Table};
+use crate::format::dormant::{DormantIndex, IndexBuilder};
 use crate::format::name_filter::FilterHash;
 use crate::format::paths::format_layer_path;
 use crate::restore::pieces::{PieceQuery, collect_addresses};
 use crate::restore::run::BlockAddress;
 use crate::store::read_cache::{ReadMode, Region};
-
-/// The keys of one round of reads in `find_metadata`.
-const LOOKUP_BATCH_SIZE: usize = 256;
 
 /// The kind of layer for the snapshot of `key`, unless that is a deletion which replaces no other snapshot.
 pub(crate) fn get_snapshot_kind(key: &EntityKey) -> LayerKind {
@@ -260,37 +258,5 @@ impl DormantLayers {
             Ok(blocks.take_pieces(&query)?.into_iter().max_by_key(|piece| piece.metadata.sequence))
         };
         archive.run_decoder(move || queries.into_iter().map(find_latest).collect()).await
-    }
-
-    /// Like `find_snapshots`, for any number of keys. It is fastest if they are in `get_sort_key` order.
-    pub async fn find_metadata(&self, archive: &Archive, keys: &[EntityKey]) -> Result<Vec<EntityMetadata>> {
-        let mut metadata = Vec::with_capacity(keys.len());
-        for batch in keys.chunks(LOOKUP_BATCH_SIZE) {
-            let snapshots = self.find_snapshots(archive, batch).await?.into_iter();
-            metadata.extend(snapshots.map(|piece| piece.map(|piece| piece.metadata).unwrap_or_default()));
-        }
-        Ok(metadata)
-    }
-
-    /// Like `find_metadata` for an entity, but from `Table::Names` where a layer has that. A forced deletion can thus
-    /// continue the sequence of an entity whose snapshot is damaged.
-    pub async fn find_listed_metadata(&self, archive: &Archive, key: &EntityKey) -> Result<EntityMetadata> {
-        let deleted_names = self.select_kind(LayerKind::Deleted);
-        let mut latest = deleted_names.find_metadata(archive, std::slice::from_ref(key)).await?[0];
-        for layer in self.select_kind(LayerKind::Dormant).load_indexes(archive).await? {
-            let block_index = layer.index.find_name_block(key);
-            if layer.may_contain(key) && layer.index.get_blocks(Table::Names).contains(&block_index) {
-                let query = PieceQuery {
-                    key: key.clone(),
-                    chunks: 0..=0,
-                    blocks: vec![layer.locate_block(block_index)],
-                };
-                let mut blocks = archive.fetch_blocks(collect_addresses([&query]), ReadMode::Direct).await?;
-                for piece in blocks.take_pieces(&query)? {
-                    latest = std::cmp::max_by_key(latest, piece.metadata, |metadata| metadata.sequence);
-                }
-            }
-        }
-        Ok(latest)
     }
 }

@@ -93,14 +93,4 @@ impl PartitionReader {
         }
         Ok(())
     }
-
-    /// Like `load_metadata`, for an entity whose snapshot is damaged.
-    pub async fn load_listed_metadata(&self, key: &EntityKey) -> Result<()> {
-        let (view, pin) = match self.state.read() {
-            state if key.is_key_store() || state.confirm_metadata(key) => return Ok(()),
-            state => (state.view.clone(), state.pins.pin_entity(key)),
-        };
-        pin.record_metadata(key, Box::pin(view.dormant.find_listed_metadata(&self.archive, key)).await?);
-        Ok(())
-    }
 }

@@ -75,7 +75,7 @@ proptest! {
 
     #[test]
     fn a_mutated_block_never_yields_wrong_pages(mutations in generate_mutations()) {
-        let block = split_segment(&create_segment()).unwrap().remove(0).blocks;
+        let block = split_segment(&create_segment(), None).unwrap().remove(0).blocks;
         let mut replay = Replay::new(&EntityKey::new("Flight", "one").unwrap(), Sequence(0));
         if let Ok(pieces) = decode_block(&mutate_frame(&block[0], &mutations))
             && replay.add_pieces(pieces).is_ok()
@@ -90,7 +90,7 @@ proptest! {
     #[test]
     fn a_mutated_index_never_yields_other_entries(mutations in generate_mutations()) {
         let original = create_segment();
-        let section = split_segment(&original).unwrap().remove(0);
+        let section = split_segment(&original, None).unwrap().remove(0);
         let index = mutate_frame(&section.index, &mutations);
         _ = RunSummary::decode(&index);
         let segment = EncodedSegment::from_sections(vec![EncodedSection { index, ..section }]);

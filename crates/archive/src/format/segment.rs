@@ -11,14 +11,18 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use pindb_protocol::{Batch, BatchIndex, DecodeError, Entry, Epoch, PartitionId};
+use pindb_protocol::{
+    Batch, BatchIndex, DecodeError, Entry, Epoch, LogId, PartitionId, SegmentReference, decode_versioned,
+};
 use serde::{Deserialize, Serialize};
 
 use super::block::{Piece, PieceKind};
-use super::frame::{decode_value, encode_value, has_valid_checksum, report_malformed, take_frame};
+use super::frame::{decode_frame, encode_value, has_valid_checksum, report_malformed, take_frame};
 use super::run::{RunWriter, get_sort_key};
 
-const FORMAT_VERSION: u8 = 1;
+/// A directory of this version has no [`SegmentOrigin`]. Protocol versions below 5 read no other.
+const FORMAT_VERSION_1: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 /// Indexes up to this total size are read with the directory, which saves a serial request.
 const MAX_INLINE_INDEX_BYTES: u64 = 512 << 10;
 
@@ -28,6 +32,20 @@ pub(crate) struct SectionHeader {
     pub epoch: Epoch,
     pub first_batch: BatchIndex,
     pub last_batch: BatchIndex,
+}
+
+/// The batches that a segment holds. Its path and its directory both state them, so that a misplaced segment is detected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SegmentOrigin {
+    log_id: LogId,
+    first_batch: BatchIndex,
+    last_batch: BatchIndex,
+}
+
+impl SegmentOrigin {
+    pub fn new(log_id: LogId, segment: &SegmentReference) -> Self {
+        Self { log_id, first_batch: segment.first_batch, last_batch: segment.last_batch }
+    }
 }
 
 /// An entry of the directory. Its ranges are offsets in the object.
@@ -71,9 +89,18 @@ impl EncodedSegment {
         if segment.object_bytes - segment.index_offset > MAX_INLINE_INDEX_BYTES {
             segment.index_offset = segment.object_bytes;
         }
-        let frame = encode_value(FORMAT_VERSION, &directory);
-        segment.append_slices(&[[&frame[..], &(frame.len() as u32).to_le_bytes()].concat().into()]);
+        segment.append_directory(&encode_value(FORMAT_VERSION_1, &directory));
         Self { directory, ..segment }
+    }
+
+    /// Replaces the stored directory by one that states `origin`.
+    pub fn set_origin(&mut self, origin: SegmentOrigin) {
+        self.object_bytes -= self.slices.pop().expect("the directory is the last slice").len() as u64;
+        self.append_directory(&encode_value(FORMAT_VERSION, &(origin, &self.directory)));
+    }
+
+    fn append_directory(&mut self, frame: &[u8]) {
+        self.append_slices(&[[frame, &(frame.len() as u32).to_le_bytes()].concat().into()]);
     }
 
     /// The slices that make up `range`, whose bounds must be those of blocks or indexes in the directory.
@@ -128,17 +155,37 @@ impl EncodedSegment {
     }
 }
 
-/// Decodes the directory from any suffix of a segment that contains it.
-pub(crate) fn decode_directory(suffix: &[u8]) -> Result<Vec<Section>, DecodeError> {
+/// Decodes the directory from any suffix of a segment that contains it. Fails unless the segment has the `expected` origin.
+pub(crate) fn decode_directory(
+    suffix: &[u8],
+    expected: Option<SegmentOrigin>,
+) -> Result<Vec<Section>, DecodeError> {
     let frame = suffix
         .split_last_chunk()
         .and_then(|(rest, length)| rest.get(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..));
-    decode_value(FORMAT_VERSION, frame.ok_or_else(|| report_malformed("a segment's directory is truncated"))?)
+    let content = decode_frame(frame.ok_or_else(|| report_malformed("a segment's directory is truncated"))?)?;
+    let (origin, sections): (_, Vec<Section>) = match content.first() {
+        Some(&FORMAT_VERSION_1) => (expected, decode_versioned(FORMAT_VERSION_1, &content)?),
+        _ => decode_versioned(FORMAT_VERSION, &content).map(|(origin, sections)| (Some(origin), sections))?,
+    };
+    let is_misplaced = |expected: SegmentOrigin| {
+        let is_outside = |Section { header, .. }: &Section| {
+            header.first_batch < expected.first_batch || expected.last_batch < header.last_batch
+        };
+        origin != Some(expected) || sections.iter().any(is_outside)
+    };
+    if expected.is_some_and(is_misplaced) {
+        return Err(report_malformed("the object is another segment than its path names"));
+    }
+    Ok(sections)
 }
 
 /// Splits a whole segment into its sections without decompressing them. Each has its blocks in one slice.
 /// Checks every checksum, since no intact version would exist of an object into which damage is copied.
-pub(crate) fn split_segment(segment: &Bytes) -> Result<Vec<EncodedSection>, DecodeError> {
+pub(crate) fn split_segment(
+    segment: &Bytes,
+    origin: Option<SegmentOrigin>,
+) -> Result<Vec<EncodedSection>, DecodeError> {
     let extract_section = |Section { header, blocks, index }| {
         let (blocks, index) = (slice_range(segment, 0, &blocks)?, slice_range(segment, 0, &index)?);
         for mut frames in [&blocks[..], &index[..]] {
@@ -150,7 +197,7 @@ pub(crate) fn split_segment(segment: &Bytes) -> Result<Vec<EncodedSection>, Deco
         }
         Ok(EncodedSection { header, blocks: vec![blocks], index })
     };
-    decode_directory(segment)?.into_iter().map(extract_section).collect()
+    decode_directory(segment, origin)?.into_iter().map(extract_section).collect()
 }
 
 /// Decodes every block of a whole segment.
@@ -160,7 +207,7 @@ pub(crate) fn decode_entries(segment: &Bytes) -> Result<Vec<Entry>, DecodeError>
     use super::run::RunIndex;
 
     let mut entries = Vec::new();
-    for section in split_segment(segment)? {
+    for section in split_segment(segment, None)? {
         let SectionHeader { partition, epoch, .. } = section.header;
         let mut frames = &section.blocks[0][..];
         for block in RunIndex::decode(&section.index)?.blocks {

@@ -14,9 +14,7 @@ use crate::Archive;
 use crate::dormant::cursor::TableCursor;
 use crate::dormant::{DormantLayers, LoadedLayer};
 use crate::error::{ArchiveError, Result};
-use crate::format::dormant::Table;
 use crate::restore::reader::{PartitionReader, ReaderState};
-use crate::store::read_cache::ReadMode;
 
 /// Nearly all keys that pass a filter are in its layer, so a few lookups usually decide.
 const KEYS_PER_CHECK: usize = 8;
@@ -121,21 +119,11 @@ async fn is_damage_replaced(
     other_layers: DormantLayers,
     is_needed: impl Fn(&EntityKey) -> bool,
 ) -> Result<bool> {
-    let get_blocks = |layer: &LoadedLayer| layer.index.get_blocks(Table::Names);
-    let mut names =
-        TableCursor::new(archive, std::slice::from_ref(layer), Table::Names, ReadMode::Direct, get_blocks);
-    while let Some(mut pieces) = names.read_batch().await? {
-        pieces.retain(|piece| {
-            blocks.contains(&layer.index.find_hash_block(piece.key.partition_hash())) && is_needed(&piece.key)
-        });
-        let keys = Vec::from_iter(pieces.iter().map(|piece| piece.key.clone()));
-        let latest_commits = other_layers.find_metadata(archive, &keys).await?;
-        if pieces.iter().zip(latest_commits).any(|(piece, latest)| latest.sequence < piece.metadata.sequence)
-        {
-            return Ok(false);
-        }
-    }
-    Ok(layer.get_kind() == LayerKind::Dormant)
+    let Some(mut entities) = layer.list_block_entities(archive, blocks).await? else { return Ok(false) };
+    entities.retain(|(key, _)| is_needed(key));
+    let keys = Vec::from_iter(entities.iter().map(|(key, _)| key.clone()));
+    let latest_commits = other_layers.find_metadata(archive, &keys).await?;
+    Ok(entities.iter().zip(latest_commits).all(|((_, lost), latest)| latest.sequence >= lost.sequence))
 }
 
 /// `replaced` is a result of [`MergePlanner::select_layers`]. No demotion may run meanwhile.

@@ -23,7 +23,7 @@ use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::paths::{
     SEGMENT_DIRECTORY, format_layer_directory, format_segment_path, parse_layer_path, parse_segment_path,
 };
-use crate::format::segment::{SectionHeader, decode_directory};
+use crate::format::segment::{SectionHeader, SegmentOrigin, decode_directory};
 use crate::restore::reader::PartitionReader;
 use crate::verification::find_gaps;
 
@@ -354,9 +354,12 @@ impl<'a> Collector<'a> {
             tokio::time::sleep(CONFIRMATION_INTERVAL).await;
             for &index in indexes {
                 let segment = &segments[index];
-                let path = format_segment_path(log_id, segment);
+                let (path, origin) =
+                    (format_segment_path(log_id, segment), Some(SegmentOrigin::new(log_id, segment)));
                 match self.archive.get_object_range(&path, segment.index_offset..segment.object_bytes).await {
-                    Ok(content) if decode_directory(&content).is_ok() => return Ok(Some(first_index)),
+                    Ok(content) if decode_directory(&content, origin).is_ok() => {
+                        return Ok(Some(first_index));
+                    }
                     Err(error) if !error.is_damage() => return Err(error),
                     _ => {}
                 }

@@ -6,7 +6,7 @@ use pindb_protocol::{BatchIndex, LogChange, LogManifest, SegmentReference};
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::paths::format_segment_path;
-use crate::format::segment::{EncodedSegment, split_segment};
+use crate::format::segment::{EncodedSegment, SegmentOrigin, split_segment};
 
 /// Bounds the memory of a merge.
 const MAX_MERGED_BYTES: u64 = 48 << 20;
@@ -46,9 +46,11 @@ impl Archive {
         };
         let (log_id, background) = (manifest.log_id, &self.to_background());
         let sections = try_join_all(inputs.iter().map(|segment| async move {
-            let path = format_segment_path(log_id, segment);
+            let (path, origin) =
+                (format_segment_path(log_id, segment), Some(SegmentOrigin::new(log_id, segment)));
             let content = background.get_object(&path).await?;
-            let sections = background.get_client().tasks.run_blocking(move || split_segment(&content)).await;
+            let sections =
+                background.get_client().tasks.run_blocking(move || split_segment(&content, origin)).await;
             sections.map_err(|error| ArchiveError::from_damage(path, error))
         }))
         .await?;

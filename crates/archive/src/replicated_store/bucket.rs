@@ -124,6 +124,10 @@ impl Bucket {
         self.index
     }
 
+    pub fn is_own_cell(&self, content: Bytes) -> bool {
+        Cell::decode(content).is_some_and(|(tag, _)| tag == self.state.tag)
+    }
+
     pub fn get_root(&self) -> &Arc<dyn ObjectStore> {
         &self.root
     }

@@ -8,6 +8,7 @@
 //! | `immutable_objects`, `listing` | Q4 |
 //! | `marker`, `setup`, `replacement`, `unconfirmed_uploads` | Which buckets the set has (Q5, Q6) |
 //! | `conversion`, `converting_store` | The move from a single bucket (Q7) |
+//! | `verification` | The check of each bucket's copies |
 
 mod bucket;
 mod cell;
@@ -21,6 +22,7 @@ mod replacement;
 mod round;
 mod setup;
 mod unconfirmed_uploads;
+mod verification;
 
 use std::fmt;
 use std::sync::Arc;
@@ -47,6 +49,7 @@ pub(crate) use self::marker::is_marker;
 use self::registers::Registers;
 pub use self::replacement::TransferReport;
 use self::unconfirmed_uploads::UnconfirmedUploads;
+pub use self::verification::CopyReport;
 
 /// S3 deletes this many objects with one request.
 const MAX_PATHS_PER_DELETE: usize = 1000;

@@ -1,5 +1,6 @@
 //! Restores all dormant entities of a snapshot of a partition, also while its owner replaces their layers.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -26,6 +27,8 @@ struct DormantScan<'a> {
     cursor: Option<TableCursor>,
     last_key: Option<EntityKey>,
     attempts: ReadAttempts,
+    /// The damaged blocks whose entities have been reported, each with the nonce of its layer.
+    reported_blocks: BTreeSet<(u64, usize)>,
 }
 
 fn restore_piece(piece: Piece) -> Result<RestoredEntity> {
@@ -52,7 +55,15 @@ impl<'a> DormantScan<'a> {
         is_selected: SharedSelector<'a>,
         attempts: ReadAttempts,
     ) -> Entities<'a> {
-        let scan = Self { archive, reader, is_selected, cursor: None, last_key: None, attempts };
+        let scan = Self {
+            archive,
+            reader,
+            is_selected,
+            cursor: None,
+            last_key: None,
+            attempts,
+            reported_blocks: BTreeSet::new(),
+        };
         stream::unfold(Some(scan), |scan| async move { scan?.advance().await }).flatten().boxed()
     }
 
@@ -73,11 +84,7 @@ impl<'a> DormantScan<'a> {
             Ok(pieces) => {
                 let mut pieces = pieces?;
                 self.last_key = pieces.last().map(|piece| piece.key.clone()).or(self.last_key);
-                pieces.retain(|Piece { key, metadata, .. }| {
-                    self.reader.partition.contains(key)
-                        && !self.reader.state.read().entities.contains_key(key)
-                        && (self.is_selected)(key, metadata)
-                });
+                pieces.retain(|piece| self.is_included(&piece.key, &piece.metadata));
                 return Some((stream::iter(pieces).map(restore_piece).boxed(), Some(self)));
             }
             Err(error @ ArchiveError::NotFound(_)) => match self.attempts.record_result::<()>(Err(error)) {
@@ -86,7 +93,46 @@ impl<'a> DormantScan<'a> {
             },
             Err(error) => (error, self.cursor.as_ref().is_some_and(TableCursor::has_skipped_block)),
         };
-        Some((stream::iter([Err(error)]).boxed(), can_continue.then_some(self)))
+        let mut errors = Box::pin(self.describe_lost_entities()).await;
+        errors.insert(0, error);
+        Some((stream::iter(errors).map(Err).boxed(), can_continue.then_some(self)))
+    }
+
+    fn is_included(&self, key: &EntityKey, metadata: &EntityMetadata) -> bool {
+        self.reader.partition.contains(key)
+            && !self.reader.state.read().entities.contains_key(key)
+            && (self.is_selected)(key, metadata)
+    }
+
+    /// Returns an error for each entity of the scan whose latest snapshot is in a newly found damaged block.
+    async fn describe_lost_entities(&mut self) -> Vec<ArchiveError> {
+        let mut new_blocks = Vec::new();
+        for (layer, blocks) in self.cursor.iter().flat_map(TableCursor::iterate_damaged_blocks) {
+            let is_new = |&&block: &&usize| self.reported_blocks.insert((layer.reference.id.nonce, block));
+            new_blocks.extend(blocks.iter().filter(is_new).map(|&block| (layer.clone(), block)));
+        }
+        let mut errors = Vec::new();
+        for (layer, block) in new_blocks {
+            let list_lost_keys = async {
+                let mut entities =
+                    layer.list_block_entities(self.archive, &[block]).await?.unwrap_or_default();
+                entities.retain(|(key, metadata)| self.is_included(key, metadata));
+                let keys = Vec::from_iter(entities.iter().map(|(key, _)| key.clone()));
+                let mut latest_commits = self.reader.find_metadata(&keys).await?.into_iter();
+                entities.retain(|(_, lost)| latest_commits.next() == Some(*lost) && lost.page_count > 0);
+                Ok(entities)
+            };
+            let address = layer.locate_block(block);
+            let problem =
+                format!("its snapshot in {} at offset {} is damaged", address.region.path, address.start);
+            match list_lost_keys.await {
+                Ok(entities) => {
+                    errors.extend(entities.iter().map(|(key, _)| ArchiveError::from_damage(key, &problem)))
+                }
+                Err(error) => errors.push(error),
+            }
+        }
+        errors
     }
 
     /// Continues from new manifests, since garbage collection may have deleted a layer. The entities that are still to be

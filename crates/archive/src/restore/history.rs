@@ -24,8 +24,10 @@ use super::time_search::TimeSearch;
 use super::view::View;
 use crate::Archive;
 use crate::copy::reconciliation::find_last_required_batch;
+use crate::dormant::DormantLayers;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::Piece;
+use crate::store::manifests::Versioned;
 use crate::store::read_cache::ReadMode;
 
 const CONCURRENT_INDEX_READS: usize = 16;
@@ -114,8 +116,25 @@ impl Archive {
             self.read_leaf_manifests(partition).await?.into_iter().find(|leaf| leaf.partition.contains(key));
         let leaf =
             leaf.ok_or_else(|| ArchiveError::Invalid(format!("{key} is not in partition {partition}")))?;
-        let reader = self.open_snapshot(leaf).await?;
-        let (view, latest) = (reader.get_view(), reader.find_metadata(std::slice::from_ref(key)).await?[0]);
+        let find_latest = async {
+            let reader = self.open_snapshot(leaf.clone()).await?;
+            Ok((reader.get_view(), reader.find_metadata(std::slice::from_ref(key)).await?[0]))
+        };
+        let (view, latest) = match (find_latest.await, target) {
+            // A commit with a known sequence needs none of the later objects.
+            (
+                Err(damage @ (ArchiveError::Corrupt(_) | ArchiveError::NotFound(_))),
+                RestoreTarget::Sequence(_),
+            ) => {
+                let dormant = DormantLayers::new(self, &leaf.checkpoint);
+                let view = View::without_runs(Versioned { version: 0, body: leaf }, dormant);
+                return match Box::pin(self.replay_history(&view, key, target, Vec::new())).await {
+                    Err(error) if !matches!(error, ArchiveError::Unavailable(_)) => Err(damage),
+                    result => result,
+                };
+            }
+            (result, _) => result?,
+        };
         let target = match target {
             RestoreTarget::Sequence(sequence) if sequence > latest.sequence => {
                 return Err(ArchiveError::Invalid(format!(
@@ -126,16 +145,26 @@ impl Archive {
             _ if target.includes_commit(&latest) => RestoreTarget::Sequence(latest.sequence),
             _ => target,
         };
-        let mut later_commits = vec![latest];
+        self.replay_history(&view, key, target, vec![latest]).await
+    }
+
+    /// `later_commits` has the latest commit of `key`, which only a target by time needs.
+    async fn replay_history(
+        &self,
+        view: &View,
+        key: &EntityKey,
+        target: RestoreTarget,
+        mut later_commits: Vec<EntityMetadata>,
+    ) -> Result<(EntityMetadata, ArchivedPages)> {
         let Base { checkpoint, layers, metadata: base, snapshot } =
-            self.find_base(&view, key, target, &mut later_commits).await?;
+            self.find_base(view, key, target, &mut later_commits).await?;
         let target = match target {
             RestoreTarget::TimeMs(time_ms) => {
                 let manifest = &view.manifest.body;
                 later_commits.extend(self.find_time_reversals(manifest, checkpoint.replay_start, key).await?);
                 let search = TimeSearch::new(time_ms, self.get_wall_time_ms(), base, later_commits);
                 RestoreTarget::Sequence(
-                    self.search_by_time(&view, checkpoint.replay_start, key, search).await?,
+                    self.search_by_time(view, checkpoint.replay_start, key, search).await?,
                 )
             }
             _ => target,
@@ -144,7 +173,7 @@ impl Archive {
             Replay::resume(key, if snapshot.is_some() { EntityMetadata::default() } else { base });
         replay.add_pieces(snapshot)?;
         let (metadata, overlay) =
-            self.replay_until(&view, checkpoint.replay_start, replay, key, target).await?;
+            self.replay_until(view, checkpoint.replay_start, replay, key, target).await?;
         Ok((
             metadata,
             ArchivedPages::pin_layers(self.clone(), key.clone(), metadata.page_count, layers, overlay),
@@ -160,27 +189,39 @@ impl Archive {
         target: RestoreTarget,
         later_commits: &mut Vec<EntityMetadata>,
     ) -> Result<Base<'a>> {
-        let (mut base, mut dormant) = (EntityMetadata::default(), view.dormant.clone());
+        let (mut base, mut dormant, mut damage) = (EntityMetadata::default(), view.dormant.clone(), None);
+        let keys = std::slice::from_ref(key);
         for checkpoint in view.manifest.body.iterate_checkpoints().rev().collect::<Vec<_>>() {
-            let (layers, entities) = self.load_checkpoint(checkpoint).await?;
-            let (active, mut snapshot) = (entities.iter().rfind(|entity| entity.0 == *key), None);
-            if active.is_none() {
-                dormant = dormant.create_successor(self, checkpoint);
-                snapshot = dormant.find_snapshots(self, std::slice::from_ref(key)).await?.remove(0);
-            }
-            base = active
-                .map(|entity| entity.1)
-                .or(snapshot.as_ref().map(|piece| piece.metadata))
-                .unwrap_or_default();
+            dormant = dormant.create_successor(self, checkpoint);
+            let read_state = async {
+                let (layers, entities) = self.load_checkpoint(checkpoint).await?;
+                Ok::<_, ArchiveError>(match entities.iter().rfind(|entity| entity.0 == *key) {
+                    Some(entity) => (layers, entity.1, false),
+                    None => (layers, dormant.find_metadata(self, keys).await?[0], true),
+                })
+            };
+            let (layers, is_dormant);
+            (layers, base, is_dormant) = match read_state.await {
+                // The segments after an earlier checkpoint lead to the same sequence.
+                Err(error) if error.is_damage() && matches!(target, RestoreTarget::Sequence(_)) => {
+                    damage.get_or_insert(error);
+                    continue;
+                }
+                result => result?,
+            };
             if target.includes_commit(&base) {
+                let snapshot =
+                    if is_dormant { dormant.find_snapshots(self, keys).await?.remove(0) } else { None };
                 return Ok(Base { checkpoint, layers, metadata: base, snapshot });
             }
             later_commits.push(base);
         }
-        Err(ArchiveError::Invalid(format!(
-            "the target precedes the retention window: the oldest retained commit of {key} is sequence {} at Unix time {} ms",
-            base.sequence, base.commit_time_ms
-        )))
+        Err(damage.unwrap_or_else(|| {
+            ArchiveError::Invalid(format!(
+                "the target precedes the retention window: the oldest retained commit of {key} is sequence {} at Unix time {} ms",
+                base.sequence, base.commit_time_ms
+            ))
+        }))
     }
 
     /// The blocks that hold `key`'s log from `start` on, segment by segment.
@@ -190,7 +231,7 @@ impl Archive {
         start: LogPosition,
         key: &'a EntityKey,
     ) -> Result<BoxStream<'a, Result<(BlockSet, PieceQuery)>>> {
-        let segments = if start == view.manifest.body.checkpoint.replay_start {
+        let segments = if start == view.manifest.body.checkpoint.replay_start && !view.ranges.is_empty() {
             stream::iter([Ok(view.log_runs.clone())]).boxed()
         } else {
             self.stream_retained_runs(&view.manifest.body, start).await?
@@ -240,21 +281,19 @@ impl Archive {
         mut search: TimeSearch,
     ) -> Result<Sequence> {
         let reads = self.stream_log_blocks(view, start, key).await?;
-        let mut segments = reads
-            .and_then(|(mut blocks, query)| self.run_decoder(move || blocks.take_pieces(&query)))
-            .boxed();
+        let decode_segment = |(mut blocks, query): (BlockSet, PieceQuery)| {
+            self.run_decoder(move || Ok(blocks.take_leading_pieces(&query)))
+        };
+        let mut segments = reads.and_then(decode_segment).boxed();
         while let Some(result) = segments.next().await {
-            let pieces = match result {
+            let (pieces, result) = result.unwrap_or_else(|error| (Vec::new(), Err(error)));
+            let commits = pieces.iter().filter(|piece| piece.completes_commit()).map(|piece| piece.metadata);
+            let is_finished = search.add_segment(commits);
+            match result {
                 // Damage after the target must not prevent its restore.
-                Err(ArchiveError::Corrupt(_) | ArchiveError::NotFound(_)) if search.has_passed_target() => {
-                    break;
-                }
-                result => result?,
-            };
-            if search.add_segment(
-                pieces.iter().filter(|piece| piece.completes_commit()).map(|piece| piece.metadata),
-            ) {
-                break;
+                Err(error) if !error.is_damage() || !search.has_passed_target() => return Err(error),
+                Ok(()) if !is_finished => {}
+                _ => break,
             }
         }
         search.into_sequence(key)
@@ -272,7 +311,7 @@ impl Archive {
             HistoryDeltas::new(self.clone(), key.clone(), replay.take_chunk_deltas()?.into_iter().collect());
         let is_at_target = |replay: &Replay| target == RestoreTarget::Sequence(replay.metadata.sequence);
         let mut reads = self.stream_log_blocks(view, start, key).await?;
-        let mut next_record: Option<EntityMetadata> = None;
+        let (mut next_record, mut block_result): (Option<EntityMetadata>, Result<()>) = (None, Ok(()));
         while !is_at_target(&replay) {
             if let (Some(record), RestoreTarget::Sequence(sequence)) = (next_record, target) {
                 return Err(ArchiveError::Invalid(format!(
@@ -281,15 +320,15 @@ impl Archive {
                     replay.metadata.sequence, record.sequence
                 )));
             }
+            block_result?;
             let Some((mut blocks, query)) = reads.try_next().await? else {
                 let problem = format!("the commit after sequence {} is missing", replay.metadata.sequence);
                 return Err(ArchiveError::from_damage(key, problem));
             };
             let replay_segment = move || {
-                let (included, excluded): (Vec<_>, Vec<_>) = blocks
-                    .take_pieces(&query)?
-                    .into_iter()
-                    .partition(|piece| target.includes_commit(&piece.metadata));
+                let (pieces, block_result) = blocks.take_leading_pieces(&query);
+                let (included, excluded): (Vec<_>, Vec<_>) =
+                    pieces.into_iter().partition(|piece| target.includes_commit(&piece.metadata));
                 if !included.is_empty() {
                     replay.add_pieces(included)?;
                     deltas.add_chunks(replay.take_chunk_deltas()?)?;
@@ -298,9 +337,9 @@ impl Archive {
                 let mut records =
                     excluded.iter().filter(|piece| piece.completes_commit()).map(|piece| piece.metadata);
                 let next_record = records.find(|record| record.get_first_sequence() == next_sequence);
-                Ok::<_, ArchiveError>((replay, deltas, next_record))
+                Ok::<_, ArchiveError>((replay, deltas, next_record, block_result))
             };
-            (replay, deltas, next_record) = self.run_decoder(replay_segment).await?;
+            (replay, deltas, next_record, block_result) = self.run_decoder(replay_segment).await?;
         }
         Ok((replay.metadata, deltas))
     }

@@ -66,23 +66,40 @@ impl BlockSet {
 
     /// Like `take_pieces`, for a caller that can tell whether later pieces make a damaged block unnecessary.
     pub fn take_intact_pieces(&mut self, query: &PieceQuery) -> IntactPieces {
+        let mut selected = IntactPieces::default();
+        for address in &query.blocks {
+            if let Err(error) = self.take_block_pieces(query, address, &mut selected.pieces) {
+                selected = IntactPieces { damage: Some(error), pieces: Vec::new() };
+            }
+        }
+        selected
+    }
+
+    /// Like `take_pieces`, for a caller that may not need the later pieces. Returns the pieces before the first damaged
+    /// block, and that block's error.
+    pub fn take_leading_pieces(&mut self, query: &PieceQuery) -> (Vec<Piece>, Result<()>) {
+        let mut pieces = Vec::new();
+        let result =
+            query.blocks.iter().try_for_each(|address| self.take_block_pieces(query, address, &mut pieces));
+        (pieces, result)
+    }
+
+    fn take_block_pieces(
+        &mut self,
+        query: &PieceQuery,
+        address: &BlockAddress,
+        output: &mut Vec<Piece>,
+    ) -> Result<()> {
         let is_selected = |piece: &mut Piece| {
             piece.key == query.key
                 && piece.get_chunk_index().is_none_or(|index| query.chunks.contains(&index))
         };
-        let mut selected = IntactPieces::default();
-        for address in &query.blocks {
-            match self.decode_block(address) {
-                Ok(pieces) => selected.pieces.extend(pieces.extract_if(.., is_selected)),
-                Err(mut error) => {
-                    if let ArchiveError::Corrupt(problem) = error {
-                        error = ArchiveError::from_damage(&query.key, problem);
-                    }
-                    selected = IntactPieces { damage: Some(error), pieces: Vec::new() };
-                }
-            }
-        }
-        selected
+        let pieces = self.decode_block(address).map_err(|error| match error {
+            ArchiveError::Corrupt(problem) => ArchiveError::from_damage(&query.key, problem),
+            error => error,
+        })?;
+        output.extend(pieces.extract_if(.., is_selected));
+        Ok(())
     }
 
     /// # Panics

@@ -16,7 +16,7 @@ use crate::error::{ArchiveError, Result};
 use crate::format::frame::{has_valid_checksum, report_malformed};
 use crate::format::paths::{format_layer_path, format_segment_path};
 use crate::format::run::{BlockSpan, BlockSummary, RunIndex};
-use crate::format::segment::{Section, SectionHeader, decode_directory, slice_range};
+use crate::format::segment::{Section, SectionHeader, SegmentOrigin, decode_directory, slice_range};
 use crate::store::read_cache::Region;
 
 /// A segment up to this size is read with one request, which saves a serial request for each partition's blocks.
@@ -287,14 +287,21 @@ impl Archive {
         let path: Arc<str> = format_segment_path(log_id, segment).into();
         match self.read_directory_from_disk(&self.get_index_part(&path), segment.object_bytes).await {
             Some(sections) => Ok(sections),
-            None => Ok(self.read_suffix(&path, segment.index_offset..segment.object_bytes).await?.0),
+            None => Ok(self.read_suffix(log_id, segment, segment.index_offset).await?.0),
         }
     }
 
-    /// Returns a segment's directory, and its bytes `range`, which end the object.
-    async fn read_suffix(&self, path: &Arc<str>, range: Range<u64>) -> Result<(Vec<Section>, Bytes)> {
-        let suffix = self.read_index_range(path, range).await?;
-        Ok((decode_directory(&suffix).map_err(|error| ArchiveError::from_damage(path, error))?, suffix))
+    /// Returns a segment's directory, and its bytes from `offset` on.
+    async fn read_suffix(
+        &self,
+        log_id: LogId,
+        segment: &SegmentReference,
+        offset: u64,
+    ) -> Result<(Vec<Section>, Bytes)> {
+        let path: Arc<str> = format_segment_path(log_id, segment).into();
+        let suffix = self.read_index_range(&path, offset..segment.object_bytes).await?;
+        let sections = decode_directory(&suffix, Some(SegmentOrigin::new(log_id, segment)));
+        Ok((sections.map_err(|error| ArchiveError::from_damage(path, error))?, suffix))
     }
 
     /// Loads the segment's runs within `range`. A merge copies runs unchanged, so the indexes of those in
@@ -313,7 +320,7 @@ impl Archive {
                 Some(sections) => (sections, Bytes::new()),
                 None => {
                     let offset = if is_read_whole { 0 } else { segment.index_offset };
-                    let (sections, suffix) = self.read_suffix(&path, offset..segment.object_bytes).await?;
+                    let (sections, suffix) = self.read_suffix(range.log_id, segment, offset).await?;
                     let indexes = slice_range(&suffix, offset, &(segment.index_offset..segment.object_bytes));
                     self.to_background().copy_index_to_disk(
                         &index_part,

@@ -58,7 +58,7 @@ impl View {
         Self::without_runs(manifest, DormantLayers::default())
     }
 
-    fn without_runs(manifest: Versioned<PartitionManifest>, dormant: DormantLayers) -> Self {
+    pub(super) fn without_runs(manifest: Versioned<PartitionManifest>, dormant: DormantLayers) -> Self {
         Self { manifest, layers: Vec::new(), dormant, log_runs: Vec::new(), ranges: BTreeMap::new() }
     }
 

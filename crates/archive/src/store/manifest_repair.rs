@@ -53,7 +53,9 @@ impl Archive {
 
     async fn reaches_record(&self, path: &str, envelope: &Envelope) -> Result<bool> {
         let text = envelope.body.get();
-        if let Some(partition) = parse_partition_path(path) {
+        if !envelope.belongs_at(path) {
+            Ok(false)
+        } else if let Some(partition) = parse_partition_path(path) {
             let manifest = serde_json::from_str::<PartitionManifest>(text).ok();
             let Some(manifest) = manifest.filter(|manifest| manifest.partition == partition) else {
                 return Ok(false);

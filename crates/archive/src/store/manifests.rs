@@ -11,14 +11,16 @@ use std::time::Duration;
 use object_store::path::Path;
 use object_store::{PutMode, PutPayload, UpdateVersion};
 use parking_lot::Mutex;
-use pindb_protocol::Mutation;
+use pindb_protocol::{LogId, Mutation, PartitionId, ProtocolVersion};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
-use crate::format::paths::{EPOCH_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY};
+use crate::format::paths::{
+    EPOCH_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, parse_log_path, parse_partition_path,
+};
 use crate::replicated_store::is_marker;
 
 const FORMAT_VERSION: u32 = 1;
@@ -43,6 +45,9 @@ pub(super) struct Envelope {
     /// Whether a node of protocol version 3 has stored a replica of this version.
     #[serde(default, skip_serializing)]
     is_replicated: bool,
+    /// The path at which this version was written. Absent in a command's put, and below protocol version 5.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    path: Option<String>,
     pub body: Box<RawValue>,
 }
 
@@ -69,7 +74,26 @@ enum PutOutcome {
     Superseded(StoredManifest),
 }
 
+/// The fields of a body that determine its manifest's path.
+#[derive(Default, Deserialize)]
+struct BodyId {
+    partition: Option<PartitionId>,
+    log_id: Option<LogId>,
+}
+
 impl Envelope {
+    /// False if this is a version of another manifest than the one at `path`.
+    pub fn belongs_at(&self, path: &str) -> bool {
+        let parse_id = || serde_json::from_str::<BodyId>(self.body.get()).unwrap_or_default();
+        match &self.path {
+            Some(written_path) => written_path == path,
+            None => {
+                parse_partition_path(path).is_none_or(|partition| parse_id().partition == Some(partition))
+                    && parse_log_path(path).is_none_or(|log_id| parse_id().log_id == Some(log_id))
+            }
+        }
+    }
+
     /// After a rollback, other puts can reach the same `version` again.
     fn is_same_version(&self, other: &Self) -> bool {
         (self.version, &self.nonces, self.body.get()) == (other.version, &other.nonces, other.body.get())
@@ -209,6 +233,47 @@ impl Archive {
         }
     }
 
+    /// Replaces the manifest by `body` if it is missing or unreadable, and otherwise changes nothing. It is only for a
+    /// manifest whose content the caller can derive. The new version is the Unix time in milliseconds, which exceeds
+    /// every earlier one.
+    pub async fn replace_damaged_manifest<T: Serialize + DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &T,
+    ) -> Result<()> {
+        let path = Path::from(path);
+        let is_intact = |text: &[u8]| {
+            parse_envelope(&path, text).is_ok_and(|envelope| {
+                envelope.belongs_at(path.as_ref()) && serde_json::from_str::<T>(envelope.body.get()).is_ok()
+            })
+        };
+        let mode = match self.retry_request(|| self.send_get(&path, None)).await {
+            Ok((text, _)) if has_other_format(&text) || is_intact(&text) => return Ok(()),
+            Err(ArchiveError::NotFound(_)) => PutMode::Create,
+            result => PutMode::Update(result?.1),
+        };
+        let body = serialize_body(body)?;
+        let envelope = Envelope {
+            format_version: FORMAT_VERSION,
+            version: self.get_wall_time_ms(),
+            nonces: vec![self.generate_random()],
+            checksum: crc32c::crc32c(body.get().as_bytes()),
+            is_replicated: false,
+            path: None,
+            body,
+        };
+        tracing::warn!(%path, "replacing a damaged manifest");
+        self.evict_cached_manifest(&path);
+        let payload = PutPayload::from(serde_json::to_vec(&envelope).expect("an envelope is valid JSON"));
+        let Err(error) = self.send_put(&path, &payload, mode).await else { return Ok(()) };
+        // Another process may have replaced it, or the put may have been applied.
+        if self.send_get(&path, None).await.is_ok_and(|(text, _)| is_intact(&text)) {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    }
+
     /// Stores the owner's copy of a manifest that has become unreadable, for an operator to put in its place.
     ///
     /// Copies are ordered by `owner_epoch` first, because `known.version` is 0 until a partition's owner has changed
@@ -226,6 +291,7 @@ impl Archive {
             nonces: Vec::new(),
             checksum: crc32c::crc32c(body.get().as_bytes()),
             is_replicated: false,
+            path: None,
             body,
         };
         let copy_path = format!("{COPY_DIRECTORY}/{path}/{owner_epoch:012}-{:012}", known.version);
@@ -260,6 +326,7 @@ impl Archive {
             nonces: std::iter::once(nonce).chain(earlier_nonces).take(NONCE_COUNT).collect(),
             checksum: crc32c::crc32c(body.get().as_bytes()),
             is_replicated: false,
+            path: (self.get_cluster_version() >= ProtocolVersion::V5).then(|| path.to_string()),
             body,
         };
         let payload = PutPayload::from(serde_json::to_vec(&envelope).expect("an envelope is valid JSON"));
@@ -344,6 +411,12 @@ impl Archive {
             response => response?,
         };
         let stored = StoredManifest { envelope: parse_envelope(path, &text)?, precondition };
+        if !stored.envelope.belongs_at(path.as_ref()) {
+            return Err(ArchiveError::from_damage(
+                path,
+                "the object is another manifest than its path names",
+            ));
+        }
         self.cache_manifest(path, stored.clone());
         Ok(Some(stored))
     }

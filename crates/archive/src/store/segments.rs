@@ -4,13 +4,13 @@ use std::collections::BTreeSet;
 
 use futures::future::try_join_all;
 use object_store::PutPayload;
-use pindb_protocol::{Batch, LogId, LogManifest, PartitionId, SegmentReference};
+use pindb_protocol::{Batch, LogId, LogManifest, PartitionId, ProtocolVersion, SegmentReference};
 
 use crate::Archive;
 use crate::disk_cache::PartContent;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::format_segment_path;
-use crate::format::segment::{EncodedSegment, Section};
+use crate::format::segment::{EncodedSegment, Section, SegmentOrigin};
 
 /// A segment of this uncompressed size waits for checkpoints that are behind, and is not merged.
 const MIN_LARGE_SEGMENT_BYTES: usize = 4 << 20;
@@ -75,9 +75,12 @@ impl Archive {
     pub(crate) async fn put_segment(
         &self,
         log_id: LogId,
-        encoded: EncodedSegment,
+        mut encoded: EncodedSegment,
         template: SegmentReference,
     ) -> Result<SegmentReference> {
+        if self.get_cluster_version() >= ProtocolVersion::V5 {
+            encoded.set_origin(SegmentOrigin::new(log_id, &template));
+        }
         let EncodedSegment { object_bytes, index_offset, .. } = encoded;
         let segment = SegmentReference { id: self.generate_random(), object_bytes, index_offset, ..template };
         let path = format_segment_path(log_id, &segment);

@@ -76,7 +76,7 @@ impl Archive {
         if self.ignores_records() { Ok(None) } else { self.read_manifest(path).await }
     }
 
-    pub(super) async fn list_record_paths(&self, directory: &str) -> Result<Vec<String>> {
+    pub(crate) async fn list_record_paths(&self, directory: &str) -> Result<Vec<String>> {
         if self.ignores_records() { Ok(Vec::new()) } else { self.list_paths(directory).await }
     }
 

@@ -428,3 +428,13 @@ async fn a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_i
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_backup_copies_the_deployments_after_every_partition_manifest() {
+    let cluster = TestCluster::new(FaultyStore::new(1), create_eager_config(1000), 1);
+    let (host, (_, target)) = (cluster.start_first_host(4).await, create_empty_archive());
+    host.archive.put_object("application/deployments", "1").await.unwrap();
+    let sizes = std::cell::RefCell::new(Vec::new());
+    host.archive.copy_objects(&target, "", |size| sizes.borrow_mut().push(size)).await.unwrap();
+    assert_eq!(sizes.borrow().last(), Some(&1));
+}

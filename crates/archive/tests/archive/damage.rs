@@ -8,22 +8,29 @@ use futures::{StreamExt, TryFutureExt};
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use pindb_archive::{ArchiveConfig, ArchiveError, RestoreTarget};
-use pindb_protocol::{PartitionSource, RestoreError, RestoredEntity};
+use pindb_protocol::{PartitionSource, ProtocolVersion, RestoreError, RestoredEntity};
 use rand::RngExt;
 
 use crate::changes::check_all_changes;
 use crate::copies::start_fork;
 use crate::faulty_store::FaultyStore;
 use crate::host::{ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
-use crate::model::{Model, create_key};
+use crate::model::{Model, assert_commit, create_key};
 
 /// Earlier contents of each manifest that lack a claim, a checkpoint, a segment or the end of a log.
 type EarlierVersions = BTreeMap<Path, Vec<Bytes>>;
 
 /// An archive in which the current state or the retention window needs every object. It has a closed and an open log.
 async fn create_archive() -> (Arc<FaultyStore>, TestCluster, Model, EarlierVersions) {
+    create_archive_with_version(ProtocolVersion::CURRENT).await
+}
+
+async fn create_archive_with_version(
+    version: ProtocolVersion,
+) -> (Arc<FaultyStore>, TestCluster, Model, EarlierVersions) {
     let store = FaultyStore::new(1);
     let cluster = TestCluster::new(store.clone(), create_config(), 1);
+    *cluster.version.lock() = version;
     let (mut host, mut model) = (cluster.start_first_host(1).await, Model::with_events(1));
     let mut versions = EarlierVersions::new();
     for index in 0..45 {
@@ -293,4 +300,91 @@ async fn pruned_segments_that_are_damaged_are_named_and_fail_a_restore_by_time()
     let target = RestoreTarget::TimeMs(commit.commit_time_ms);
     let result = cluster.create_archive().restore_entity_at(ROOT_PARTITION, &key, target).await;
     assert!(result.is_err_and(|error| error.is_damage()));
+}
+
+/// Archives three commits of one entity in three segments, and returns the segments' paths.
+async fn archive_three_commits(store: &FaultyStore, cluster: &TestCluster, model: &mut Model) -> Vec<Path> {
+    let mut host = cluster.start_first_host(1).await;
+    for _ in 0..3 {
+        host.append_commit(model, &create_key(0), 1);
+        host.archive_tail().await;
+        sleep_seconds(1).await;
+    }
+    store.list_objects("segments").await.into_iter().map(|object| object.location).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_to_a_later_segment_prevents_no_restore_of_an_earlier_commit() {
+    let (store, mut model, key) = (FaultyStore::new(1), Model::new(1), create_key(0));
+    let cluster = TestCluster::new(store.clone(), ArchiveConfig::default(), 1);
+    let path = archive_three_commits(&store, &cluster, &mut model).await.remove(2);
+    let commits = Vec::from_iter(model.entities[&key].history.iter().filter(|commit| commit.sequence.0 > 0));
+    let restore =
+        async |target| cluster.create_archive().restore_entity_at(ROOT_PARTITION, &key, target).await;
+    let mut content = store.read_object(&path).await.to_vec();
+    content[20] ^= 1;
+    store.objects.put(&path, content.into()).await.unwrap();
+    assert_commit(&restore(RestoreTarget::TimeMs(commits[0].commit_time_ms)).await.unwrap(), commits[0])
+        .await;
+    for is_deleted in [false, true] {
+        if is_deleted {
+            store.objects.delete(&path).await.unwrap();
+        }
+        for commit in &commits[..2] {
+            assert_commit(&restore(RestoreTarget::Sequence(commit.sequence)).await.unwrap(), commit).await;
+        }
+        for target in [RestoreTarget::Sequence(commits[2].sequence), RestoreTarget::Latest] {
+            assert!(restore(target).await.is_err_and(|error| error.to_string().contains(path.as_ref())));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_object_that_another_of_its_kind_has_overwritten_is_reported() {
+    for version in [ProtocolVersion::V4, ProtocolVersion::V5] {
+        let (store, cluster, model, _) = create_archive_with_version(version).await;
+        for directory in ["logs", "segments", "layers"] {
+            let objects = store.list_objects(directory).await;
+            for (object, other) in objects.iter().zip(objects.iter().cycle().skip(1)) {
+                let (path, original) = (&object.location, store.read_object(&object.location).await);
+                store.objects.put(path, store.read_object(&other.location).await.into()).await.unwrap();
+                read_through_every_path(&cluster, &model).await;
+                let problems = cluster.create_archive().verify_contents(|_, _| {}).await.unwrap().problems;
+                assert!(is_named(path, &problems.concat()), "{path}: {problems:?}");
+                store.objects.put(path, original.into()).await.unwrap();
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_misplaced_manifest_is_damage_and_can_be_repaired() {
+    for (version, directory) in [(ProtocolVersion::V4, "partitions"), (ProtocolVersion::V5, "cluster")] {
+        let store = FaultyStore::new(1);
+        let cluster = TestCluster::new(store.clone(), ArchiveConfig::default(), 1);
+        *cluster.version.lock() = version;
+        let host = cluster.start_first_host(2).await;
+        let archive = &host.archive;
+        for path in ["cluster/a", "cluster/b"] {
+            archive.create_manifest(path, 1).await.unwrap();
+        }
+        let objects = store.list_objects(directory).await;
+        let (path, original) = (&objects[0].location, store.read_object(&objects[0].location).await);
+        store.objects.put(path, store.read_object(&objects[1].location).await.into()).await.unwrap();
+        let result = archive.read_manifest::<serde_json::Value>(path.as_ref()).await;
+        assert!(result.is_err_and(|error| error.to_string().contains("another manifest")), "{path}");
+        archive.repair_manifest(path.as_ref(), original).await.unwrap();
+        assert_eq!(archive.verify_contents(|_, _| {}).await.unwrap().problems, [""; 0]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_a_damaged_manifest_is_replaced() {
+    let archive = TestCluster::new(FaultyStore::new(1), ArchiveConfig::default(), 1).create_archive();
+    archive.put_object("cluster/a", "damaged").await.unwrap();
+    for body in [1, 2] {
+        archive.replace_damaged_manifest("cluster/a", &body).await.unwrap();
+        assert_eq!(archive.read_manifest("cluster/a").await, Ok(Some(1)));
+    }
+    assert_eq!(archive.update_manifest("cluster/a", |body: &u32| Ok::<_, ()>(body + 2)).await, Ok(3));
 }

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
-use pindb_archive::{ArchiveConfig, CatchUpMode, LocalCacheDisk, PartitionArchive, PartitionStandby};
+use pindb_archive::{
+    ArchiveConfig, CatchUpMode, LocalCacheDisk, PartitionArchive, PartitionStandby, RestoreTarget,
+};
 use pindb_protocol::partition_manifest::{LayerKind, LayerReference};
 use pindb_protocol::{PartitionSource, ProtocolVersion, RestoreError};
 
@@ -15,7 +17,7 @@ use crate::host::{
     Host, ROOT_PARTITION, TestCluster, collect_entities, create_eager_config, enable_eager_demotion,
     sleep_seconds,
 };
-use crate::model::{Model, create_key};
+use crate::model::{Model, assert_commit, create_key};
 
 struct Fixture {
     store: Arc<FaultyStore>,
@@ -447,4 +449,65 @@ async fn a_peek_reads_the_latest_page_from_segments_checkpoints_and_dormant_laye
         }
         assert_eq!(fixture.count_active_names() == 0, max_active_entities == 0);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_is_reported_with_its_entity_whose_earlier_commit_stays_readable() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    fixture.archive_commits(0..5, 2).await;
+    fixture.write_entities(0..5, 3).await;
+    fixture.get_source().stop();
+    fixture.damage_layer(|_| 20).await;
+    let (archive, problems) = (fixture.cluster.create_archive(), fixture.list_problems().await);
+    let mut damaged_count = 0;
+    for (key, entity) in &fixture.model.entities {
+        let is_damaged = archive.restore_entity_at(ROOT_PARTITION, key, RestoreTarget::Latest).await.is_err();
+        assert_eq!(problems.contains(&format!("{key}: its snapshot")), is_damaged, "{key}: {problems}");
+        damaged_count += usize::from(is_damaged);
+        let first = entity.history.iter().find(|commit| commit.sequence.0 > 0).unwrap();
+        let restored =
+            archive.restore_entity_at(ROOT_PARTITION, key, RestoreTarget::Sequence(first.sequence));
+        assert_commit(&restored.await.unwrap(), first).await;
+    }
+    assert_eq!(damaged_count, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_alarms_of_large_dormant_entities_are_loaded_without_their_snapshots() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    fixture.model.has_full_pages = true;
+    // With a second snapshot of each entity, its latest commit needs a lookup in both layers.
+    for page_count in [100, 101] {
+        fixture.write_entities(0..12, page_count).await;
+    }
+    fixture.get_source().stop();
+    assert!(fixture.list_layers(LayerKind::Dormant).len() > 1 && fixture.count_active_names() == 0);
+    let initial_bytes = fixture.store.state.lock().get_bytes;
+    assert_eq!(fixture.count_missing_alarms().await, (0, 0));
+    let read_bytes = fixture.store.state.lock().get_bytes - initial_bytes;
+    assert!((1..50_000).contains(&read_bytes), "{read_bytes}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_of_a_key_store_fails_only_that_store() {
+    let mut fixture = Fixture::new(create_config(0)).await;
+    let (key, store_key) = (create_key(0), create_key(0).to_key_store());
+    fixture.host.append_commit(&mut fixture.model, &store_key, 2);
+    fixture.write_entities(0..1, 2).await;
+    let [layer] = fixture.list_layers(LayerKind::DormantKeys)[..] else { panic!("expected one layer") };
+    fixture.flip_bit(&layer, 20).await;
+    let source = fixture.get_source();
+    let pin = source.pin_entity(&key);
+    fixture.model.assert_current(&source.restore_entity(&key).await.unwrap()).await;
+    assert!(matches!(source.restore_entity(&store_key).await, Err(RestoreError::Corrupt(_))));
+    assert_eq!(source.get_metadata(&store_key).as_ref(), fixture.model.entities[&store_key].history.last());
+    drop(pin);
+
+    // A repair clears the store, and writes it again.
+    for page_count in [0, 2] {
+        fixture.host.append_commit(&mut fixture.model, &store_key, page_count);
+    }
+    fixture.host.archive_tail().await;
+    sleep_seconds(100).await;
+    assert_eq!(fixture.list_problems().await, "");
 }

@@ -4,6 +4,7 @@ mod bucket_contention;
 mod changes;
 mod concurrent_reads;
 mod copies;
+mod copy_verification;
 mod damage;
 mod dormant;
 mod faulty_store;

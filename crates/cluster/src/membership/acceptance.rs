@@ -51,6 +51,11 @@ pub async fn record_boot_with_version(
     archive.create_manifest(&format_boot_path(instance.boot_id), record).await.map(drop)
 }
 
+/// Deletes the boot id of a process that has used it only for a probe.
+pub async fn delete_probe_boot(archive: &Archive, boot_id: BootId) -> Result<(), ArchiveError> {
+    archive.delete_object(&format_boot_path(boot_id)).await
+}
+
 /// The protocol version of a process, or `None` if the bucket does not have its boot id.
 pub async fn read_boot_version(
     archive: &Archive,

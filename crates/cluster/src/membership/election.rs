@@ -147,7 +147,15 @@ async fn find_coordinator(
         incarnation: record.incarnation,
         address: record.get_address(),
     };
-    let (manifest, predecessor) = match read_coordinator(membership, archive, &record.site).await? {
+    let mut stored = read_coordinator(membership, archive, &record.site).await;
+    if stored.as_ref().is_err_and(ArchiveError::is_damage) {
+        update_registration(membership, archive, |_| {}).await?;
+        // The time exceeds the unreadable term, so a coordinator that still runs yields.
+        let term = membership.context.environment.get_wall_time_ms();
+        archive.replace_damaged_manifest(&path, &build_manifest(term)).await?;
+        stored = read_coordinator(membership, archive, &record.site).await;
+    }
+    let (manifest, predecessor) = match stored? {
         None => (archive.create_manifest(&path, build_manifest(1)).await?, None),
         Some(previous) if previous.node_id == *record.node_id() || Some(previous.term) == failed_term => {
             // A process whose id was taken must not replace another node or a later process.

@@ -199,8 +199,11 @@ impl Peers {
     ) -> Result<(), ArchiveError> {
         let sites = list_sites(archive).await?;
         let reads = sites.iter().filter(|site| !self.is_site_connected(site)).map(|site| async {
-            if let Some(manifest) = read_coordinator(membership, archive, site).await? {
-                self.add_peer(membership, &manifest.node_id, site, manifest.term);
+            match read_coordinator(membership, archive, site).await {
+                Ok(Some(manifest)) => self.add_peer(membership, &manifest.node_id, site, manifest.term),
+                // That site's coordinator announces itself, and its next election replaces the manifest.
+                Err(error) if error.is_damage() => tracing::warn!(%error, "cannot read a site's coordinator"),
+                result => drop(result?),
             }
             Ok(())
         });

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use pindb_archive::{Archive, ArchiveError, UpdateError};
-use pindb_protocol::{BootId, EntityKey, LogId, NodeId, PartitionId, SiteId};
+use pindb_protocol::{BootId, EntityKey, LogId, LogManifest, NodeId, PartitionId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use super::Membership;
@@ -12,6 +13,8 @@ use crate::messages::{Notify, send_message};
 use crate::node_record::NodeDescription;
 
 pub(super) const NODE_DIRECTORY: &str = "cluster/nodes";
+const LOG_DIRECTORY: &str = "logs";
+const MAX_CONCURRENT_READS: usize = 64;
 
 /// Version 1 has neither `format_version` nor `hot_keys`. Its readers ignore both, so they can read version 2.
 const FORMAT_VERSION: u8 = 2;
@@ -101,6 +104,37 @@ pub async fn read_registered_process(
     Ok(registration
         .map(|current| ((!current.is_removed).then_some(current.boot_id), current.log_ids))
         .unwrap_or_default())
+}
+
+/// Replaces a stopped node's registration by that of a removed node, if it is missing or unreadable.
+pub(crate) async fn replace_damaged_registration(
+    membership: &Membership,
+    archive: &Archive,
+    node_id: &NodeId,
+) -> Result<(), ArchiveError> {
+    let reads = stream::iter(archive.list_paths(LOG_DIRECTORY).await?)
+        .map(|path| async move { archive.read_manifest::<LogManifest>(&path).await });
+    let log_ids = reads.buffered(MAX_CONCURRENT_READS).try_filter_map(|log| {
+        let log = log.filter(|log| log.writer.node_id == *node_id && !log.is_closed());
+        std::future::ready(Ok(log.map(|log| log.log_id)))
+    });
+    let log_ids = log_ids.try_collect().await?;
+    let known_site = membership.read_directory().get_node(node_id).map(|entry| entry.record.site.clone());
+    let registration = Registration {
+        format_version: FormatVersion,
+        // The time exceeds the unreadable incarnation.
+        incarnation: membership.context.environment.get_wall_time_ms(),
+        boot_id: BootId(0),
+        site: known_site.unwrap_or_else(|| membership.context.site.clone()),
+        peer_address: None,
+        url: None,
+        log_ids,
+        partitions: Vec::new(),
+        hot_keys: Vec::new(),
+        is_drained: false,
+        is_removed: true,
+    };
+    archive.replace_damaged_manifest(&format_registration_path(node_id), &registration).await
 }
 
 /// Makes this process the latest incarnation of its node.

@@ -127,6 +127,9 @@ impl Dispatchers {
 impl Slot {
     /// Starts the entity's dispatcher if it is not running.
     fn change_dispatcher(self: &Arc<Self>, change: impl FnOnce(&mut DispatcherState)) {
+        if self.get_host().config.suspends_scheduled_work {
+            return;
+        }
         let mut dispatchers = self.partition.messages.dispatchers.0.lock();
         let dispatcher = match dispatchers.get(&self.key) {
             Some(dispatcher) => dispatcher,

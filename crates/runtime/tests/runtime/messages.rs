@@ -373,3 +373,16 @@ async fn a_late_copy_of_a_delivery_runs_nothing_after_a_restore_or_a_cleanup() {
     }
     assert_eq!(read_final_log(&host, "b").await, [0; 0]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_host_that_suspends_scheduled_work_keeps_its_messages_without_an_attempt() {
+    let host = start_mailboxes(HostConfig { suspends_scheduled_work: true, ..Default::default() });
+    for delay_ms in [0, 1000] {
+        send_values(&host, &[1], delay_ms, None).await.unwrap();
+    }
+    host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+    assert_eq!(read_final_log(&host, "b").await, [0; 0]);
+    let list = run_request(&host, MessageRequest::List { limit: 10 }).await;
+    let attempt_counts = list["messages"].as_array().unwrap().iter().map(|message| &message["attempt_count"]);
+    assert_eq!(Vec::from_iter(attempt_counts), [0, 0], "{list}");
+}

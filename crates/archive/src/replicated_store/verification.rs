@@ -1,0 +1,139 @@
+//! Reads every copy on every bucket. Other reads use one copy or a quorum, and so miss the damage of the others.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use object_store::path::Path;
+use object_store::{Error, ObjectStoreExt, Result};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::ReplicatedStore;
+use super::bucket::{Bucket, BucketSet};
+use super::immutable_objects::is_immutable;
+use super::listing::{find_page_end, list_bucket_page};
+use crate::ArchiveError;
+use crate::format::frame::{has_valid_checksum, take_frame};
+use crate::format::paths::{LAYER_DIRECTORY, SEGMENT_DIRECTORY};
+use crate::format::segment::split_segment;
+use crate::store::hedging::REQUEST_TIMEOUT;
+
+const CONCURRENT_OBJECTS: usize = 8;
+/// No read needs these objects.
+const IGNORED_DIRECTORIES: [&str; 2] = ["checks/", "replicas/"];
+
+#[derive(Debug, Default)]
+pub struct CopyReport {
+    pub problems: Vec<String>,
+    /// By bucket index, the error after which that bucket was not read further.
+    pub bucket_errors: BTreeMap<usize, String>,
+}
+
+/// Whether `content` is shown to be damaged without the other copies.
+fn has_invalid_checksum(path: &str, content: &Bytes) -> bool {
+    let mut frames = &content[..];
+    match path.split('/').next() {
+        Some(SEGMENT_DIRECTORY) => split_segment(content, None).is_err(),
+        Some(LAYER_DIRECTORY) => loop {
+            let is_valid = take_frame(&mut frames).is_ok_and(has_valid_checksum);
+            if !is_valid || frames.is_empty() {
+                break !is_valid;
+            }
+        },
+        _ => false,
+    }
+}
+
+async fn limit_wait<T>(bucket: &Bucket, future: impl Future<Output = T>) -> Result<T> {
+    let result = timeout(REQUEST_TIMEOUT, future).await;
+    result.map_err(|_| bucket.report_error(format_args!("no response within {REQUEST_TIMEOUT:?}"), None))
+}
+
+async fn read_copy(bucket: &Bucket, path: &Path) -> Result<Bytes> {
+    let response = limit_wait(bucket, bucket.get_unconfirmed_objects().get(path)).await??;
+    let (mut chunks, mut content) = (response.into_stream(), Vec::new());
+    while let Some(chunk) = limit_wait(bucket, chunks.next()).await? {
+        content.extend_from_slice(&chunk?);
+    }
+    Ok(content.into())
+}
+
+/// Returns `None` if the object was deleted meanwhile, or if `bucket` has failed in this or an earlier request.
+async fn send_request<T>(
+    report: &Mutex<CopyReport>,
+    bucket: &Bucket,
+    request: impl Future<Output = Result<T>>,
+) -> Option<T> {
+    if report.lock().bucket_errors.contains_key(&bucket.get_index()) {
+        return None;
+    }
+    let result = request.await;
+    if let Some(error) = result.as_ref().err().filter(|error| !matches!(error, Error::NotFound { .. })) {
+        report.lock().bucket_errors.insert(bucket.get_index(), error.to_string());
+    }
+    result.ok()
+}
+
+/// Returns the problems of the copies of `path` on `buckets`.
+async fn check_copies(report: &Mutex<CopyReport>, path: Path, buckets: Vec<Bucket>) -> Vec<String> {
+    let (mut problems, mut digests) = (Vec::new(), BTreeMap::new());
+    for bucket in buckets {
+        let Some(content) = send_request(report, &bucket, read_copy(&bucket, &path)).await else { continue };
+        let index = bucket.get_index();
+        if !is_immutable(path.as_ref()) {
+            let problem =
+                format!("{path}: its cell on bucket {index} is damaged or belongs to another bucket");
+            problems.extend((!bucket.is_own_cell(content)).then_some(problem));
+        } else {
+            digests.insert(index, (xxh3_128(&content), has_invalid_checksum(path.as_ref(), &content)));
+        }
+    }
+    // Damage that all copies share matters only if a manifest needs the object, which `verify_contents` decides.
+    if digests.values().min() != digests.values().max() {
+        let damaged = digests.extract_if(.., |_, (_, is_damaged)| *is_damaged);
+        problems.extend(damaged.map(|(index, _)| format!("{path}: its copy on bucket {index} is damaged")));
+        if digests.values().min() != digests.values().max() {
+            problems.push(format!("{path}: its copies on buckets {:?} differ", digests.keys()));
+        }
+    }
+    problems
+}
+
+async fn check_buckets(buckets: BucketSet) -> Result<CopyReport> {
+    let (report, mut offset) = (Mutex::new(CopyReport::default()), None);
+    loop {
+        let listings = buckets.iter().map(|bucket| {
+            let listing =
+                async { limit_wait(bucket, list_bucket_page(bucket, None, offset.as_ref())).await? };
+            send_request(&report, bucket, listing)
+        });
+        let pages = Vec::from_iter(join_all(listings).await.into_iter().map(Option::unwrap_or_default));
+        offset = find_page_end(&pages);
+        let mut copies = BTreeMap::<Path, Vec<Bucket>>::new();
+        for (bucket, page) in buckets.iter().zip(pages) {
+            for path in page.into_iter().map(|object| object.location) {
+                let is_ignored =
+                    IGNORED_DIRECTORIES.iter().any(|directory| path.as_ref().starts_with(directory));
+                if !is_ignored && offset.as_ref().is_none_or(|end| path <= *end) {
+                    copies.entry(path).or_default().push(bucket.clone());
+                }
+            }
+        }
+        let checks = stream::iter(copies).map(|(path, buckets)| check_copies(&report, path, buckets));
+        let problems = checks.buffered(CONCURRENT_OBJECTS).concat().await;
+        report.lock().problems.extend(problems);
+        if offset.is_none() {
+            return Ok(report.into_inner());
+        }
+    }
+}
+
+impl ReplicatedStore {
+    /// Checks that each cell is intact, and that the copies of each immutable object are equal. The cluster can be running.
+    pub async fn verify_copies(&self) -> Result<CopyReport, ArchiveError> {
+        Ok(self.run_operation(|buckets, _| check_buckets(buckets)).await?)
+    }
+}
