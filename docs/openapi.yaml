@@ -315,7 +315,7 @@ paths:
         - { name: if_absent, in: query, schema: { type: boolean }, description: "Fail if the entity exists." }
         - { name: checkpointed, in: query, schema: { type: boolean }, description: "States that a file in WAL mode has all its commits. Otherwise it is refused." }
         - { name: alarm_time_ms, in: query, schema: { type: integer, minimum: 1 }, description: "Sets the alarm. By default the entity keeps its own." }
-        - { name: resume_durable_calls, in: query, schema: { type: boolean }, description: "Resumes the file's unfinished durable calls, with their alarm." }
+        - { name: resume_durable_calls, in: query, schema: { type: boolean }, description: "Resumes the file's unfinished durable calls, with their alarm. A new entity also takes the file's undelivered messages, which needs the scope admin." }
         - { name: applied_migrations, in: query, schema: { type: integer }, description: "The migrations that the file has. By default they are inferred, and an ambiguous file is refused." }
       requestBody:
         required: true

@@ -118,12 +118,11 @@ pub async fn export_entity(
     );
 
     let exporter = Exporter::new(path.parent().context("the file has no parent directory")?)?;
-    let size_bytes = exporter.write_file(entity, path).await?;
+    let size_bytes = exporter.write_file(entity, path.clone()).await?;
     ensure!(size_bytes.is_some(), "{key} did not exist at sequence {sequence}");
     exporter.progress.finish_and_clear();
     println!("Exported {key} at sequence {sequence} ({}).", HumanBytes(exporter.progress.position()));
-    crate::entity::print_import_options(alarm_time_ms);
-    Ok(())
+    crate::entity::print_import_options(&path, alarm_time_ms)
 }
 
 /// Entity names can be too long for a file name, or differ only in case, so `index` makes the name unique.

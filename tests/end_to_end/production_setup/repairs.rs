@@ -93,7 +93,11 @@ async fn a_damaged_cron_record_is_replaced() {
     assert!(fixture.run_offline_command("archive verify").await.stdout.contains(PATH));
     let application =
         write_application(&format!("{APPLICATION}export default {{ async scheduled() {{}} }};"));
-    std::fs::write(application.path().join("pindb.toml"), "[triggers]\ncrons = [\"0 0 1 1 *\"]\n").unwrap();
+    std::fs::write(
+        application.path().join("pindb.toml"),
+        "main = \"index.js\"\n[triggers]\ncrons = [\"0 0 1 1 *\"]\n",
+    )
+    .unwrap();
     fixture.run_admin_command(&format!("deploy {}", application.path().display())).await;
     assert!(fixture.wait_until_readable(PATH).await["finished_ticks"]["0 0 1 1 *"].is_u64());
 }

@@ -122,6 +122,7 @@ async fn import_database(
     let options = ImportOptions {
         alarm_change: parameters.alarm_time_ms.map(|time_ms| Some(time_ms.get())),
         resumes_durable_calls: parameters.resume_durable_calls,
+        can_send_messages: target.permissions.has_scope(Scope::Admin),
         applied_migration_count: parameters.applied_migrations,
         requires_new_entity: parameters.if_absent,
         fingerprint: compute_fingerprint(&target, description.into())?,

@@ -31,7 +31,10 @@ pub struct ImportOptions {
     /// Keeps the file's idempotency keys. It is only for a file from the same entity's own archive.
     pub keeps_idempotency_keys: bool,
     /// Resumes an uploaded file's unfinished durable calls. If it has any, the alarm is by default the file's.
+    /// An entity that does not exist also takes the file's undelivered messages.
     pub resumes_durable_calls: bool,
+    /// Whether the client may make the entity send messages. Otherwise an import that would take any is refused.
+    pub can_send_messages: bool,
     /// Refuses to replace an entity that exists.
     pub requires_new_entity: bool,
     /// The request's idempotency key, which is stored in the new database.
@@ -87,7 +90,9 @@ fn prepare_upload(
 ) -> Result<(), CallError> {
     let hashes = find_applied_hashes(storage, session, class, options.applied_migration_count)?;
     migrations::drop_internal_tables(session).map_sql_error(session)?;
-    messages::drop_tables(session).map_sql_error(session)?;
+    let drop_tables =
+        if options.resumes_durable_calls { messages::drop_inbox } else { messages::drop_tables };
+    drop_tables(session).map_sql_error(session)?;
     if options.resumes_durable_calls
         && durable::adopt_calls(session, options.alarm_change).map_sql_error(session)?
     {
@@ -95,7 +100,9 @@ fn prepare_upload(
     } else {
         durable::drop_tables(session).map_sql_error(session)?;
     }
-    let is_unknown = |name: &&String| !durable::TABLE_NAMES.contains(&name.as_str());
+    let is_unknown = |name: &&String| {
+        !durable::TABLE_NAMES.contains(&name.as_str()) && *name != messages::ADOPTED_TABLE_NAME
+    };
     if let Some(name) = list_internal_tables(session).map_sql_error(session)?.iter().find(is_unknown) {
         return Err(CallError::bad_request(format!(
             "the file's table {name} has a reserved name, so no SQL could read it"
@@ -124,7 +131,7 @@ fn prepare_archived_state(session: &Session, class: &Class, options: ImportOptio
     Ok(())
 }
 
-fn edit_database(
+pub(super) fn edit_database(
     storage: &Storage,
     database: Database,
     edit: impl FnOnce(&Session) -> Result<(), CallError>,

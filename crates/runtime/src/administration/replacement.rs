@@ -1,6 +1,7 @@
 //! Replication of a replacement database. Each commit is small, and follows the confirmation of an earlier one,
 //! so that a replacement of any size fits the log's bounds. Only the last commit changes what the entity shows.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +12,7 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 use super::{BACKLOG_RETRY_DELAY, ImportOptions};
+use crate::error::SqlResult;
 use crate::gate::Output;
 use crate::idempotency::{Progress, copy_keys};
 use crate::job::Job;
@@ -35,6 +37,8 @@ pub(crate) struct Replacement {
     final_alarm_time_ms: Option<u64>,
     /// The entity's own alarm, if it is known and the source has durable calls.
     final_own_alarm: Option<Option<u64>>,
+    /// The `message_time_ms` of the messages that the entity takes from the source.
+    adopted_message_time_ms: Option<NonZeroU64>,
     summary: Value,
     /// When the replacement began, or last appended a commit.
     progress_time: Instant,
@@ -68,9 +72,16 @@ impl Replacement {
         } else {
             (stored.metadata.get_due_time_ms(), stored.metadata.get_known_alarm())
         };
-        stored
-            .append_commit(slot, commit, alarm_time_ms, own_alarm, Default::default())
-            .inspect_err(|_| self.session.discard())?;
+        // A commit inherits this time from `stored.metadata`.
+        let message_time_ms = stored.metadata.message_time_ms;
+        stored.metadata.message_time_ms =
+            self.adopted_message_time_ms.filter(|_| is_last).or(message_time_ms);
+        stored.append_commit(slot, commit, alarm_time_ms, own_alarm, Default::default()).inspect_err(
+            |_| {
+                stored.metadata.message_time_ms = message_time_ms;
+                self.session.discard();
+            },
+        )?;
         self.session.publish();
         self.progress_time = Instant::now();
         Ok(is_last)
@@ -125,21 +136,32 @@ fn create_source_snapshot(
     }
 }
 
-/// Also returns the replacement's result.
+/// Also returns the replacement's result, and its `adopted_message_time_ms`.
 fn open_replacement(
     slot: &Arc<Slot>,
     stored: &StoredEntity,
-    source: Database,
+    mut source: Database,
     options: ImportOptions,
-) -> Result<(Session, Value), CallError> {
+) -> Result<(Session, Value, Option<NonZeroU64>), CallError> {
     // An upload's size has been checked, and a past commit stays restorable, however many keys are added to either.
     source.remove_size_limit();
+    let adopts_outbox = options.resumes_durable_calls && !stored.read_existence(slot).unwrap_or(true);
+    if options.resumes_durable_calls && !adopts_outbox {
+        let drop_tables = |session: &Session| crate::messages::drop_tables(session).map_sql_error(session);
+        source = super::import::edit_database(&slot.get_host().storage, source, drop_tables)?;
+    }
     let mut source = StoredEntity::new(source, Default::default());
     let class = slot.get_host().find_class(&slot.key)?;
     let mut store = Store::open(slot, &mut source, &class, Duration::MAX, None)?;
     copy_keys(stored, &mut store)?;
     crate::messages::copy_tables(stored, &mut store)?;
     drop(store);
+    let mut message_time_ms = None;
+    if adopts_outbox {
+        source.metadata.sequence = stored.metadata.sequence;
+        let mut store = Store::open(slot, &mut source, &class, Duration::MAX, None)?;
+        message_time_ms = crate::messages::adopt_outbox(&mut store, options.can_send_messages)?;
+    }
     let snapshot = create_source_snapshot(slot, source.database, stored, options.fingerprint)?;
     let summary = create_summary(stored, snapshot.get_size_bytes());
     let session = slot.get_host().storage.open(&stored.database)?;
@@ -150,7 +172,7 @@ fn open_replacement(
             format!("entity {} already exists", slot.key),
         ));
     }
-    Ok((session, summary))
+    Ok((session, summary, message_time_ms))
 }
 
 impl EntityState {
@@ -180,7 +202,7 @@ impl EntityState {
             metadata.set_due_time(final_alarm_time_ms, None);
             StoredEntity::new(database.clone(), metadata).read_alarm_time_ms(slot).ok()
         });
-        let (session, summary) =
+        let (session, summary, adopted_message_time_ms) =
             match source.and_then(|source| open_replacement(slot, self.get_stored(), source, options)) {
                 Ok(opened) => opened,
                 Err(error) => return self.send_response(slot, responder, Err(error)),
@@ -190,6 +212,7 @@ impl EntityState {
             responder,
             final_alarm_time_ms,
             final_own_alarm,
+            adopted_message_time_ms,
             summary,
             progress_time: Instant::now(),
         };

@@ -6,6 +6,7 @@
 //! delivery can be repeated at any time, by any owner of the sender.
 
 mod administration;
+mod adoption;
 mod delivery;
 mod dispatcher;
 mod dispatcher_step;
@@ -27,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::administration::{MessageSelection, OutboxDescription};
 pub(crate) use self::administration::{copy_tables, drop_tables};
+pub(crate) use self::adoption::{ADOPTED_TABLE_NAME, adopt_outbox, drop_inbox};
 pub(crate) use self::dispatcher::Dispatchers;
 use self::inbox::InboxRow;
 pub(crate) use self::receiver_deletion::{ConfirmedReceipts, record_deleted_inbox};

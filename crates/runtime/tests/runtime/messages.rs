@@ -339,6 +339,56 @@ async fn a_restore_fork_or_import_neither_revives_nor_drops_a_message() {
     assert_eq!(read_final_log(&host, "b").await, [1, 3, 3, 3, 2]);
 }
 
+/// Imports `image` with its pending work.
+async fn resume_file(
+    host: &TestHost,
+    name: &str,
+    image: &[u8],
+    can_send_messages: bool,
+) -> Result<Response, CallError> {
+    let options = ImportOptions { resumes_durable_calls: true, can_send_messages, ..Default::default() };
+    host.runtime
+        .import_database(&get_key(name), futures::stream::iter([Ok(image.to_vec().into())]), options)
+        .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_import_that_resumes_pending_work_gives_a_deleted_entity_its_messages_once() {
+    let mut host = start_mailboxes(HostConfig::default());
+    set_refused_value(&host, 1).await;
+    send_values(&host, &[1], 0, None).await.unwrap();
+    send_values(&host, &[2], HOUR_MS, None).await.unwrap();
+    let image = export_file(&host, "a").await;
+    set_refused_value(&host, 0).await;
+    assert_eq!(read_final_log(&host, "b").await, [1]);
+    // An entity that exists keeps its own messages.
+    resume_file(&host, "a", &image, false).await.unwrap();
+    run_operation(&host, "a", Operation::DeleteDamaged).await;
+    assert_eq!(resume_file(&host, "a", &image, false).await.unwrap_err().code, ErrorCode::Forbidden);
+    resume_file(&host, "a", &image, true).await.unwrap();
+    host.fail_over();
+    assert_eq!(read_final_log(&host, "b").await, [1]);
+    host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+    assert_eq!(read_final_log(&host, "b").await, [1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn messages_from_another_cluster_hide_no_later_message() {
+    let mut original = start_mailboxes(HostConfig::default());
+    original.fail_over();
+    for value in 0..10 {
+        send_values(&original, &[value], 0, None).await.unwrap();
+    }
+    assert_eq!(read_final_log(&original, "b").await.len(), 10);
+    set_refused_value(&original, 10).await;
+    send_values(&original, &[10, 11], 0, None).await.unwrap();
+    let (image, host) = (export_file(&original, "a").await, start_mailboxes(HostConfig::default()));
+    resume_file(&host, "a", &image, true).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [10, 11]);
+    send_values(&host, &[12], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [10, 11, 12]);
+}
+
 /// Keeps a copy of each delivery.
 struct RecordingRouter(Arc<Runtime>, Arc<parking_lot::Mutex<Vec<Request>>>);
 
