@@ -501,10 +501,14 @@ impl RelayCore {
     }
 
     fn trim_log(&mut self, log_id: LogId, archived_index: BatchIndex) {
-        if let Some(log) = self.logs.get_mut(&log_id).filter(|log| log.archived_index < archived_index) {
+        let Some(log) = self.logs.get_mut(&log_id) else { return };
+        if log.archived_index < archived_index {
             log.archived_index = archived_index;
-            log.advance_durable_index(archived_index);
             self.actions.push_back(RelayAction::Trim { log_id, archived_index });
+        }
+        // Until a writer is heard, a seal reports the tail that the disk had, which reveals an old snapshot (R7).
+        if log.writer.is_some() {
+            log.advance_durable_index(log.archived_index);
         }
     }
 

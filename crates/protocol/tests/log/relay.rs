@@ -130,3 +130,14 @@ fn the_reported_capacity_ignores_a_full_file_system() {
     relay.handle_message(ms(0), &create_instance("writer", 1), heartbeat);
     assert!(drain_responses(&mut relay).contains(&RelayResponse::Capacity { capacity_bytes: 8 << 30 }));
 }
+
+#[test]
+fn a_restarted_relay_reports_its_own_tail_although_the_archive_is_ahead() {
+    let mut relay =
+        start_relay(DiskContents { boot_ids: vec![BootId(4)], logs: vec![(LOG_ID, BatchIndex(3))] });
+    let members = ["relay", "second", "third"].map(|node_id| create_instance(node_id, 4));
+    let mut manifest = LogManifest::new(LOG_ID, create_instance("writer", 1), members.into(), 0);
+    manifest.archived_index = BatchIndex(7);
+    relay.handle_manifest(ms(0), LOG_ID, Some(&manifest));
+    assert_eq!(seal_log(&mut relay, 4).last_index, BatchIndex(3));
+}

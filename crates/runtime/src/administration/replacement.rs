@@ -28,7 +28,8 @@ const MAX_UNCONFIRMED_COMMITS: usize = 4;
 const FULL_CACHE_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a replacement waits for the archive without progress. A slow object store can take minutes for a segment.
 const BACKLOG_TIMEOUT: Duration = Duration::from_secs(300);
-/// Replaces `BACKLOG_TIMEOUT` while a request waits for the replacement.
+/// Replaces `BACKLOG_TIMEOUT` while a request waits for the replacement, or if the log admits ordinary commits but not
+/// its first one: the relays' disks are then full, and no archiving helps.
 const CONTENDED_BACKLOG_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct Replacement {
@@ -42,6 +43,7 @@ pub(crate) struct Replacement {
     summary: Value,
     /// When the replacement began, or last appended a commit.
     progress_time: Instant,
+    has_appended: bool,
 }
 
 impl Replacement {
@@ -83,7 +85,7 @@ impl Replacement {
             },
         )?;
         self.session.publish();
-        self.progress_time = Instant::now();
+        (self.progress_time, self.has_appended) = (Instant::now(), true);
         Ok(is_last)
     }
 }
@@ -215,6 +217,7 @@ impl EntityState {
             adopted_message_time_ms,
             summary,
             progress_time: Instant::now(),
+            has_appended: false,
         };
         self.exclusive_work = Some(ExclusiveWork::Replacement(Box::new(replacement)));
         (0..MAX_UNCONFIRMED_COMMITS).for_each(|_| slot.enqueue(Job::ContinueReplacement));
@@ -233,7 +236,10 @@ impl EntityState {
             .iter()
             .filter_map(Job::get_responder)
             .any(|responder| !responder.is_abandoned());
-        let backlog_timeout = if has_waiting_request { CONTENDED_BACKLOG_TIMEOUT } else { BACKLOG_TIMEOUT };
+        let lacks_space =
+            !replacement.has_appended && slot.partition.owned.log.check_admission(&slot.key).is_ok();
+        let backlog_timeout =
+            if has_waiting_request || lacks_space { CONTENDED_BACKLOG_TIMEOUT } else { BACKLOG_TIMEOUT };
         match result {
             Ok(true) => {
                 slot.keys.lock().finish_replacement();

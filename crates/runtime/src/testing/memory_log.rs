@@ -16,6 +16,7 @@ struct LogState {
     unconfirmed: VecDeque<(Option<LogRecord>, ConfirmCallback)>,
     confirmed: Vec<LogRecord>,
     refusal: Option<AppendRefusal>,
+    free_bytes: Option<usize>,
     throttle_delay: Duration,
     reserved_bytes: u64,
     accepts_reservations: Option<bool>,
@@ -102,6 +103,11 @@ impl MemoryLog {
         self.state.lock().refusal = refusal;
     }
 
+    /// Refuses each record with more bytes of deltas.
+    pub fn set_free_bytes(&self, free_bytes: usize) {
+        self.state.lock().free_bytes = Some(free_bytes);
+    }
+
     /// Without reservations, each commit gets a record of its own. By default only a paused log refuses them, so that a
     /// test can count and confirm single commits.
     pub fn set_accepts_reservations(&self, accepts_reservations: bool) {
@@ -144,6 +150,9 @@ impl CommitLog for MemoryLog {
                 .then_some(LogEnded.into())
                 .or_else(|| state.refusal.clone())
                 .map_or(Ok(()), Err)?;
+            if state.free_bytes.is_some_and(|free_bytes| record.deltas.len() > free_bytes) {
+                return Err(AppendRefusal::Backlog { retry_after: Duration::from_secs(1) });
+            }
             state.unconfirmed.push_back((Some(record), on_confirmed));
             Ok(state.throttle_delay)
         })

@@ -656,6 +656,17 @@ async fn an_import_without_progress_is_refused_and_lets_reads_continue() {
     assert_refused(import.await.unwrap(), ErrorCode::ArchiveBacklog);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_import_that_the_relays_have_no_space_for_is_refused_within_seconds() {
+    let host = start_simulated_host(HostConfig::default());
+    host.run_sql("Counter", "a", "CREATE TABLE large AS SELECT randomblob(500000) AS data").await.unwrap();
+    let chunks = export_file(&host, "a").await;
+    host.log.set_free_bytes(100_000);
+    let import =
+        tokio::time::timeout(Duration::from_secs(25), import_file(&host, "b", chunks, Default::default()));
+    assert_refused(import.await.unwrap(), ErrorCode::ArchiveBacklog);
+}
+
 #[tokio::test]
 async fn later_keys_do_not_prevent_the_replacement_by_a_full_database() {
     let host = start_host_with(HostConfig { max_database_mib: 1, ..HostConfig::default() });
