@@ -28,7 +28,7 @@ groups:
 
       - alert: PindbRequestsFailing
         expr: >-
-          sum by (job) (rate(pindb_http_errors_total{code=~"internal|no_quorum|no_owner|unavailable|deadline_exceeded"}[2m]))
+          sum by (job) (rate(pindb_http_errors_total{code=~"internal|damaged_data|no_quorum|no_owner|unavailable|deadline_exceeded"}[2m]))
           / sum by (job) (rate(pindb_request_duration_seconds_count[2m])) > 0.01
         for: 3m
         labels: { severity: page }

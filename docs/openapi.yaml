@@ -1571,11 +1571,11 @@ components:
       type: object
       required: [code, message, outcome]
       properties:
-        code: { type: string, enum: [bad_request, clock_skew, cursor_expired, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, result_erased, key_expired, transaction_closed, stream_expired, quarantined, overloaded, archive_backlog, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
+        code: { type: string, enum: [bad_request, clock_skew, cursor_expired, unauthorized, forbidden, not_found, unknown_class, unknown_method, already_exists, incompatible_deployment, too_large, not_owner, application_error, sql_error, migration_failed, schema_too_new, limit_exceeded, idempotency_key_reused, call_interrupted, result_erased, key_expired, transaction_closed, stream_expired, quarantined, overloaded, archive_backlog, damaged_data, internal, no_quorum, no_owner, unavailable, deadline_exceeded] }
         status: { type: integer, description: "The HTTP status of the code, in a batch's line." }
         message: { type: string }
         outcome: { type: string, enum: [not_applied, unknown] }
-        reason: { type: string, enum: [damaged_data], description: "With internal, if the cause is a corrupt or missing object or page." }
+        reason: { type: string, enum: [damaged_data], description: "Repeats the code damaged_data." }
         retry_after_ms: { type: integer }
         cluster_time_ms: { type: integer, description: "The cluster's Unix time, if a call or SQL batch gets key_expired or clock_skew." }
         exception: { type: object, additionalProperties: true, description: "The name, message, own fields and cause of a JavaScript exception, with application_error." }

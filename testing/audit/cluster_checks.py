@@ -11,6 +11,7 @@ DEPLOY_DRAIN_TIMEOUT_SECONDS = 20
 CLOCK_TOLERANCE_SECONDS = 0.5
 PERMANENT_ERRORS = (
     "internal",
+    "damaged_data",
     "sql_error",
     "migration_failed",
     "schema_too_new",

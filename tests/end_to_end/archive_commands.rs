@@ -392,7 +392,7 @@ async fn a_missing_segment_stops_the_change_feed_with_damaged_data_until_it_is_p
     assert_eq!(status, 500, "{body}");
     assert_eq!(
         (&body["error"]["code"], &body["error"]["reason"]),
-        (&json!("internal"), &json!("damaged_data"))
+        (&json!("damaged_data"), &json!("damaged_data"))
     );
     for (path, content) in segments {
         archive.put_object(&path, content).await.unwrap();

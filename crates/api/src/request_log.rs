@@ -131,7 +131,8 @@ impl RequestIdentity {
         timings: Option<RequestTimings>,
     ) {
         let request_id = self.request_id.to_str().unwrap_or_default();
-        let (code, outcome) = error.map(|error| (error.code.as_str(), error.outcome.as_str())).unzip();
+        let (code, outcome) =
+            error.map(|error| (error.get_client_code().as_str(), error.outcome.as_str())).unzip();
         let error = error.map(CallError::get_description);
         let kind = match status {
             status if status.is_server_error() => LineKind::ServerError,

@@ -65,8 +65,11 @@ impl Cluster {
         if let Some(status) = self.list_nodes().into_iter().find(|status| status.id == *node_id) {
             return Ok(Some(status.url));
         }
-        let registration: Option<Registration> =
-            self.archive.read_manifest(&format_registration_path(node_id)).await?;
+        let registration =
+            match self.archive.read_manifest::<Registration>(&format_registration_path(node_id)).await {
+                Err(error) if error.is_damage() => None,
+                result => result?,
+            };
         Ok(registration.filter(|current| !current.is_removed).and_then(|current| current.url))
     }
 

@@ -151,6 +151,8 @@ define_error_codes! {
     KeyExpired = "key_expired", 422;
     /// The idempotency key's time is ahead of cluster time.
     ClockSkew = "clock_skew", 400;
+    /// Only a result of [`CallError::get_client_code`]. Nodes exchange it as `Internal`, which protocol version 4 knows.
+    DamagedData = "damaged_data", 500;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -200,6 +202,11 @@ impl CallError {
 
     pub fn is_damage(&self) -> bool {
         self.code == ErrorCode::Internal && self.message.ends_with(DAMAGE_SUFFIX)
+    }
+
+    /// The code in a response to a client, for which `internal` means only a bug.
+    pub fn get_client_code(&self) -> ErrorCode {
+        if self.is_damage() { ErrorCode::DamagedData } else { self.code }
     }
 
     #[cold]

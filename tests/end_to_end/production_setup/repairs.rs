@@ -62,8 +62,14 @@ async fn damaged_manifests_of_nodes_are_reported_and_replaced() {
         fixture.nodes[index].0.kill().await.unwrap();
     }
     let boot_path = format!("cluster/boots/{boot_id}");
-    // The coordinators are those of the sites d and e.
-    let paths = ["cluster/coordinators/64", "cluster/coordinators/65", &boot_path, "cluster/nodes/e"];
+    // The coordinators are those of the sites d and e. No running node has a record of node f.
+    let paths = [
+        "cluster/coordinators/64",
+        "cluster/coordinators/65",
+        &boot_path,
+        "cluster/nodes/e",
+        "cluster/nodes/f",
+    ];
     for path in paths {
         fixture.archive.put_object(path, "damaged").await.unwrap();
     }
@@ -75,14 +81,15 @@ async fn damaged_manifests_of_nodes_are_reported_and_replaced() {
     let call = "call Counter site:d:c addEvent --timeout-ms 120000";
     run_admin_command(fixture.directory.path(), "first", &fixture.nodes[3].1, call).await;
     let (directory, url) = (fixture.directory.path(), &fixture.nodes[0].1);
-    wait_until("the stopped node is removed", async || {
-        run_client_command(directory, url, &["node", "remove", "e"], "first/ca.pem", "")
-            .await
-            .is_success
-            .then_some(())
-    })
-    .await;
-    assert_eq!(pindb_cluster::is_node_removed(&fixture.archive, &"e".into()).await, Ok(true));
+    for node_id in ["e", "f"] {
+        wait_until("the stopped node is removed", async || {
+            let output =
+                run_client_command(directory, url, &["node", "remove", node_id], "first/ca.pem", "").await;
+            output.is_success.then_some(())
+        })
+        .await;
+        assert_eq!(pindb_cluster::is_node_removed(&fixture.archive, &node_id.into()).await, Ok(true));
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

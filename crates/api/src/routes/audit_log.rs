@@ -54,7 +54,7 @@ impl Drop for AuditRecord {
             method = self.method.as_str(),
             path = self.uri.path_and_query().map(|path| path.as_str()),
             status = self.status.map(|status| status.as_u16()),
-            code = self.error.as_ref().map(|error| error.0.code.as_str()),
+            code = self.error.as_ref().map(|error| error.0.get_client_code().as_str()),
             outcome,
             "administrative request"
         );

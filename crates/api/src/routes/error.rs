@@ -90,7 +90,7 @@ impl ApiError {
 
     /// Also counts the error in the metrics.
     fn report_fields(&self) -> ErrorFields<'_> {
-        count_error(self.error.code);
+        count_error(self.error.get_client_code());
         self.collect_fields()
     }
 
@@ -99,11 +99,11 @@ impl ApiError {
         struct Exception {
             fields: RawJson,
         }
-        let CallError { code, outcome, retry_after_ms, .. } = self.error;
+        let CallError { outcome, retry_after_ms, .. } = self.error;
         let parse_exception = |json| Some(serde_json::from_str::<Exception>(json).ok()?.fields);
         ErrorFields {
             status: None,
-            code,
+            code: self.error.get_client_code(),
             message: self.error.get_description(),
             outcome,
             reason: self.error.is_damage().then_some("damaged_data"),
@@ -151,7 +151,7 @@ mod tests {
     use crate::shared_manifest::convert_read_error;
 
     #[tokio::test]
-    async fn an_internal_error_tells_damaged_data_from_a_bug() {
+    async fn the_code_of_an_error_tells_damaged_data_from_a_bug() {
         for (error, expected_reason) in [
             (convert_read_error(ArchiveError::NotFound("segments/1".into())), json!("damaged_data")),
             (RestoreError::Corrupt("checksum mismatch".into()).into(), json!("damaged_data")),
@@ -159,7 +159,10 @@ mod tests {
         ] {
             let body = axum::body::to_bytes(ApiError::from(error).into_response().into_body(), 1024).await;
             let error = &serde_json::from_slice::<Value>(&body.unwrap()).unwrap()["error"];
-            assert_eq!((&error["code"], &error["reason"]), (&json!("internal"), &expected_reason));
+            assert_eq!(
+                (&error["code"], &error["reason"]),
+                (&json!(expected_reason.as_str().unwrap_or("internal")), &expected_reason)
+            );
         }
     }
 }

@@ -143,9 +143,9 @@ impl TableCursor {
         })
     }
 
-    /// Makes a scan yield the other snapshots of the entities in damaged blocks, which may be outdated.
-    pub fn keep_outdated_snapshots(&mut self) {
-        self.cursors.iter_mut().for_each(|cursor| cursor.hides_lost_entities = false);
+    /// With false, a scan yields the other snapshots of the entities in damaged blocks, which may be outdated.
+    pub fn set_hides_lost_entities(&mut self, is_hidden: bool) {
+        self.cursors.iter_mut().for_each(|cursor| cursor.hides_lost_entities = is_hidden);
     }
 
     /// Whether the latest error was one block's damage. A scan of `Table::Snapshots`, or of one layer, can then go on,

@@ -154,7 +154,7 @@ pub(super) async fn merge_dormant_layers(
     let active_keys = archive.get_client().tasks.run_blocking(find_replaced_keys).await;
     let write_layers = async {
         let mut cursor = TableCursor::scan_snapshots(archive, &layers, reader.partition);
-        cursor.keep_outdated_snapshots();
+        cursor.set_hides_lost_entities(false);
         let is_needed = |key: &EntityKey| reader.partition.contains(key) && !active_keys.contains(key);
         let mut damage = None;
         while let Some(result) = cursor.read_batch().await.transpose() {

@@ -1,6 +1,6 @@
 //! Restores all dormant entities of a snapshot of a partition, also while its owner replaces their layers.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::stream::BoxStream;
@@ -27,8 +27,10 @@ struct DormantScan<'a> {
     cursor: Option<TableCursor>,
     last_key: Option<EntityKey>,
     attempts: ReadAttempts,
-    /// The damaged blocks whose entities have been reported, each with the nonce of its layer.
-    reported_blocks: BTreeSet<(u64, usize)>,
+    /// The damaged blocks so far, each with the nonce of its layer.
+    damaged_blocks: BTreeSet<(u64, usize)>,
+    /// For each entity in `damaged_blocks`, the sequence up to which its other snapshots are outdated or already reported.
+    hidden_sequences: BTreeMap<EntityKey, Sequence>,
 }
 
 fn restore_piece(piece: Piece) -> Result<RestoredEntity> {
@@ -62,7 +64,8 @@ impl<'a> DormantScan<'a> {
             cursor: None,
             last_key: None,
             attempts,
-            reported_blocks: BTreeSet::new(),
+            damaged_blocks: BTreeSet::new(),
+            hidden_sequences: BTreeMap::new(),
         };
         stream::unfold(Some(scan), |scan| async move { scan?.advance().await }).flatten().boxed()
     }
@@ -72,7 +75,9 @@ impl<'a> DormantScan<'a> {
             Some(cursor) => cursor,
             None => {
                 let layers = self.reader.get_view().dormant.load_indexes(self.archive).await?;
-                self.cursor.insert(TableCursor::scan_snapshots(self.archive, &layers, self.reader.partition))
+                let mut cursor = TableCursor::scan_snapshots(self.archive, &layers, self.reader.partition);
+                cursor.set_hides_lost_entities(false);
+                self.cursor.insert(cursor)
             }
         };
         cursor.read_batch().await
@@ -80,7 +85,7 @@ impl<'a> DormantScan<'a> {
 
     /// Returns the next entities, and the scan unless those are its last.
     async fn advance(mut self) -> Option<(Entities<'a>, Option<Self>)> {
-        let (error, can_continue) = match self.read_batch().await {
+        let error = match self.read_batch().await {
             Ok(pieces) => {
                 let mut pieces = pieces?;
                 self.last_key = pieces.last().map(|piece| piece.key.clone()).or(self.last_key);
@@ -88,50 +93,51 @@ impl<'a> DormantScan<'a> {
                 return Some((stream::iter(pieces).map(restore_piece).boxed(), Some(self)));
             }
             Err(error @ ArchiveError::NotFound(_)) => match self.attempts.record_result::<()>(Err(error)) {
-                Some(result) => (result.err()?, false),
+                Some(result) => result.err()?,
                 None => return Some((self.restart().await, None)),
             },
-            Err(error) => (error, self.cursor.as_ref().is_some_and(TableCursor::has_skipped_block)),
+            Err(error) if self.cursor.as_ref().is_some_and(TableCursor::has_skipped_block) => {
+                let errors = Box::pin(self.report_lost_entities(error)).await;
+                return Some((stream::iter(errors).map(Err).boxed(), Some(self)));
+            }
+            Err(error) => error,
         };
-        let mut errors = Box::pin(self.describe_lost_entities()).await;
-        errors.insert(0, error);
-        Some((stream::iter(errors).map(Err).boxed(), can_continue.then_some(self)))
+        Some((stream::iter([Err(error)]).boxed(), None))
     }
 
     fn is_included(&self, key: &EntityKey, metadata: &EntityMetadata) -> bool {
         self.reader.partition.contains(key)
+            && self.hidden_sequences.get(key).is_none_or(|&sequence| sequence < metadata.sequence)
             && !self.reader.state.read().entities.contains_key(key)
             && (self.is_selected)(key, metadata)
     }
 
-    /// Returns an error for each entity of the scan whose latest snapshot is in a newly found damaged block.
-    async fn describe_lost_entities(&mut self) -> Vec<ArchiveError> {
-        let mut new_blocks = Vec::new();
-        for (layer, blocks) in self.cursor.iter().flat_map(TableCursor::iterate_damaged_blocks) {
-            let is_new = |&&block: &&usize| self.reported_blocks.insert((layer.reference.id.nonce, block));
-            new_blocks.extend(blocks.iter().filter(is_new).map(|&block| (layer.clone(), block)));
-        }
+    /// Returns an error for each entity of the scan in the block that the cursor has skipped with `damage`, or `damage`
+    /// itself if the block's entities are unknown.
+    async fn report_lost_entities(&mut self, damage: ArchiveError) -> Vec<ArchiveError> {
+        let mut cursor = self.cursor.take().expect("the cursor has skipped a block");
         let mut errors = Vec::new();
-        for (layer, block) in new_blocks {
-            let list_lost_keys = async {
-                let mut entities =
-                    layer.list_block_entities(self.archive, &[block]).await?.unwrap_or_default();
-                entities.retain(|(key, metadata)| self.is_included(key, metadata));
-                let keys = Vec::from_iter(entities.iter().map(|(key, _)| key.clone()));
-                let mut latest_commits = self.reader.find_metadata(&keys).await?.into_iter();
-                entities.retain(|(_, lost)| latest_commits.next() == Some(*lost) && lost.page_count > 0);
-                Ok(entities)
+        let blocks = (cursor.iterate_damaged_blocks())
+            .flat_map(|(layer, blocks)| blocks.iter().map(|&block| (layer.clone(), block)))
+            .filter(|(layer, block)| self.damaged_blocks.insert((layer.reference.id.nonce, *block)));
+        for (layer, block) in Vec::from_iter(blocks) {
+            let Ok(Some(entities)) = layer.list_block_entities(self.archive, &[block]).await else {
+                cursor.set_hides_lost_entities(true);
+                errors.push(damage.clone());
+                continue;
             };
             let address = layer.locate_block(block);
             let problem =
                 format!("its snapshot in {} at offset {} is damaged", address.region.path, address.start);
-            match list_lost_keys.await {
-                Ok(entities) => {
-                    errors.extend(entities.iter().map(|(key, _)| ArchiveError::from_damage(key, &problem)))
-                }
-                Err(error) => errors.push(error),
+            for (key, metadata) in entities {
+                let is_included = self.is_included(&key, &metadata);
+                errors.extend(is_included.then(|| ArchiveError::from_damage(&key, &problem)));
+                let sequence = if is_included { Sequence(u64::MAX) } else { metadata.sequence };
+                let hidden_sequence = self.hidden_sequences.entry(key).or_default();
+                *hidden_sequence = sequence.max(*hidden_sequence);
             }
         }
+        self.cursor = Some(cursor);
         errors
     }
 

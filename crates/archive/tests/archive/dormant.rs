@@ -511,3 +511,29 @@ async fn a_damaged_snapshot_of_a_key_store_fails_only_that_store() {
     sleep_seconds(100).await;
     assert_eq!(fixture.list_problems().await, "");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_is_damaged_history_once_its_entity_is_deleted() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    // Each entity has an outdated snapshot, which must not stand in for the damaged one.
+    fixture.write_entities(0..5, 2).await;
+    let layers = fixture.list_layers(LayerKind::Dormant);
+    fixture.write_entities(0..5, 3).await;
+    let layer = fixture.list_layers(LayerKind::Dormant).into_iter().find(|layer| !layers.contains(layer));
+    fixture.flip_bit(&layer.unwrap(), 20).await;
+    let (archive, mut intact_keys) = (fixture.cluster.create_archive(), BTreeSet::new());
+    let results: Vec<_> =
+        archive.restore_partition(ROOT_PARTITION, &|_, _| true).await.unwrap().collect().await;
+    for restored in results.iter().flatten() {
+        fixture.model.assert_current(restored).await;
+        intact_keys.insert(restored.key.clone());
+    }
+    assert_eq!((results.len(), intact_keys.len()), (5, 4));
+    assert!(!archive.verify_contents(|_, _| {}).await.unwrap().is_acceptable(true));
+
+    let index = (0..5).find(|&index| !intact_keys.contains(&create_key(index))).unwrap();
+    fixture.get_source().stop();
+    fixture.archive_commits(index..index + 1, 0).await;
+    let report = archive.verify_contents(|_, _| {}).await.unwrap();
+    assert!(report.is_acceptable(true) && !report.is_acceptable(false), "{report:?}");
+}

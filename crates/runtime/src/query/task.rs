@@ -33,7 +33,9 @@ impl ScanTask {
         if matches!(self, Self::Statement(_)) || is_transient(&error) {
             return Err(error);
         }
-        *rows = format!("{},", serde_json::json!([key.name(), error.code.as_str(), error.message])).into();
+        *rows =
+            format!("{},", serde_json::json!([key.name(), error.get_client_code().as_str(), error.message]))
+                .into();
         Ok(list_failure_columns())
     }
 

@@ -54,8 +54,7 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
 async fn convert_error_response(response: Response) -> Response {
     let Some(error) = response.extensions().get::<LoggedError>() else { return response };
     let mut body = responses::encode_error(error.0.clone().into());
-    body["error"] =
-        json!({ "code": error.0.code.as_str(), "message": error.0.message, "outcome": error.0.outcome });
+    body["error"] = json!({ "code": error.0.get_client_code().as_str(), "message": error.0.message, "outcome": error.0.outcome });
     let (mut parts, _) = response.into_parts();
     parts.headers.remove(header::CONTENT_LENGTH);
     (parts, Json(body)).into_response()

@@ -187,8 +187,10 @@ pub(super) fn encode_refused_cursor(error: CallError) -> String {
 }
 
 pub(super) fn encode_error(StepError { error, sqlite_code }: StepError) -> Value {
-    let code = sqlite_code
-        .map_or_else(|| error.code.as_str().to_uppercase(), |code| get_sqlite_code_name(code).into());
+    let code = sqlite_code.map_or_else(
+        || error.get_client_code().as_str().to_uppercase(),
+        |code| get_sqlite_code_name(code).into(),
+    );
     json!({ "message": error.message, "code": code, "outcome": error.outcome })
 }
 
