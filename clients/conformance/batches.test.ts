@@ -86,6 +86,21 @@ testScenario(
 );
 
 testScenario(
+  "a new client's calls with multibyte text leave in order, in bounded batches",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(echoArguments);
+    const operations = repeatItem(60, (index) => ({ arguments: [index, "席".repeat(300)] }));
+    await startDriver(node).runOperations(operations);
+    assert.ok(node.calls.every(({ request }) => Number(request.headers["content-length"]) <= 16_384));
+    assert.deepEqual(
+      node.calls.map((call) => call.arguments),
+      operations.map((operation) => operation.arguments),
+    );
+  },
+);
+
+testScenario(
   "each call of a batch has its own answer, at its own time",
   BOTH_PROTOCOLS,
   async ({ startNode, startDriver }) => {

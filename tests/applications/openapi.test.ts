@@ -88,7 +88,8 @@ async function sendOperation(
   assert.equal(mediaType, Object.keys(content).at(0), operationId);
   if (["callBatch", "queryEntities", "tryMigrations"].includes(operationId) && response.ok) {
     const lines = (await response.text()).trimEnd().split("\n");
-    for (const line of lines) assertMatchesSchema(content[mediaType ?? ""].schema, JSON.parse(line), operationId);
+    for (const line of lines)
+      assertMatchesSchema(content[mediaType ?? ""].schema, JSON.parse(line), operationId);
     return [response.status, lines];
   }
   if (mediaType !== "application/json") return [response.status, await response.blob()];
@@ -165,7 +166,12 @@ test("entity operations match the description", async () => {
     headers: { "Idempotency-Key": "a" },
   });
   await checkOperation("callMethod", { body: [] }, 404);
-  const calls = ["addSeats", "missing"].map((method) => ({ class: "Flight", name: "MF2", method, arguments: [3] }));
+  const calls = ["addSeats", "missing"].map((method) => ({
+    class: "Flight",
+    name: "MF2",
+    method,
+    arguments: [3],
+  }));
   await checkOperation("callBatch", { body: { calls }, headers: { "Pindb-Timing": "true" } });
   const statements = [
     { sql: "SELECT ?, ?, ?, ?, ?", params: [1.5, "a", null, { $base64: "AP8=" }, { $float: "-Infinity" }] },

@@ -14,6 +14,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from types import FrameType
 from typing import Any
 
 import pytest
@@ -242,3 +243,31 @@ def test_a_cancelled_task_closes_its_request() -> None:
 
     with start_node(Reply(stalls=True)) as node:
         asyncio.run(asyncio.wait_for(cancel_call(node), 20))
+
+
+def test_the_blocking_client_ignores_the_event_loop_policy(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(asyncio, "new_event_loop", lambda: pytest.fail("the policy was used"))
+    with start_node(Reply()) as node:
+        assert node.entity.call("hold") == 7
+
+
+def test_a_call_can_interrupt_the_submission_of_another_at_any_line() -> None:
+    """A trace function runs between two lines, as a signal handler does."""
+    results: list[object] = []
+    with start_node(Reply()) as node:
+
+        def interrupt_submission(frame: FrameType, event: str, _argument: object) -> Any:
+            if event == "line":
+                results.append(node.entity.call("release"))
+            return interrupt_submission if frame.f_code.co_name == "deliver_request" else None
+
+        def call_with_interruptions() -> None:
+            sys.settrace(interrupt_submission)
+            results.append(node.entity.call("hold"))
+
+        thread = threading.Thread(target=call_with_interruptions, daemon=True)
+        thread.start()
+        thread.join(60)
+        assert not thread.is_alive()
+    assert len(results) > 5
+    assert set(results) == {7}

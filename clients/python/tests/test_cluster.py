@@ -265,6 +265,20 @@ def test_addresses_that_refuse_or_ignore_a_connection_are_skipped(
         run_coroutine(send_calls([refusing_socket.getsockname()[1], full_listener.getsockname()[1]]))
 
 
+def test_a_client_reconnects_after_all_tasks_were_cancelled(cluster: Cluster) -> None:
+    async def call_around_cancellation() -> None:
+        async with AsyncClient(cluster.urls[0], cluster.token, use_direct_routing=False) as client:
+            flight = client.get_entity("Flight", "cancelled")
+            assert await flight.read("getHold", "a") is None
+            tasks = asyncio.all_tasks() - {asyncio.current_task()}
+            for task in tasks:
+                task.cancel()
+            await asyncio.wait(tasks)
+            assert await flight.read("getHold", "a") is None
+
+    asyncio.run(call_around_cancellation())
+
+
 def test_each_blocking_call_is_applied_once_across_the_owners_death(cluster: Cluster) -> None:
     with Client(cluster.urls, cluster.token, timeout_seconds=60) as client, ThreadPoolExecutor(16) as pool:
         flight = client.get_entity("Flight", "blocking")

@@ -41,7 +41,11 @@ type Arguments<Method> = Method extends (...args: infer List) => unknown ? List 
 type Result<Method> = Method extends (...args: never[]) => infer Value ? Awaited<Value> : never;
 
 /** URL parsers remove the segments `.` and `..`, and UTF-8 has no lone surrogates, so those are refused. */
-function encodePathSegment(text: string): string {
+function encodePathSegment(text: unknown): string {
+  if (typeof text !== "string") {
+    const type = text === null ? "null" : typeof text;
+    throw createInvalidRequestError(`a class, entity or method name must be a string, not ${type}`);
+  }
   if (/^\.{0,2}$|\p{Surrogate}/u.test(text)) {
     throw createInvalidRequestError(`${JSON.stringify(text)} cannot be a class, entity or method name`);
   }
@@ -49,8 +53,9 @@ function encodePathSegment(text: string): string {
 }
 
 /** Uses base64url if a URL parser or a proxy that decodes the path could turn `name` into another name. */
-function encodeNameSegment(name: string): string {
-  if (!/^\.\.?$|[/\\%]/.test(name) || /\p{Surrogate}/u.test(name)) return `/${encodePathSegment(name)}`;
+function encodeNameSegment(name: unknown): string {
+  if (typeof name !== "string" || !/^\.\.?$|[/\\%]/.test(name) || /\p{Surrogate}/u.test(name))
+    return `/${encodePathSegment(name)}`;
   const bytes = Array.from(new TextEncoder().encode(name), (byte) => String.fromCharCode(byte));
   return `~base64url/${btoa(bytes.join("")).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "")}`;
 }

@@ -26,7 +26,7 @@ const MAX_SMALL_BODY_BYTES = 64 * 1024;
 
 /** Whether the attempt's node is silent, or has been replaced as the owner. */
 function isStalled({ node, isDirect, exchange, request }: Attempt, route: Route | undefined): boolean {
-  const isSilent = !node.isUsable && !(exchange && (request.body?.length ?? 0) > MAX_SMALL_BODY_BYTES);
+  const isSilent = !node.isUsable && !(exchange && request.bodyBytes > MAX_SMALL_BODY_BYTES);
   return isSilent || (isDirect && route?.owner !== undefined && route.owner !== node);
 }
 
@@ -40,6 +40,9 @@ export class Delivery {
   readonly #isBackground: boolean;
   readonly #resolve: (body: string) => void;
   readonly #reject: (error: PindbError) => void;
+  static #count = 0;
+  /** Rises in the order in which the requests were made. */
+  readonly serialNumber: number = Delivery.#count++;
   /** The position in `Transport.deliveries`. */
   #index = 0;
   /** Present if the request follows its entity's route. */
@@ -169,7 +172,7 @@ export class Delivery {
   }
 
   #scheduleCopy(activityTime: number): void {
-    const transferMs = (1000 * (this.#request.body?.length ?? 0)) / BODY_BYTES_PER_SECOND;
+    const transferMs = (1000 * this.#request.bodyBytes) / BODY_BYTES_PER_SECOND;
     this.#copyTime = activityTime + this.#attemptTimeoutMs + transferMs;
   }
 

@@ -11,15 +11,32 @@ function hasToJsonMethod(value: unknown): value is { toJSON(): unknown } {
   return typeof value === "object" && typeof (value as { toJSON?: unknown } | null)?.toJSON === "function";
 }
 
+/** Classes whose contents are not in fields, so that an instance would become `{}`. */
+const OPAQUE_CLASSES = new Set([
+  "Map",
+  "Set",
+  "WeakMap",
+  "WeakSet",
+  "Blob",
+  "File",
+  "FormData",
+  "Headers",
+  "Promise",
+  "ReadableStream",
+  "URLSearchParams",
+]);
+
 function tagValue(value: unknown): unknown {
-  if (value instanceof ArrayBuffer) return { $base64: base64.encode(new Uint8Array(value)) };
+  // Unlike `instanceof`, the tag also identifies an object of another realm.
+  const className =
+    (value as { [Symbol.toStringTag]?: string } | null | undefined)?.[Symbol.toStringTag] ?? "";
+  if (className === "ArrayBuffer" || className === "SharedArrayBuffer")
+    return { $base64: base64.encode(new Uint8Array(value as ArrayBuffer)) };
   if (ArrayBuffer.isView(value)) {
     return { $base64: base64.encode(new Uint8Array(value.buffer, value.byteOffset, value.byteLength)) };
   }
   if (typeof value === "number" && !Number.isFinite(value)) return { $float: String(value) };
-  if (value instanceof Map || value instanceof Set) {
-    throw new TypeError(`JSON cannot represent ${String(value)}`);
-  }
+  if (OPAQUE_CLASSES.has(className)) throw new TypeError(`JSON cannot represent [object ${className}]`);
   return value;
 }
 

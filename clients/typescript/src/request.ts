@@ -43,6 +43,9 @@ export interface Request {
   /** The bounds of a read that need not be linearizable. */
   staleness?: { maxMs: number; minSequence: number };
   body?: string;
+  /** The sizes of `body` and `batchPrefix` in UTF-8. The second is infinite for a request that no batch can have. */
+  bodyBytes: number;
+  batchPrefixBytes: number;
   startTime: number;
   deadline: number;
 }
@@ -63,6 +66,10 @@ function checkHeaderValue(name: string, value: string): string {
   if (!/^ *[!-~][ -~]*$/.test(value))
     throw createInvalidRequestError(`${name} must be printable ASCII and not empty`);
   return value.trim();
+}
+
+function countUtf8Bytes(text: string): number {
+  return /[^ -~]/.test(text) ? new TextEncoder().encode(text).length : text.length;
 }
 
 export class RequestFactory {
@@ -95,6 +102,7 @@ export class RequestFactory {
       idempotencyKey = checkHeaderValue("idempotencyKey", options.idempotencyKey);
     else if (!isReadOnly) idempotencyKey = this.generateKey();
     const startTime = performance.now();
+    const text = body && encodeJson(body);
     return {
       target,
       path: `${target.path}/${suffix}`,
@@ -105,7 +113,9 @@ export class RequestFactory {
       isReadOnly,
       isQuorumRead,
       traceparent: options.traceparent ? checkHeaderValue("traceparent", options.traceparent) : undefined,
-      body: body && encodeJson(body),
+      body: text,
+      bodyBytes: countUtf8Bytes(text ?? ""),
+      batchPrefixBytes: batchPrefix === undefined ? Infinity : countUtf8Bytes(batchPrefix),
       startTime,
       // A longer delay overflows in setTimeout.
       deadline: startTime + Math.min(timeoutMs, 2 ** 31 - 2),
@@ -144,23 +154,23 @@ export function buildHttpRequest(request: Request, now: number): HttpRequest {
 }
 
 /** Whether the body needs several frames. */
-export function isUpload({ body = "" }: Request): boolean {
-  return body.length > MAX_BATCH_BYTES;
+export function isUpload({ bodyBytes }: Request): boolean {
+  return bodyBytes > MAX_BATCH_BYTES;
 }
 
 function formatTraceField(traceparent: string | undefined): string {
   return traceparent ? `,"traceparent":${JSON.stringify(traceparent)}` : "";
 }
 
-/** Returns the size of a call in a batch, with a byte for each character. It is infinite for any other request. */
+/** Returns the size of a call in a batch. It is infinite for any other request. */
 export function countBatchBytes({
-  batchPrefix,
-  body = "",
+  batchPrefixBytes,
+  bodyBytes,
   idempotencyKey = "",
   traceparent,
 }: Request): number {
   const optionBytes = idempotencyKey.length + formatTraceField(traceparent).length + MAX_OPTION_BYTES;
-  return (batchPrefix?.length ?? Infinity) + body.length + optionBytes;
+  return batchPrefixBytes + bodyBytes + optionBytes;
 }
 
 /** The outcome of a call with a caller's key is always `unknown`, so all calls can share `Pindb-Outcome: request`. */

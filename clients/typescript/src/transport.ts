@@ -17,7 +17,7 @@ export class Transport {
   readonly routes: Routes;
   readonly discovery: RouteDiscovery = new RouteDiscovery(this);
   readonly retryBudget = new RetryBudget();
-  /** The requests that have not ended. The discarded tables of a `Set` would keep ended ones from being collected. */
+  /** The requests that have not ended, in no order. The discarded tables of a `Set` would keep ended ones from being collected. */
   readonly deliveries: Delivery[] = [];
   readonly #sequences = new SequenceCache();
   readonly fetch: ClientConfig["fetch"];
@@ -106,7 +106,8 @@ export class Transport {
     this.#isChangePending = true;
     queueMicrotask(() => {
       this.#isChangePending = false;
-      for (const delivery of [...this.deliveries]) delivery.handleChange();
+      const deliveries = [...this.deliveries].sort((left, right) => left.serialNumber - right.serialNumber);
+      for (const delivery of deliveries) delivery.handleChange();
     });
   }
 }

@@ -155,3 +155,12 @@ test("a repaired route replaces its part of a split partition", () => {
     [0, 2, 2, 0],
   );
 });
+
+test("a name that is not a string is refused", async () => {
+  const client = new Client({ urls: "http://127.0.0.1:1", token: "token" });
+  for (const name of [undefined, null, 7, {}, ["a/b"]] as unknown as string[]) {
+    assert.throws(() => client.getEntity("Flight", name), /must be a string/);
+    assert.throws(() => client.getEntity(name, "a"), /must be a string/);
+    await assert.rejects(client.getEntity("Flight", "a").call(name), /must be a string/);
+  }
+});

@@ -1,6 +1,7 @@
 // The JSON of requests.
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { runInNewContext } from "node:vm";
 
 import { LosslessNumber } from "lossless-json";
 
@@ -37,6 +38,13 @@ test("the result of toJSON is encoded like any other value", () => {
     '[{"$base64":"AQ=="},"1970-01-01T00:00:00.000Z"]',
   );
   assert.throws(() => encodeJson([{ toJSON: () => new Map() }]), /JSON cannot represent/);
+});
+
+test("an object of another realm is encoded or refused like this realm's", () => {
+  for (const className of ["ArrayBuffer", "SharedArrayBuffer"])
+    assert.equal(encodeJson([runInNewContext(`new ${className}(1)`)]), '[{"$base64":"AA=="}]');
+  for (const value of [runInNewContext("new Map([[1, 2]])"), new Blob(["a"]), Promise.resolve(1)])
+    assert.throws(() => encodeJson([value]), /JSON cannot represent/);
 });
 
 test("an array whose toJSON returns its own class is encoded", () => {

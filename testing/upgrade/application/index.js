@@ -2,7 +2,8 @@
 import { Entity } from "pindb:runtime";
 
 function insertEntry(context, value) {
-  return context.storage.sql.exec("INSERT INTO entries VALUES (?) RETURNING rowid AS position", value).one().position;
+  return context.storage.sql.exec("INSERT INTO entries VALUES (?) RETURNING rowid AS position", value).one()
+    .position;
 }
 
 function countEntries(context) {
@@ -34,7 +35,8 @@ export class Ledger extends Entity {
 
   alarm() {
     const query = "DELETE FROM timers WHERE due_time_ms <= ? RETURNING value";
-    for (const { value } of this.ctx.storage.sql.exec(query, Date.now()).toArray()) insertEntry(this.ctx, value);
+    for (const { value } of this.ctx.storage.sql.exec(query, Date.now()).toArray())
+      insertEntry(this.ctx, value);
     scheduleNextAlarm(this.ctx);
   }
 

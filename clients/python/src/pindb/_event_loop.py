@@ -81,7 +81,8 @@ def uses_gevent_threads() -> bool:
 
 def create_loop() -> asyncio.AbstractEventLoop:
     selector = _create_fork_safe_selector() if uses_gevent_threads() else None
-    loop = asyncio.SelectorEventLoop(selector) if selector else asyncio.new_event_loop()
+    # The application's policy could select uvloop, whose thread pool crashes a forked child at its exit.
+    loop = asyncio.SelectorEventLoop(selector)
     loop.set_default_executor(_ResolverExecutor())
     return loop
 

@@ -61,9 +61,18 @@ class Link:
             if not self.connection:
                 self._start_handshake_timer(round_trip_count=1)
             with closing(connection):
-                is_rejected = await connection.closed
+                try:
+                    is_rejected = await connection.closed
+                except asyncio.CancelledError:
+                    connection.connection_lost(None)
+                    raise
             if is_rejected:
                 await Http1Connection(self._node.url, self, self._network).probe_server(self.start_time)
+        except asyncio.CancelledError:
+            # An application that cancels all tasks may still call the client in its cleanup code.
+            self._handshake_timer.cancel()
+            self.handle_close(None)
+            raise
         except Exception as cause:
             self.handle_close(cause)
 

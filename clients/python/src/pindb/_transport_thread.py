@@ -4,7 +4,8 @@ import asyncio
 import queue
 import sys
 import threading
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterator
 from contextlib import suppress
 from typing import Any
 
@@ -29,9 +30,10 @@ class TransportThread:
         self._loop: asyncio.AbstractEventLoop | None = None
         self._has_started, self._has_stopped = threading.Event(), threading.Event()
         self._stop_event = asyncio.Event()
-        # Guards the next two attributes. It is reentrant because a finalizer can run at any time.
-        self._lock = threading.RLock()
-        self._submissions: list[tuple[Request[Any], _ResultHandler]] = []
+        # No lock guards these, since a signal handler or a finalizer can call the client at any point.
+        self._submissions: deque[tuple[Request[Any], _ResultHandler]] = deque()
+        # How often the loop has begun to take submissions, and the latest count with a scheduled wakeup.
+        self._wakeup_count, self._scheduled_count = 0, -1
         # Why no further request is accepted.
         self._stop_message: str | None = None
         self._thread = threading.Thread(
@@ -44,18 +46,18 @@ class TransportThread:
 
     def deliver_request(self, request: Request[Any]) -> bytes | PindbError:
         _check_not_finalizing()
+        if threading.current_thread() is self._thread:
+            raise RuntimeError("a finalizer on the client's own thread cannot wait for a request")
         # gevent can replace SimpleQueue after this module has been imported.
         results: queue.SimpleQueue[bytes | Exception] = queue.SimpleQueue()
         try:
-            with self._lock:
-                if self._stop_message:
-                    raise RuntimeError(self._stop_message)
-                is_first = not self._submissions
-                self._submissions.append((request, results.put))
-            # One wakeup of the event loop serves all the requests that arrive before it runs. It releases
-            # the GIL, so under the lock it would make all other threads queue.
-            if is_first:
+            self._submissions.append((request, results.put))
+            # One wakeup of the event loop serves all the requests that arrive before it runs.
+            if self._stop_message:
+                self._fail_submissions()
+            elif (wakeup_count := self._wakeup_count) != self._scheduled_count:
                 self._schedule_callback(self._start_deliveries)
+                self._scheduled_count = wakeup_count
             result = results.get()
             if isinstance(result, bytes | PindbError):
                 return result
@@ -67,12 +69,10 @@ class TransportThread:
     def request_stop(self) -> None:
         """Fail the unfinished requests and close the connections, without waiting for that."""
         # A forked child has neither the thread nor the ownership of the connections. At interpreter
-        # shutdown the thread has stopped, possibly while it held the lock.
-        if not sys.is_finalizing() and get_process_key() == self._process_key:
-            with self._lock:
-                if not self._stop_message:
-                    self._stop_message = CLIENT_CLOSED_MESSAGE
-                    self._schedule_callback(self._stop_event.set)
+        # shutdown the thread has stopped.
+        if not sys.is_finalizing() and get_process_key() == self._process_key and not self._stop_message:
+            self._stop_message = CLIENT_CLOSED_MESSAGE
+            self._schedule_callback(self._stop_event.set)
 
     def close(self) -> None:
         if sys.is_finalizing():
@@ -84,10 +84,21 @@ class TransportThread:
         else:
             self._thread.join()
 
+    def _take_submissions(self) -> Iterator[tuple[Request[Any], _ResultHandler]]:
+        with suppress(IndexError):
+            for _ in range(len(self._submissions)):
+                yield self._submissions.popleft()
+
+    def _fail_submissions(self) -> None:
+        for _, handle_completion in self._take_submissions():
+            handle_completion(RuntimeError(self._stop_message))
+
     def _start_deliveries(self) -> None:
-        with self._lock:
-            submissions, self._submissions = self._submissions, []
-        for request, handle_completion in submissions:
+        self._wakeup_count += 1
+        if self._stop_message:
+            self._fail_submissions()
+            return
+        for request, handle_completion in self._take_submissions():
             try:
                 self._transport.start_delivery(request, handle_completion)
             except Exception as error:
@@ -108,7 +119,7 @@ class TransportThread:
         self._transport = Transport(config)
         self._has_started.set()
         await self._stop_event.wait()
-        self._start_deliveries()
+        self._fail_submissions()
         await self._transport.aclose()
 
     def _run_loop(self, config: Config, new_loop: asyncio.AbstractEventLoop) -> None:
@@ -116,10 +127,7 @@ class TransportThread:
             run_on_thread_loop(self._serve_until_stopped(config), new_loop, self._has_stopped)
         except Exception as error:
             # Under gevent, for example, the application's own event loop can occupy the native thread.
-            with self._lock:
-                self._stop_message = message = f"cannot run the client's event loop: {error}"
-                submissions, self._submissions = self._submissions, []
-            for _, handle_completion in submissions:
-                handle_completion(RuntimeError(message))
+            self._stop_message = f"cannot run the client's event loop: {error}"
+            self._fail_submissions()
             self._has_started.set()
             self._has_stopped.set()
