@@ -19,6 +19,8 @@ export interface LegRequest {
   fareClass: string;
   /** Without it, any free seat is taken. */
   seat?: number;
+  /** The price that the passenger has accepted. The booking is refused at any other. */
+  priceCents?: number;
 }
 
 export interface Leg {
@@ -47,6 +49,7 @@ export function checkLegs(legs: LegRequest[]): void {
     if (leg.flight === "." || leg.flight === "..") throw new TypeError(`flight must not be "${leg.flight}"`);
     checkText("fareClass", leg.fareClass, MAX_NAME_LENGTH);
     if (leg.seat != null) checkInteger("seat", leg.seat, 1, Number.MAX_SAFE_INTEGER);
+    if (leg.priceCents != null) checkInteger("priceCents", leg.priceCents, 0, Number.MAX_SAFE_INTEGER);
   }
 }
 
@@ -69,6 +72,7 @@ export class Itinerary extends Entity<Env> {
     `CREATE TABLE booking (status TEXT NOT NULL, reason TEXT, passenger TEXT NOT NULL, hold_ttl_ms INTEGER NOT NULL);
      CREATE TABLE legs (hold_id TEXT NOT NULL, flight TEXT NOT NULL, fare_class TEXT NOT NULL,
                         seat INTEGER, price_cents INTEGER);`,
+    "ALTER TABLE legs ADD COLUMN accepted_price_cents INTEGER",
   ];
 
   static durableMethods = ["book", "cancel"];
@@ -124,9 +128,16 @@ export class Itinerary extends Entity<Env> {
     checkLegs(legs);
     checkInteger("holdTtlMs", holdTtlMs, 1, 3_600_000);
     this.#sql.exec("INSERT INTO booking VALUES ('booking', NULL, ?, ?)", passenger, holdTtlMs);
-    for (const [index, { flight, fareClass, seat = null }] of legs.entries()) {
+    for (const [index, { flight, fareClass, seat = null, priceCents = null }] of legs.entries()) {
       const holdId = `${this.ctx.id.name}/${index}`;
-      this.#sql.exec("INSERT INTO legs VALUES (?, ?, ?, ?, NULL)", holdId, flight, fareClass, seat);
+      this.#sql.exec(
+        "INSERT INTO legs VALUES (?, ?, ?, ?, NULL, ?)",
+        holdId,
+        flight,
+        fareClass,
+        seat,
+        priceCents,
+      );
     }
     return true;
   }
@@ -195,6 +206,8 @@ export class Itinerary extends Entity<Env> {
       });
       if (!ticket?.reserved) return `${flight}: fare_unavailable`;
       this.#sql.exec("UPDATE legs SET price_cents = ? WHERE hold_id = ?", ticket.priceCents, holdId);
+      const query = "SELECT 1 FROM legs WHERE hold_id = ? AND price_cents != accepted_price_cents";
+      if (!this.#sql.exec(query, holdId).next().done) return `${flight}: price_changed`;
 
       const stub = this.env.Flight.getByName(flight);
       const hold = await (seat === null

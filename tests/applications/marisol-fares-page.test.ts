@@ -5,7 +5,7 @@ import { createHmac } from "node:crypto";
 import { join } from "node:path";
 import { type TestContext, after, test } from "node:test";
 
-import type { Locator, Page } from "playwright-core";
+import type { BrowserContext, Locator, Page } from "playwright-core";
 
 import { launchBrowser } from "./browser.ts";
 import { BINARY_PATH, Cluster, connectWebSocket, REPOSITORY_ROOT, waitUntil } from "./cluster.ts";
@@ -58,9 +58,14 @@ const createLegs = (flight: string, seat?: number): object => ({
 const listSoldSeats = async (flight: string): Promise<number[]> =>
   (await cluster.selectRows<[number]>(`Flight/${flight}`, "SELECT seat FROM seats WHERE is_sold")).flat();
 
-/** Opens the page with its own storage. An uncaught exception or a policy violation fails the test. */
-async function openPage(context: TestContext, url: string, width: number): Promise<Page> {
-  const page = await browser.newPage({ viewport: { width, height: 900 } });
+/** Opens the page with its own storage, or in `profile`. An uncaught exception or a policy violation fails the test. */
+async function openPage(
+  context: TestContext,
+  url: string,
+  width: number,
+  profile?: BrowserContext,
+): Promise<Page> {
+  const page = await (profile?.newPage() ?? browser.newPage({ viewport: { width, height: 900 } }));
   page.setDefaultTimeout(120_000);
   const problems: string[] = [];
   page.on("pageerror", (error) => problems.push(error.message));
@@ -155,6 +160,77 @@ test("two browsers book, cancel and watch one seat map through its owner's death
       /^\{"type":"(map","seats":\[("(free|held|sold)",?)+\]|seat","seat":\d+,"status":"(free|held|sold)")\}$/,
     );
   await cluster.restartNode(owner);
+});
+
+const getPublicUrl = (): string => cluster.listLiveNodes()[0].public_url ?? "";
+
+async function bookSeat(page: Page, seat: number): Promise<void> {
+  await submitBooking(page, seat);
+  await page.getByText(`Seat ${seat} on MF903 is yours.`).waitFor();
+}
+
+test("a double click cancels one booking, and an offline page says that it waits", async (context) => {
+  const page = await openPage(context, getPublicUrl(), 1440);
+  await page.getByLabel("Passenger").fill("Ada");
+  for (const seat of [31, 32]) await bookSeat(page, seat);
+  const box = await findBookings(page).first().getByRole("button").boundingBox();
+  assert.ok(box);
+  const clickFirstRow = (): Promise<void> => page.mouse.click(box.x + box.width / 2, box.y + box.height / 2);
+  await page.context().setOffline(true);
+  await clickFirstRow();
+  await page.getByRole("alert").waitFor();
+  await page.context().setOffline(false);
+  await page.getByText("The booking is cancelled.").waitFor();
+  await page.getByRole("alert").waitFor({ state: "hidden" });
+  await clickFirstRow();
+  assert.deepEqual(await findBookings(page).getByRole("button").allTextContents(), ["Cancelled", "Cancel"]);
+});
+
+test("two tabs keep both guests and their bookings", async (context) => {
+  const profile = await browser.newContext();
+  const tabs = await Promise.all([0, 1].map(() => openPage(context, getPublicUrl(), 1440, profile)));
+  await Promise.all(tabs.map((tab, index) => tab.getByLabel("Passenger").fill(`Guest ${index}`)));
+  await Promise.all(tabs.map((tab, index) => bookSeat(tab, 33 + index)));
+  await tabs[0].reload();
+  await findBookings(tabs[0]).nth(1).waitFor();
+  assert.deepEqual((await findBookings(tabs[0]).allTextContents()).sort(), [
+    "MF903, seat 33Guest 0Cancel",
+    "MF903, seat 34Guest 1Cancel",
+  ]);
+});
+
+test("a reloaded page finishes its booking and its cancellation", async (context) => {
+  const page = await openPage(context, getPublicUrl(), 1440);
+  const reloadDuringRequest = async (startRequest: () => Promise<void>): Promise<void> => {
+    await page.route("**/api/bookings/*", (route) => route.abort());
+    await Promise.all([page.waitForRequest("**/api/bookings/*"), startRequest()]);
+    await page.goto("about:blank");
+    await page.unrouteAll();
+    await page.goto(getPublicUrl());
+    await page.getByText("Live", { exact: true }).waitFor();
+  };
+  await page.getByLabel("Passenger").fill("Ada");
+  await reloadDuringRequest(() => submitBooking(page, 35));
+  assert.equal(await findBookings(page).count(), 1);
+  await reloadDuringRequest(() => findBookings(page).getByRole("button").click());
+  assert.equal(await findBookings(page).count(), 0);
+  assert.ok(!(await listSoldSeats("MF903")).includes(35));
+});
+
+test("the page announces a taken seat, and refuses a changed price", async (context) => {
+  const page = await openPage(context, getPublicUrl(), 1440);
+  await findSeat(page, 36, "free").click();
+  await cluster.callMethod("Flight/MF903", "holdSeat", 36, "other-hold", "Grace");
+  await page.getByText("Another traveller has taken seat 36.").waitFor();
+  await page.route("**/offers?*", (route) => route.abort());
+  await cluster.callMethod("FareBucket/MF903:Saver", "setFare", 9900, 24);
+  await page.getByLabel("Passenger").fill("Ada");
+  await submitBooking(page, 37);
+  await page.getByText("Failed: the price has changed.").waitFor();
+  assert.ok(!(await listSoldSeats("MF903")).includes(37));
+  await page.unrouteAll();
+  await page.getByText("Saver on MF903 now costs €99.00.").waitFor();
+  await cluster.callMethod("FareBucket/MF903:Saver", "setFare", 6400, 24);
 });
 
 test("the page searches other routes, and says when nothing is on sale", async (context) => {

@@ -1,13 +1,18 @@
 // The search, the booking form and the list of the user's seats. Text enters the page only through `textContent`.
 
-import { callApi, createUser, getUser } from "./api.js";
+import { callApi, changeBooking, findOrCreateUser, listBookings, listUsers } from "./api.js";
 import { SeatMap } from "./seat-map.js";
 
 /** @typedef {{ flight: string, departure: string, fareClass: string, priceCents: number, remainingCount: number }} Offer */
-/** @typedef {{ bookingId: string, flight: string, seat: number }} BookedSeat */
 
 /** @type {Record<string, string>} */
-const REFUSAL_MESSAGES = { taken: "the seat is taken", fare_unavailable: "the fare is sold out" };
+const REFUSAL_MESSAGES = {
+  taken: "the seat is taken",
+  fare_unavailable: "the fare is sold out",
+  price_changed: "the price has changed",
+};
+/** Exceeds the staleness of a search, so that a refresh includes the change that caused it. */
+const REFRESH_DELAY_MS = 1500;
 const priceFormat = new Intl.NumberFormat("en", { style: "currency", currency: "EUR" });
 
 const getElement = (/** @type {string} */ id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -15,16 +20,31 @@ const getInput = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (
 
 /** @type {Offer | undefined} */
 let selectedOffer;
-/** @type {BookedSeat[]} */
-let bookedSeats = [];
+/** @type {{ route: string, date: string } | undefined} */
+let shownSearch;
+let shownOffersJson = "";
+let isRefreshPending = false;
 let isBooking = false;
 let searchCount = 0;
 
-const seatMap = new SeatMap(getElement("seat-map"), getElement("connection"), renderBookingForm);
+const seatMap = new SeatMap(
+  getElement("seat-map"),
+  getElement("connection"),
+  renderBookingForm,
+  (lostSeat) => {
+    if (lostSeat !== null && !isBooking) addNotice(`Another traveller has taken seat ${lostSeat}.`);
+    scheduleRefresh();
+  },
+);
 
 /** @param {string} text */
 function showNotice(text) {
   getElement("notice").textContent = text;
+}
+
+/** @param {string} text */
+function addNotice(text) {
+  showNotice(`${getElement("notice").textContent} ${text}`.trim());
 }
 
 /**
@@ -47,46 +67,79 @@ function createListener(action) {
 /**
  * @param {string} templateId
  * @param {string[]} texts The texts of the row's first cells.
- * @param {() => unknown} action Runs at a click on the row's button.
+ * @param {(button: HTMLButtonElement) => unknown} action Runs at a click on the row's button.
  */
 function createRow(templateId, texts, action) {
   const row = document.importNode(/** @type {HTMLTemplateElement} */ (getElement(templateId)).content, true);
   const cells = row.querySelectorAll(".row > *");
   for (const [index, text] of texts.entries()) cells[index].textContent = text;
-  row.querySelector("button")?.addEventListener("click", createListener(action));
+  const button = row.querySelector("button");
+  button?.addEventListener(
+    "click",
+    createListener(() => action(button)),
+  );
   return row;
 }
 
 function renderBookingForm() {
-  const [user, seat, button] = [getUser(), seatMap.selectedSeat, getElement("book")];
-  if (user) getInput("passenger").value = user.name;
-  getInput("passenger").readOnly = user !== null;
+  const [seat, button] = [seatMap.selectedSeat, getElement("book")];
   button.toggleAttribute("disabled", isBooking || seat === null);
   if (isBooking) button.textContent = "Booking…";
   else if (seat === null || selectedOffer === undefined) button.textContent = "Select a seat";
   else button.textContent = `Book seat ${seat} for ${priceFormat.format(selectedOffer.priceCents / 100)}`;
 }
 
-/** @param {BookedSeat[]} seats */
-function renderBookedSeats(seats) {
-  bookedSeats = seats;
-  const rows = seats.map(({ bookingId, flight, seat }) =>
-    createRow("seat-template", [`${flight}, seat ${seat}`, getUser()?.name ?? ""], () =>
-      cancelBooking(bookingId),
-    ),
-  );
-  getElement("seats").replaceChildren(...rows);
+/**
+ * A cancelled row stays, so that no other row moves under the pointer.
+ * @param {import("./api.js").User} user
+ * @param {string} bookingId
+ * @param {{ flight: string, seat: number }[]} legs
+ */
+function addBookingRow(user, bookingId, legs) {
+  if (document.getElementById(`booking-${bookingId}`)) return;
+  const text = legs.map(({ flight, seat }) => `${flight}, seat ${seat}`).join("; ");
+  const row = createRow("seat-template", [text, user.name], async (button) => {
+    [button.disabled, button.textContent] = [true, "Cancelling…"];
+    await changeBooking(user, "DELETE", bookingId).catch((error) => {
+      [button.disabled, button.textContent] = [false, "Cancel"];
+      throw error;
+    });
+    button.textContent = "Cancelled";
+    showNotice("The booking is cancelled.");
+    scheduleRefresh();
+  });
+  row.firstElementChild?.setAttribute("id", `booking-${bookingId}`);
+  getElement("seats").append(row);
 }
 
-async function searchFlights() {
+function searchFlights() {
   const route = `${getInput("origin").value.trim()}-${getInput("destination").value.trim()}`.toUpperCase();
-  const searchNumber = ++searchCount;
+  return loadOffers({ route, date: getInput("date").value });
+}
+
+function scheduleRefresh() {
+  if (isRefreshPending) return;
+  isRefreshPending = true;
+  setTimeout(() => {
+    isRefreshPending = false;
+    // A failed refresh leaves the earlier offers, and a booking checks their price.
+    if (shownSearch) loadOffers(shownSearch).then(renderBookingForm, () => {});
+  }, REFRESH_DELAY_MS);
+}
+
+/**
+ * Shows the offers of `search`. If it is the shown one, the selected fare stays selected, and its changes are announced.
+ * @param {{ route: string, date: string }} search
+ */
+async function loadOffers(search) {
+  const { route, date } = search;
+  const searchNumber = search === shownSearch ? searchCount : ++searchCount;
   /** @type {Offer[]} */
-  const offers = await callApi(
-    "GET",
-    `routes/${encodeURIComponent(route)}/offers?date=${getInput("date").value}`,
-  );
-  if (searchNumber !== searchCount) return;
+  const offers = await callApi("GET", `routes/${encodeURIComponent(route)}/offers?date=${date}`);
+  const offersJson = JSON.stringify([search, offers]);
+  if (searchNumber !== searchCount || offersJson === shownOffersJson) return;
+  const previous = route === shownSearch?.route && date === shownSearch.date ? selectedOffer : undefined;
+  [shownSearch, shownOffersJson] = [search, offersJson];
 
   const list = getElement("offers");
   const selectOffer = (/** @type {Offer | undefined} */ offer) => {
@@ -111,35 +164,45 @@ async function searchFlights() {
   });
   list.dataset.empty = `No flight of ${route} is on sale for this date.`;
   list.replaceChildren(...rows);
-  selectOffer(offers[0]);
+  const current = offers.find(
+    ({ flight, fareClass }) => flight === previous?.flight && fareClass === previous.fareClass,
+  );
+  selectOffer(current ?? offers[0]);
+  if (previous === undefined || current?.priceCents === previous.priceCents) return;
+  seatMap.selectSeat(null);
+  const change = current ? `now costs ${priceFormat.format(current.priceCents / 100)}` : "is sold out";
+  addNotice(`${previous.fareClass} on ${previous.flight} ${change}.`);
 }
 
 async function bookSeat() {
   const seat = seatMap.selectedSeat;
   if (selectedOffer === undefined || seat === null) return;
-  const { flight, fareClass } = selectedOffer;
+  const { flight, fareClass, priceCents } = selectedOffer;
   isBooking = true;
   renderBookingForm();
   try {
-    if (getUser() === null) await createUser(getInput("passenger").value.trim());
+    const user = await findOrCreateUser(getInput("passenger").value.trim());
     // Each retry has this id, so the booking applies once. `crypto.randomUUID` would need HTTPS.
     const bookingId = crypto.getRandomValues(new BigUint64Array(1))[0].toString(36);
-    const { status, reason } = await callApi("PUT", `bookings/${bookingId}`, {
-      legs: [{ flight, fareClass, seat }],
+    const { status, reason, legs } = await changeBooking(user, "PUT", bookingId, {
+      legs: [{ flight, fareClass, seat, priceCents }],
     });
-    if (status !== "confirmed") throw new Error(REFUSAL_MESSAGES[reason.split(": ").at(-1)] ?? reason);
-    renderBookedSeats([...bookedSeats, { bookingId, flight, seat }]);
+    if (status !== "confirmed")
+      throw new Error(`${REFUSAL_MESSAGES[reason.split(": ").at(-1) ?? ""] ?? reason}.`);
+    if (seatMap.selectedSeat === seat) seatMap.selectSeat(null);
+    addBookingRow(user, bookingId, legs);
     showNotice(`Seat ${seat} on ${flight} is yours.`);
   } finally {
     isBooking = false;
+    scheduleRefresh();
   }
 }
 
-/** @param {string} bookingId */
-async function cancelBooking(bookingId) {
-  await callApi("DELETE", `bookings/${bookingId}`);
-  renderBookedSeats(bookedSeats.filter((seat) => seat.bookingId !== bookingId));
-  showNotice("The booking is cancelled.");
+async function loadBookings() {
+  const users = listUsers();
+  if (users.length === 1) getInput("passenger").value ||= users[0].name;
+  for (const user of users)
+    for (const { id, legs } of await listBookings(user)) addBookingRow(user, id, legs);
 }
 
 async function loadPage() {
@@ -148,7 +211,7 @@ async function loadPage() {
   const airports = new Set(routes.flatMap((route) => route.split("-")));
   getElement("airports").replaceChildren(...[...airports].map((airport) => new Option(airport)));
   try {
-    if (getUser() !== null) renderBookedSeats(await callApi("GET", "seats"));
+    await loadBookings();
   } finally {
     if (date === null) getElement("offers").dataset.empty = "Search for a flight.";
     else {

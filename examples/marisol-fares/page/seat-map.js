@@ -12,18 +12,20 @@ export class SeatMap {
    * @param {HTMLElement} grid
    * @param {HTMLElement} indicator Shows whether the socket is connected.
    * @param {() => void} onChange Runs when the selection or a seat's status changes.
+   * @param {(lostSeat: number | null) => void} onUpdate Runs after each message, with the selected seat if that is now taken.
    */
-  constructor(grid, indicator, onChange) {
+  constructor(grid, indicator, onChange, onUpdate) {
     this.grid = grid;
     this.indicator = indicator;
     this.onChange = onChange;
+    this.onUpdate = onUpdate;
   }
 
   /** @param {string} flight */
   watchFlight(flight) {
     this.#socket?.close();
     this.grid.replaceChildren();
-    this.#selectSeat(null);
+    this.selectSeat(null);
     this.#connectSocket(flight);
   }
 
@@ -33,7 +35,7 @@ export class SeatMap {
     this.#socket = socket;
     this.#showConnection(false);
     socket.onmessage = ({ data }) => {
-      const message = JSON.parse(data);
+      const [message, previousSeat] = [JSON.parse(data), this.selectedSeat];
       if (message.type === "map") {
         /** @type {string[]} */
         const statuses = message.seats;
@@ -41,7 +43,8 @@ export class SeatMap {
         for (const [index, status] of statuses.entries()) this.#setStatus(index + 1, status);
         this.#showConnection(true);
       } else this.#setStatus(message.seat, message.status);
-      this.#selectSeat(this.selectedSeat);
+      this.selectSeat(this.selectedSeat);
+      this.onUpdate(this.selectedSeat === null ? previousSeat : null);
     };
     // Each connection starts with the whole map, so a failover loses no change.
     socket.onclose = () => {
@@ -61,7 +64,7 @@ export class SeatMap {
   #createSeatButton(seat) {
     const button = document.createElement("button");
     button.textContent = String(seat);
-    button.onclick = () => this.#selectSeat(seat);
+    button.onclick = () => this.selectSeat(seat);
     return button;
   }
 
@@ -80,7 +83,7 @@ export class SeatMap {
   }
 
   /** @param {number | null} seat */
-  #selectSeat(seat) {
+  selectSeat(seat) {
     this.selectedSeat = seat;
     for (const [index, button] of [...this.grid.children].entries())
       button.ariaPressed = String(index + 1 === seat);
