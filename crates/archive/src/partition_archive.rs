@@ -263,6 +263,7 @@ impl PartitionSource for PartitionArchive {
             let store_keys = Vec::from_iter((!owned_key.is_key_store()).then(|| owned_key.to_key_store()));
             let (result, store_result) = futures::join!(restore, reader.load_metadata(&store_keys));
             if result.as_ref().is_err_and(ArchiveError::is_damage) {
+                reader.get_view().dormant.request_repair(&owned_key);
                 // A forced deletion continues the entity's sequence.
                 _ = reader.load_metadata(std::slice::from_ref(&owned_key)).await;
             }

@@ -72,7 +72,7 @@ impl LayerCursor {
             is_valid.then_some(pieces).ok_or_else(report_damage)
         });
         if pieces.is_err() && table != Table::Snapshots {
-            self.layer.has_damaged_table.store(true, atomic::Ordering::Relaxed);
+            self.layer.needs_rewrite.store(true, atomic::Ordering::Relaxed);
         }
         self.pieces = pieces.inspect_err(|_| self.damaged_blocks.push(block_index))?.into();
         Ok(())

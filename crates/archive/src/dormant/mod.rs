@@ -12,7 +12,7 @@ mod sequences;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -51,8 +51,9 @@ pub(crate) struct LoadedLayer {
     pub index: DormantIndex,
     /// Why the index had to be rebuilt from the blocks.
     pub index_damage: Option<ArchiveError>,
-    /// Whether a cursor has found damage in `Table::Names` or `Table::Times`. A merge derives those from the snapshots.
-    pub has_damaged_table: AtomicBool,
+    /// Whether a merge may remove damage that a read has found. It derives `Table::Names` and `Table::Times` from the
+    /// snapshots, and drops replaced snapshots.
+    pub needs_rewrite: AtomicBool,
     parts: Vec<(Region, Arc<CachedPart>)>,
 }
 
@@ -95,8 +96,8 @@ impl DormantLayer {
             let part = archive.get_cached_part(&path);
             (Region { path, start: 0, end }, part)
         });
-        let has_damaged_table = AtomicBool::new(false);
-        let layer = LoadedLayer { reference, parts: parts.collect(), index, index_damage, has_damaged_table };
+        let needs_rewrite = AtomicBool::new(false);
+        let layer = LoadedLayer { reference, parts: parts.collect(), index, index_damage, needs_rewrite };
         layer.add_to_gauges(1.0);
         Ok(Arc::new(layer))
     }
@@ -226,6 +227,16 @@ impl DormantLayers {
             }
         }
         Some(blocks)
+    }
+
+    /// Follows a restore of `key` that has found damage. If `key` has several snapshots, a later one may replace the
+    /// damaged one, so their layers are rewritten.
+    pub fn request_repair(&self, key: &EntityKey) {
+        let layers = self.iterate_layers().filter_map(|layer| layer.loaded.get());
+        let layers = Vec::from_iter(layers.filter(|layer| layer.may_contain(key)));
+        if layers.len() > 1 {
+            layers.iter().for_each(|layer| layer.needs_rewrite.store(true, Ordering::Relaxed));
+        }
     }
 
     /// False only if no layer has a snapshot of `key`.

@@ -85,7 +85,7 @@ impl MergePlanner {
                 self.checked_counts.extend((!has_garbage).then_some((kind, checkpoint_count)));
             }
             let damaged_layer =
-                layers.iter().find(|layer| layer.has_damaged_table.swap(false, Ordering::Relaxed)).cloned();
+                layers.iter().find(|layer| layer.needs_rewrite.swap(false, Ordering::Relaxed)).cloned();
             match damaged_layer {
                 _ if is_old && has_garbage => {}
                 Some(layer) => layers = vec![layer],
@@ -168,7 +168,7 @@ pub(super) async fn merge_dormant_layers(
             }
         }
         for damaged in Vec::from_iter(cursor.iterate_damaged_blocks()) {
-            let other_layers = inputs.select_layers(|layer| *layer != damaged.0.reference);
+            let other_layers = view.dormant.select_layers(|layer| *layer != damaged.0.reference);
             if !is_damage_replaced(archive, damaged, other_layers, is_needed).await? {
                 damage.take().map_or(Ok(()), Err)?;
             }

@@ -29,7 +29,7 @@ struct DormantScan<'a> {
     attempts: ReadAttempts,
     /// The damaged blocks so far, each with the nonce of its layer.
     damaged_blocks: BTreeSet<(u64, usize)>,
-    /// For each entity in `damaged_blocks`, the sequence up to which its other snapshots are outdated or already reported.
+    /// For each entity in `damaged_blocks`, the sequence up to which its other snapshots are outdated.
     hidden_sequences: BTreeMap<EntityKey, Sequence>,
 }
 
@@ -112,7 +112,7 @@ impl<'a> DormantScan<'a> {
             && (self.is_selected)(key, metadata)
     }
 
-    /// Returns an error for each entity of the scan in the block that the cursor has skipped with `damage`, or `damage`
+    /// Returns an error for each entity of the scan whose latest snapshot is in the block that the cursor has skipped with `damage`, or `damage`
     /// itself if the block's entities are unknown.
     async fn report_lost_entities(&mut self, damage: ArchiveError) -> Vec<ArchiveError> {
         let mut cursor = self.cursor.take().expect("the cursor has skipped a block");
@@ -129,12 +129,16 @@ impl<'a> DormantScan<'a> {
             let address = layer.locate_block(block);
             let problem =
                 format!("its snapshot in {} at offset {} is damaged", address.region.path, address.start);
+            let keys = Vec::from_iter(entities.iter().map(|(key, _)| key.clone()));
+            let mut latest_commits = self.reader.find_metadata(&keys).await.unwrap_or_default().into_iter();
             for (key, metadata) in entities {
-                let is_included = self.is_included(&key, &metadata);
-                errors.extend(is_included.then(|| ArchiveError::from_damage(&key, &problem)));
-                let sequence = if is_included { Sequence(u64::MAX) } else { metadata.sequence };
+                let is_replaced =
+                    latest_commits.next().is_some_and(|latest| metadata.sequence < latest.sequence);
+                if !is_replaced && self.is_included(&key, &metadata) {
+                    errors.push(ArchiveError::from_damage(&key, &problem));
+                }
                 let hidden_sequence = self.hidden_sequences.entry(key).or_default();
-                *hidden_sequence = sequence.max(*hidden_sequence);
+                *hidden_sequence = metadata.sequence.max(*hidden_sequence);
             }
         }
         self.cursor = Some(cursor);

@@ -537,3 +537,21 @@ async fn a_damaged_snapshot_is_damaged_history_once_its_entity_is_deleted() {
     let report = archive.verify_contents(|_, _| {}).await.unwrap();
     assert!(report.is_acceptable(true) && !report.is_acceptable(false), "{report:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_that_a_later_one_replaces_is_dropped_after_its_first_read() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    fixture.write_entities(0..5, 2).await;
+    let [layer] = fixture.list_layers(LayerKind::Dormant)[..] else { panic!("expected one layer") };
+    fixture.write_entities(0..5, 3).await;
+    fixture.flip_bit(&layer, 20).await;
+    let report = fixture.cluster.create_archive().verify_contents(|_, _| {}).await.unwrap();
+    assert!(report.is_acceptable(true) && report.entity_count == 5, "{report:?}");
+    let mut failure_count = 0;
+    for index in 0..5 {
+        failure_count += usize::from(fixture.get_source().restore_entity(&create_key(index)).await.is_err());
+    }
+    assert_eq!(failure_count, 1);
+    sleep_seconds(60).await;
+    fixture.host.assert_contents(&fixture.model).await;
+}
