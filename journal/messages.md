@@ -48,20 +48,7 @@ The cost is that a deletion depends on up to about 4,000 senders. If one does no
 `random_deletions_neither_lose_nor_repeat_a_message` loses receipts and replays deliveries in 30 seeds. With forced deletions, the same test finds repeats.
 On four nodes, eight deletions of a receiver with up to 1,200 busy senders all succeeded, and 5,027 messages ran once each. They took 0.2 to 2.2 s. The earlier build took 0.4 to 2.1 s, since that receiver also sends, and a deletion waits 2 s for that.
 
-## Forks of a backup (open)
-
-Each log is copied at its own instant. A copy can hold the sender's receipt without the receiver's run, which loses the message (`fork_loses_delivered_message`). An atomic snapshot of the bucket has the same fault, since logs are archived
-at different times. In the other order the inbox prevents a repeat, except for a timer, which gets a new position, or after the inbox's cleanup. A fix is possible, but none is small:
-
-| Option | Why not |
-|---|---|
-| Record no receipt from the start of a backup until its manifests are copied | It needs a cluster-wide flag with a lease, stops or repeats all deliveries for over 10 s, and does not cover other tools' copies. |
-| Keep delivered messages for some time, and send them again in a fork | It stores every message for longer than any backup takes, and keeps erased data. |
-| Cut all logs at batches that were noted during a short pause of the receipts | Checkpoints and merged segments pass such a cut. |
-| Put the receiver's sequence into the receipt's commit, and roll senders back in the fork | It is exact, but needs a new record format, and each rollback can force another. |
-
-So the loss is a known issue, but is announced. The verification of a backup or fork prints, for each class, the time of the last commit that follows one with a backlog. Every receipt is such a commit. It misses only
-a sender that made no commit within the retention window before its receipt. It does not say which messages are lost, or whether any is.
+Forks of a backup are the subject of [message-cut.md](message-cut.md).
 
 ## Failures
 
@@ -72,6 +59,29 @@ At first every due timer waited while the backlog was half full. Failed timers c
 repair the sender. Only a timer's first run waits now, since a retry adds nothing to the backlog.
 
 A full backlog refuses the commit. An exception from `send` would let a `DurableObject` keep the write and lose the message.
+
+## Cycles at the limit
+
+Twice the limit for a message's own method only moved the deadlock. Never refusing such a method would let a failing receiver's backlog grow without bound, since 250 ms for each delivery
+bounds nothing. So a delivery carries how full its sender's backlog is, and the limit refuses it only if the receiver's is fuller. The fullest entity of a cycle always advances.
+An entity whose method sends two messages to itself for each one therefore grows until its database is full.
+
+That rule alone ended the deadlock of two accounts, but acknowledged only 37 of 1,200 transfers in 40 s: each delivery of up to four large messages still waited 250 ms for its response. That delay now applies only
+to a delivery that adds to a fuller backlog.
+
+## Retries of timers
+
+All due retries used to return to the queue at once, and each failure costs three round trips. The outbox is ordered by due time, so a limit for each receiver needs more than a `LIMIT`.
+
+| Option | Why not |
+|---|---|
+| Let the receiver pass a failed timer | After a lost response, the sender would count it as delivered. |
+| Postpone the surplus again | It rewrites every row at each delay, and a repaired receiver would need several delays of 26 s. |
+| Scan all due rows in each step | Up to 50,000 rows every few milliseconds. |
+| Use the stream's batch size as the limit | It also counts undelayed messages, so a busy sender would queue hundreds of retries. |
+| **Read each due key once into memory, and queue a window of 1 to 64** | Chosen. The window grows only while retries succeed. |
+
+First runs are not limited, so a message still waits for the first failure of each timer ahead of it.
 
 ## Throughput
 

@@ -13,7 +13,8 @@ A required move waits for `host.partition_drain_timeout_ms`, and then ends what 
 | Judge a call by its age, without waiting | Rejected. A client that repeats a long poll has a young one for a thirtieth of the time, and a move that is retried finds that moment. A wait for the running work starts the drain just as the poll ends. |
 | Cancel an optional drain that reaches its deadline | Not built. It would never end a call, but alarms, sockets and ordered calls that the drain has refused would need a way back. A long call that starts during the wait of up to 1 s can therefore still be ended. |
 | Admit no short request during a drain | Rejected. One long call would stop the partition's other entities for 5 s. |
-| Admit short requests until the deadline | Rejected. The deadline would end the last of them, so admission ends a second earlier. |
+| Admit short requests until a second before the one deadline | Built, and replaced. A method with a short mean and a long tail was started and then ended. |
+| Admit them until the deadline, and give each the whole timeout | Chosen. A drain can take twice the timeout, and in its second half new requests wait for the next owner. |
 
 The first version did not wait at all for a call whose client had disconnected, because that call's drain token belonged to its request. Such a call
 can be between a debit and a credit, so it now gets the deadline too.

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use indicatif::{HumanBytes, ProgressBar};
 use pindb_archive::{CredentialSource, ObjectStoreConfig, VerificationReport};
-use pindb_node::{BucketFork, CopyProgress, NodeConfig, Secret, back_up_bucket};
+use pindb_node::{BucketFork, CopyProgress, NodeConfig, Secret, back_up_bucket, find_message_risk};
 
 use super::files::ClusterFiles;
 use super::open_archive;
@@ -42,7 +42,7 @@ struct CopyArguments {
     /// Accept damage that affects no entity's latest commit. Restores of earlier commits and the change feed can then fail
     #[arg(long)]
     accept_damaged_history: bool,
-    /// Accept a copy that cannot be shown to be complete. A fork of it may lack commits
+    /// Accept a copy that cannot be shown to be complete. A fork of it may lack commits, and lose or repeat messages
     #[arg(long)]
     accept_loss: bool,
 }
@@ -76,7 +76,7 @@ pub struct ForkArguments {
     /// original's location, or if neither the original bucket nor its nodes answer
     #[arg(long)]
     original_is_stopped: bool,
-    /// Do not restore every entity first. Entities of an incomplete copy then fail, or lack commits
+    /// Do not restore every entity first. Entities of an incomplete copy then fail, or lack commits or messages
     #[arg(long)]
     no_verify: bool,
 }
@@ -130,7 +130,7 @@ pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
     copy_store.initialize_buckets().await?;
     let (source, copy) = (open_archive(&config.object_store)?, open_archive(&copy_store)?);
     arguments.source.configure_archive(&source, &config).await?;
-    wait_for_acknowledged_writes(&source, &config, &arguments.wait).await?;
+    let has_waited_for_hosts = wait_for_acknowledged_writes(&source, &config, &arguments.wait).await?;
     let (accepts_damaged_history, progress) =
         (arguments.copy.accept_damaged_history, Spinner(ProgressBar::new_spinner()));
     let report = back_up_bucket(
@@ -139,6 +139,7 @@ pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
         &copy,
         accepts_damaged_history,
         arguments.copy.accept_loss,
+        has_waited_for_hosts,
         &progress,
     )
     .await?;
@@ -147,6 +148,9 @@ pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
         accepts_damaged_history,
         "Run the command again. If that fails too, check the source with `pindb archive verify`",
     )?;
+    if let Some(risk) = find_message_risk(&copy, &report).await? {
+        eprintln!("warning: {risk}, so it needs --accept-loss");
+    }
     let state = if report.problems.is_empty() {
         "is complete"
     } else {
@@ -199,6 +203,13 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
                 arguments.copy.accept_damaged_history,
                 "Make a new copy with `pindb cluster backup`, or accept the damage with --no-verify",
             )?;
+            if let Some(risk) = find_message_risk(&copy, &report).await? {
+                ensure!(
+                    arguments.copy.accept_loss,
+                    "cannot fork {copy_url}: {risk}. Use a backup that has waited for its cluster, or add --accept-loss"
+                );
+                eprintln!("warning: {risk}");
+            }
         }
         files.write_credentials(&new_secret, &fork.replace_state(!arguments.without_secrets).await?)?;
         fork.complete_fork().await?;
@@ -237,13 +248,6 @@ fn check_report(
     }
     let size = HumanBytes(report.database_bytes);
     println!("Verified {} entities ({size}) in {} partitions.", report.entity_count, report.partition_count);
-    for (class, &time_ms) in &report.receipt_times_ms {
-        println!(
-            "Entities of class {class} delivered messages until {}. If the copy began before that, a fork can lose or \
-             repeat those that were delivered in between.",
-            crate::output::format_time(time_ms)
-        );
-    }
     Ok(())
 }
 

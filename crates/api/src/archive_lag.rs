@@ -38,13 +38,20 @@ impl NodeQuery for ClusterLagQuery {
     type Reply = Vec<ArchiveLag>;
 
     async fn answer(self, node: Arc<Node>) -> Result<Self::Reply, CallError> {
-        let statuses = node.cluster.list_nodes().into_iter();
+        let groups = node.group_possible_hosts();
+        Ok(node.query_groups(&HostLagQuery, groups).await.replies.into_values().flatten().collect())
+    }
+}
+
+impl Node {
+    /// Returns groups for [`Self::query_groups`], with each node that runs or has partitions.
+    pub(crate) fn group_possible_hosts(&self) -> Vec<Vec<NodeId>> {
+        let statuses = self.cluster.list_nodes().into_iter();
         let absent_ids: BTreeSet<NodeId> = statuses
             .filter(|status| !status.state.is_running() && status.partition_count == 0)
             .map(|status| status.id)
             .collect();
-        let groups = node.group_nodes_by_site(|node_id| !absent_ids.contains(node_id));
-        Ok(node.query_groups(&HostLagQuery, groups).await.replies.into_values().flatten().collect())
+        self.group_nodes_by_site(|node_id| !absent_ids.contains(node_id))
     }
 }
 

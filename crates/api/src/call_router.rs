@@ -687,7 +687,7 @@ impl Router for EntityCallRouter {
     fn route_request(&self, mut request: Request) -> BoxFuture<'static, CallResult> {
         let router = self.0.clone();
         // A stored message has no trace context, so each delivery may begin a trace.
-        if matches!(request.operation, Operation::Deliver(_)) {
+        if matches!(request.operation, Operation::Deliver(_) | Operation::DeliverVersion4(_)) {
             request.trace = TraceContext::sample_new_trace();
         }
         Box::pin(async move {

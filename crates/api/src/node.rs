@@ -136,6 +136,7 @@ impl Node {
         node.register_query::<HostLagQuery>();
         node.register_query::<ClusterLagQuery>();
         node.register_query::<PublicListenerQuery>();
+        crate::delivery_pause::register_queries(&node);
         node.serve_queries();
         Streams::start(&node);
         node.context.tasks.spawn(run_cron_triggers(node.clone()));

@@ -32,6 +32,8 @@ const MAX_COMMITS_PER_ENTITY: usize = 8;
 const MANIFEST_DIRECTORIES: [&str; 4] = ["application", "cluster", LOG_DIRECTORY, "recovery"];
 /// The verification of the deployments reads the bundles, and a node needs the content of neither of the others.
 const NON_MANIFEST_PREFIXES: [&str; 3] = ["application/bundles", "application/forced", "recovery/blocked"];
+/// How far the clocks of two hosts may differ.
+const CLOCK_MARGIN_MS: u64 = 60_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct VerificationReport {
@@ -43,9 +45,11 @@ pub struct VerificationReport {
     /// How many of `problems` were found by reading the history. Damage to a latest commit adds a problem of its own.
     #[serde(skip)]
     pub history_problem_count: usize,
-    /// For each class whose history has a commit that may record the receipt of a message, the latest such commit's time.
+    /// For each class that has had a backlog or still has a timer, the earliest `message_time_ms`.
     #[serde(skip)]
-    pub receipt_times_ms: BTreeMap<String, u64>,
+    due_times_ms: BTreeMap<String, u64>,
+    #[serde(skip)]
+    last_commit_time_ms: u64,
 }
 
 impl VerificationReport {
@@ -54,18 +58,27 @@ impl VerificationReport {
         self.problems.len() == if accepts_damaged_history { self.history_problem_count } else { 0 }
     }
 
+    /// The classes whose entities may have delivered a message within the archive's history.
+    pub fn list_delivering_classes(&self) -> BTreeSet<&str> {
+        // A receiver's commit can show a run whose start its sender's last commit precedes.
+        let end_time_ms = self.last_commit_time_ms.saturating_add(CLOCK_MARGIN_MS);
+        let due_classes = self.due_times_ms.iter().filter(|(_, time_ms)| **time_ms <= end_time_ms);
+        due_classes.map(|(class, _)| class.as_str()).collect()
+    }
+
+    fn record_due_time(&mut self, class: &str, time_ms: u64) {
+        let first_time_ms = self.due_times_ms.entry(class.into()).or_insert(time_ms);
+        *first_time_ms = time_ms.min(*first_time_ms);
+    }
+
     fn add_report(&mut self, other: Self) {
         self.partition_count += other.partition_count;
         self.entity_count += other.entity_count;
         self.database_bytes += other.database_bytes;
         self.problems.extend(other.problems);
         self.history_problem_count += other.history_problem_count;
-        other.receipt_times_ms.iter().for_each(|(class, &time_ms)| self.record_receipt(class, time_ms));
-    }
-
-    fn record_receipt(&mut self, class: &str, time_ms: u64) {
-        let latest_time_ms = self.receipt_times_ms.entry(class.into()).or_default();
-        *latest_time_ms = time_ms.max(*latest_time_ms);
+        other.due_times_ms.iter().for_each(|(class, &time_ms)| self.record_due_time(class, time_ms));
+        self.last_commit_time_ms = self.last_commit_time_ms.max(other.last_commit_time_ms);
     }
 
     /// Records damage as a problem. An unavailable object store says nothing about the data, and stays an error.
@@ -204,22 +217,28 @@ impl Archive {
         let Some(readers) = report.record_damage(partition, self.open_snapshots(partition).await)? else {
             return Ok(report);
         };
-        let (first_readers, receipts) = (&readers, &Mutex::default());
+        let (first_readers, backlogs) = (&readers, &Mutex::default());
         let history = retry_stale_read(|is_retry| async move {
             let readers =
                 if is_retry { self.open_snapshots(partition).await? } else { first_readers.clone() };
             for reader in &readers {
-                self.verify_history(reader, receipts).await?;
+                self.verify_history(reader, backlogs).await?;
             }
             Ok(())
         });
         let history = history.await;
-        let mut history_report: VerificationReport = std::mem::take(&mut receipts.lock());
+        let mut history_report: VerificationReport = std::mem::take(&mut backlogs.lock());
         history_report.record_damage(partition, history)?;
         let mut entities =
             stream::iter(readers).flat_map(|reader| self.restore_snapshot(reader, Arc::new(|_, _| true)));
         while let Some(restored) = entities.next().await {
             let is_key_store = restored.as_ref().is_ok_and(|restored| restored.key.is_key_store());
+            if let Ok(RestoredEntity { key, metadata, .. }) = &restored {
+                report.last_commit_time_ms = report.last_commit_time_ms.max(metadata.commit_time_ms);
+                if let Some(time_ms) = metadata.message_time_ms {
+                    report.record_due_time(key.class(), time_ms.get());
+                }
+            }
             let result = self.verify_entity(partition, restored).await;
             if let Some(metadata) = report.record_damage(partition, result)?.filter(EntityMetadata::exists)
                 && !is_key_store
@@ -258,11 +277,11 @@ impl Archive {
     }
 
     /// Checks the blocks of every layer, and that the commits since the oldest restore point have no gap. It adds the
-    /// `receipt_times_ms` of those commits to `receipts`.
+    /// backlogs in those commits to `backlogs`.
     async fn verify_history(
         &self,
         reader: &Arc<PartitionReader>,
-        receipts: &Mutex<VerificationReport>,
+        backlogs: &Mutex<VerificationReport>,
     ) -> Result<()> {
         let manifest = &reader.get_view().manifest.body;
         let layers: BTreeMap<_, _> = manifest
@@ -289,16 +308,15 @@ impl Archive {
             self.find_changed_entities(reader.partition, oldest, &manifest.checkpoint, active).await;
         let inputs = self.list_retained_segments(manifest, oldest.replay_start).await?;
         let absent_paths = list_absent_segments(manifest.get_ranges_from(oldest.replay_start), &inputs);
-        let (mut segments, mut backlog_keys) = (self.stream_segment_runs(inputs), BTreeSet::new());
+        let mut segments = self.stream_segment_runs(inputs);
         while let Some(loaded) = segments.next().await {
             let runs = loaded.as_ref().map_or(&[][..], |(runs, _)| runs);
             for log_run in runs {
                 let visit = self.visit_pieces(&log_run.run, |piece| {
-                    if backlog_keys.remove(&piece.key) {
-                        receipts.lock().record_receipt(piece.key.class(), piece.metadata.commit_time_ms);
-                    }
                     if piece.metadata.message_time_ms == Some(EntityMetadata::BACKLOG_TIME_MS) {
-                        backlog_keys.insert(piece.key.clone());
+                        backlogs
+                            .lock()
+                            .record_due_time(piece.key.class(), EntityMetadata::BACKLOG_TIME_MS.get());
                     }
                     if let Some(change) =
                         changes.as_mut().ok().and_then(|changes| changes.get_mut(&piece.key))

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
-use pindb_protocol::{CommitLog, LogId, NodeId, SiteId};
+use pindb_protocol::{BatchIndex, CommitLog, LogId, NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::fact::FailoverEvent;
@@ -67,6 +67,20 @@ impl Cluster {
     /// This host's log, and the age of its oldest unarchived commit.
     pub fn get_archive_lag(&self) -> Option<(LogId, Duration)> {
         self.get_owned_log().map(|owned| (owned.log.log_id(), owned.log.get_archive_lag()))
+    }
+
+    /// Uploads this host's log until each commit that was appended before the call is archived. Returns the log and its
+    /// archived index, or `None` if the host has no log or that has ended.
+    pub async fn archive_appended_commits(&self) -> Option<(LogId, BatchIndex)> {
+        let (owned, start_time) = (self.get_owned_log()?, tokio::time::Instant::now());
+        loop {
+            let archived_index = owned.log.archive_all().await.ok()?;
+            // A commit that waits in the queue has no batch yet.
+            if start_time.elapsed() >= owned.log.get_archive_lag() {
+                return Some((owned.log.log_id(), archived_index));
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
     }
 
     pub fn count_partitions(&self) -> usize {

@@ -4,7 +4,8 @@
 // No two handlers in progress share either, and neither outlives the end of its instance.
 
 import { env } from "./classes.ts";
-import { currentSession, type Handler } from "./context.ts";
+import { setWaitingForConstructor, waitForConstructor } from "./constructor-wait.ts";
+import { currentSession, getContext, type Handler } from "./context.ts";
 import { removeSections } from "./gate.ts";
 import { host } from "./host.ts";
 import { discardCancelledOperations, type Instance, type Session } from "./session.ts";
@@ -18,11 +19,18 @@ export function invokeOnNewInstance<Name, Parameters>(
 ): unknown {
   const session = currentSession as Session;
   const { construct, isStateless } = session.entityClass;
-  const instance = new construct((session.spareState ??= new EntityState(session)), env);
+  let instance: Instance;
+  try {
+    instance = new construct((session.spareState ??= new EntityState(session)), env);
+  } catch (error) {
+    setWaitingForConstructor(getContext().handler, true);
+    throw error;
+  }
   host.endConstructor();
   if (isStateless) session.instance = instance;
   if (session.gate === undefined) return invoke(instance, method, parameters);
-  return session.gate.opened.promise.then(() => invoke(instance, method, parameters));
+  const enterMethod = invoke.bind(undefined, instance, method, parameters);
+  return waitForConstructor(getContext().handler, session.gate.opened.promise, enterMethod);
 }
 
 /** Keeps later handlers from using the latest `ctx` and instance, which then belong to `owner`. */

@@ -14,7 +14,11 @@ import { undoChanges } from "./undo-log.ts";
  * instance of `session`. The job would outlive the call's instance.
  */
 function mayHaveQueuedJob(session: Session, handler: Handler): boolean {
-  if (handler === newHandler && host.getPendingPromiseCount() === 0) return false;
+  // A message's run begins with its method.
+  const isFirstTurn =
+    handler === newHandler ||
+    (handler.entryTurnId === currentTurnId && host.isRetriableMessage(handler.callId as number));
+  if (isFirstTurn && host.getPendingPromiseCount() === 0) return false;
   if (host.hasBusyNeighbors()) return true;
   if (!session.entityClass.hasInstancePerCall) return false;
   if (session.unansweredCallCount > 0) return true;
@@ -39,6 +43,9 @@ function needsRollback(session: Session, failures: TurnFailures, hasRunConstruct
     if (cause.firstWriteIndex !== undefined) return true;
     if (!hasInstancePerCall && hasFailedAfterFailedWrite(cause, failures)) return true;
   }
+  // Only the end of its instance makes sure that memory holds no work of a message, which its retry would repeat.
+  for (const { callId } of failures.responses.keys())
+    if (host.isRetriableMessage(callId as number)) return true;
   return false;
 }
 

@@ -242,12 +242,12 @@ impl PendingLogs<'_> {
     }
 }
 
-struct Coordinators {
-    network: Arc<TcpNetwork>,
-    node_ids: Vec<NodeId>,
+pub(crate) struct Coordinators {
+    pub network: Arc<TcpNetwork>,
+    pub node_ids: Vec<NodeId>,
 }
 
-async fn connect_to_coordinators(
+pub(crate) async fn connect_to_coordinators(
     archive: &Archive,
     config: &NodeConfig,
     tasks: &TaskScope,

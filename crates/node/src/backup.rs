@@ -7,12 +7,13 @@ use futures::{StreamExt, stream};
 use pindb_api::{SharedManifest, check_secrets, find_bundle_problems};
 use pindb_archive::{Archive, VerificationReport};
 use pindb_cluster::{PINS_PATH, is_group_initialized, list_missing_manifests, list_placement_groups};
-use pindb_protocol::PlacementGroup;
+use pindb_protocol::{PlacementGroup, ProtocolVersion};
 use pindb_replication::DECISIONS_PATH;
 use serde::de::IgnoredAny;
 
 use crate::NodeConfig;
 use crate::identity::{BucketIdentity, CopyState, IDENTITY_PATH, read_identity, update_identity};
+use crate::message_cut::{MessageCut, describe_crossing_deliveries};
 
 /// Each pass copies less than the one before, so the cluster changes less during it.
 const MAX_COPY_PASSES: usize = 4;
@@ -78,13 +79,14 @@ pub async fn relax_copied_records(archive: &Archive, config: &NodeConfig) -> boo
 
 /// Copies `source` into `target`, which must be empty or hold an incomplete backup of the same cluster. The backup is
 /// complete if the returned report is acceptable with `accepts_damaged_history`. `accepts_loss` accepts a source that
-/// is another tool's copy and cannot be shown to be complete.
+/// is another tool's copy and cannot be shown to be complete, and a cluster whose messages cannot be paused.
 pub async fn back_up_bucket(
     source: &Archive,
     config: &NodeConfig,
     target: &Archive,
     accepts_damaged_history: bool,
     accepts_loss: bool,
+    has_waited_for_hosts: bool,
     progress: &impl CopyProgress,
 ) -> anyhow::Result<VerificationReport> {
     let identity =
@@ -97,6 +99,9 @@ pub async fn back_up_bucket(
     ignore_unordered_records(source).await;
     let is_ordered = !relax_copied_records(source, config).await;
     let is_live = identity.copy_state.is_none();
+    let pauses_messages = has_waited_for_hosts && is_ordered && is_live;
+    // Earlier nodes cannot pause, so only the fork refuses their copy.
+    let requires_cut = pauses_messages && identity.protocol_version >= ProtocolVersion::V5;
     let mut incomplete = identity;
     incomplete.set_copy_state(CopyState::IncompleteBackup);
     let stored = read_identity(target).await?;
@@ -131,9 +136,11 @@ pub async fn back_up_bucket(
     let mut report = VerificationReport::default();
     for pass_number in 1..=MAX_COPY_PASSES {
         source.replace_damaged_copies(target, &report.problems).await?;
-        source
-            .copy_objects(target, IDENTITY_PATH, |byte_count| progress.add_copied_bytes(byte_count))
-            .await?;
+        let report_progress = |byte_count| progress.add_copied_bytes(byte_count);
+        let cut = match pauses_messages {
+            true => Some(MessageCut::copy_objects(source, config, target, report_progress).await?),
+            false => source.copy_objects(target, IDENTITY_PATH, report_progress).await.map(|()| None)?,
+        };
         // The cluster may have been upgraded or have changed its secret during the copy.
         let mut complete = read_identity(source).await?.context("the cluster's identity was deleted")?;
         complete.set_copy_state(CopyState::Backup);
@@ -149,6 +156,19 @@ pub async fn back_up_bucket(
             complete.check_access(&config.security).context(ROTATION_ADVICE)?;
             if is_live {
                 check_secrets(target, &config.security).await.context(ROTATION_ADVICE)?;
+            }
+            if let Some(cut) = cut {
+                complete.is_message_cut = cut.is_consistent(target).await?;
+            }
+            if let Some(risk) = describe_crossing_deliveries(&complete, &report).filter(|_| requires_cut) {
+                if pass_number < MAX_COPY_PASSES {
+                    continue;
+                }
+                ensure!(
+                    accepts_loss,
+                    "not every host has paused its messages, so {risk}; check `pindb status` and run the command again, or \
+                     add --accept-loss"
+                );
             }
             update_identity(target, |identity| *identity = complete.clone()).await?;
             break;

@@ -40,6 +40,9 @@ pub(crate) struct BucketIdentity {
     /// Identifies the latest run of a backup or a fork. Earlier runs stop once it has changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub copy_nonce: Option<u64>,
+    /// Whether this is a backup that no delivery of a message between entities crosses. See [`crate::message_cut`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_message_cut: bool,
     /// The bucket and prefix on which a node started last. Anywhere else, this object is a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub location: Option<String>,
@@ -73,6 +76,7 @@ impl BucketIdentity {
             protocol_version: ProtocolVersion::CURRENT,
             copy_state: None,
             copy_nonce: None,
+            is_message_cut: false,
             location: None,
             fork_count: None,
             conversion: None,

@@ -17,6 +17,7 @@ mod faults;
 mod fork;
 mod identity;
 mod memory_budget;
+mod message_cut;
 mod paced_uploads;
 mod predecessor;
 mod process;
@@ -40,6 +41,7 @@ pub use conversion::convert_cluster;
 pub use faults::{NodeFaults, get_clock_path};
 pub use fork::BucketFork;
 pub use identity::{check_bucket_version, initialize_bucket};
+pub use message_cut::find_message_risk;
 pub use pindb_api::{
     ActivitySample, ClusterActivity, HttpConfig, METRIC_CATALOG, MetricDescription, MetricKind, Permissions,
     Scope, Secret, SecurityConfig, create_application_log_layer,

@@ -183,7 +183,11 @@ pub(crate) async fn start_node(
     }
     let runtime = has_role(Role::Host).then(|| {
         Runtime::start(
-            HostConfig { fork_count: bucket_identity.fork_count.unwrap_or(0), ..config.host.clone() },
+            HostConfig {
+                fork_count: bucket_identity.fork_count.unwrap_or(0),
+                max_record_bytes: Some(config.log.get_max_commit_bytes()),
+                ..config.host.clone()
+            },
             &data_directory.join("cache"),
             context.clone(),
             scheduler,

@@ -82,6 +82,8 @@ pub enum Mutation {
     RepeatMessages,
     TrustUnknownSenders,
     ForgetQueuedSenders,
+    RefuseFullerSenders,
+    IgnoreDeliveryPause,
     ForgetArchivedMessages,
     /// Harmless by itself: the sender repeats half of its deliveries, as it would after lost responses.
     IgnoreDeliveryReports,

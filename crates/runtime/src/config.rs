@@ -20,6 +20,9 @@ pub struct HostConfig {
     pub fork_count: u32,
     /// Whether alarms, messages, cron ticks and suspended durable calls wait, as in a [drill](backup.md#restore).
     pub suspends_scheduled_work: bool,
+    /// The log's limit on one record. The node derives it from the `log` settings.
+    #[serde(skip)]
+    pub max_record_bytes: Option<u64>,
     /// The largest database of one entity.
     pub max_database_mib: u64,
     /// The largest response to a call or to SQL.
@@ -115,6 +118,7 @@ impl Default for HostConfig {
             small_database_percent: 67,
             fork_count: 0,
             suspends_scheduled_work: false,
+            max_record_bytes: None,
             max_database_mib: 10 << 10,
             max_response_mib: 32,
             worker_threads: 0,

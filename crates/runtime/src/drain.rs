@@ -1,11 +1,10 @@
 //! What a partition still starts, and what it waits for, before a planned move closes it.
 //!
 //! While work from before the drain is unfinished, short requests are served, so that one long call does not stop the
-//! other entities. After that, the partition starts only the entity calls that its own calls may be waiting for. All work
-//! has one deadline.
+//! other entities. After that, the partition starts only the entity calls that its own calls may be waiting for. A
+//! handler's mean duration only selects what to start: each such request gets the whole timeout.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -21,14 +20,18 @@ use crate::running_work::RunningWork;
 
 /// An optional move skips a partition whose running work takes longer.
 const LONG_WORK_DURATION: Duration = Duration::from_secs(1);
-/// No short request starts within this time of the deadline, or in the second half of a shorter drain.
-const SHORT_REQUEST_MARGIN: Duration = Duration::from_secs(1);
+
+/// The requests that a drain starts because their handlers are short.
+#[derive(Default)]
+struct ShortRequests {
+    is_closed: bool,
+    last_start_time: Option<Instant>,
+}
 
 #[derive(Default)]
 pub(crate) struct Drain {
     is_started: AtomicBool,
-    /// Whether the drain admits no more short requests.
-    is_ending: AtomicBool,
+    short_requests: Mutex<ShortRequests>,
     pub running_work: Arc<RunningWork>,
     /// The work that arrived before the drain, and the work that arrived during it.
     earlier_work: TaskTracker,
@@ -42,7 +45,8 @@ pub(crate) struct Drain {
 impl Drain {
     /// Returns `false` if an optional move must skip the partition.
     pub async fn wait_before_move(&self) -> bool {
-        timeout(LONG_WORK_DURATION, self.running_work.wait_for_current_work()).await.is_ok()
+        let work = self.running_work.wait_for_work(0..self.running_work.get_next_id());
+        timeout(LONG_WORK_DURATION, work).await.is_ok()
     }
 
     pub fn start(&self) {
@@ -66,17 +70,24 @@ impl Drain {
 
     /// Whether a call or an SQL batch of `handler` may start.
     pub fn admit_request(&self, handler: &Handler) -> bool {
-        !self.is_started()
-            || !self.is_ending.load(Ordering::SeqCst)
-                && (!self.earlier_work.is_empty() || self.running_work.has_work())
-                && handler.is_short()
+        if !self.is_started() {
+            return true;
+        }
+        let mut requests = self.short_requests.lock();
+        let is_admitted = !requests.is_closed
+            && (!self.earlier_work.is_empty() || self.running_work.has_work())
+            && handler.is_short();
+        if is_admitted {
+            requests.last_start_time = Some(Instant::now());
+        }
+        is_admitted
     }
 
     /// Like [`Self::admit_request`], but refuses a request that would overtake one which the same client has sent to the
     /// same entity, and which waits for the next owner.
     pub fn admit_client_request(&self, handler: &Handler, entity_hash: u64, client_id: u64) -> bool {
         let (mut refused_clients, client) = (self.refused_clients.lock(), (entity_hash, client_id));
-        let is_admitted = self.admit_request(handler) && !refused_clients.contains(&client);
+        let is_admitted = !refused_clients.contains(&client) && self.admit_request(handler);
         refused_clients.extend((!is_admitted).then_some(client));
         is_admitted
     }
@@ -103,17 +114,20 @@ impl Drain {
     }
 
     pub async fn wait_for_work(&self, drain_timeout: Duration) {
-        let deadline = Instant::now() + drain_timeout;
+        let (start_time, first_later_id) = (Instant::now(), self.running_work.get_next_id());
         // `running_work` also has the calls whose clients have disconnected.
-        let earlier_work = join(self.earlier_work.wait(), self.running_work.wait_for_current_work());
-        let mut earlier_work = pin!(earlier_work);
-        let margin = SHORT_REQUEST_MARGIN.min(drain_timeout / 2);
-        let has_ended = timeout_at(deadline - margin, &mut earlier_work).await.is_ok();
-        self.is_ending.store(true, Ordering::SeqCst);
-        if !has_ended {
-            _ = timeout_at(deadline, earlier_work).await;
-        }
-        _ = timeout_at(deadline, self.later_work.wait()).await;
+        let earlier_work = join(self.earlier_work.wait(), self.running_work.wait_for_work(0..first_later_id));
+        _ = timeout_at(start_time + drain_timeout, earlier_work).await;
+        let last_start_time = {
+            let mut requests = self.short_requests.lock();
+            requests.is_closed = true;
+            requests.last_start_time.unwrap_or(start_time).max(start_time)
+        };
+        let later_work = async {
+            self.later_work.wait().await;
+            self.running_work.wait_for_work(first_later_id..u64::MAX).await;
+        };
+        _ = timeout_at(last_start_time + drain_timeout, later_work).await;
     }
 }
 

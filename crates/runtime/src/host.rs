@@ -49,6 +49,7 @@ pub(crate) struct Host {
     pub pending_replacements: Mutex<Vec<Weak<EntityKey>>>,
     pub sql_streams: crate::sql::StreamRegistry,
     pub outgoing_calls: tokio_util::task::TaskTracker,
+    pub delivery_pause: crate::messages::DeliveryPause,
     pub metrics: HostMetrics,
     pub last_id: AtomicU64,
 }

@@ -8,7 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::handlers::compute_handler_id;
 use crate::submission::LatePolicy;
-use crate::{CallOrder, Delivery, MessageRequest, SqlStreamRequest, StaleRead, TraceContext};
+use crate::{
+    CallOrder, Delivery, MessageRequest, SqlStreamRequest, StaleRead, TraceContext, Version4Delivery,
+};
 
 /// Nodes exchange an operation by its index, so new operations go last.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,9 +50,11 @@ pub enum Operation {
     DeleteDamaged,
     /// Erases the stored results, and keeps the keys and the data. The response is `{}`.
     EraseResults,
-    /// Messages from another entity.
-    Deliver(Box<Delivery>),
+    /// A `Deliver` in a cluster of protocol version 4.
+    DeliverVersion4(Box<Version4Delivery>),
     Messages(Box<MessageRequest>),
+    /// Messages from another entity. It needs protocol version 5.
+    Deliver(Box<Delivery>),
 }
 
 impl Operation {
@@ -73,7 +77,7 @@ impl Operation {
             | Self::ReadOnlyCall { method, .. } => method,
             Self::Sql { .. } | Self::SqlStream(_) => "/sql",
             // Messages have a share of their own, beside the calls of their methods.
-            Self::Deliver(_) => "/deliver",
+            Self::Deliver(_) | Self::DeliverVersion4(_) => "/deliver",
             Self::Messages(_) => "/messages",
             Self::Migrate => "/migrate",
             Self::Inspect | Self::Delete | Self::DeleteDamaged => "/",
@@ -96,6 +100,7 @@ impl Operation {
             | Self::Sql { body, .. } => body.len(),
             Self::SqlStream(request) => request.get_payload_bytes(),
             Self::Deliver(delivery) => delivery.get_payload_bytes(),
+            Self::DeliverVersion4(delivery) => Delivery::from((**delivery).clone()).get_payload_bytes(),
             Self::Messages(_)
             | Self::Inspect
             | Self::Migrate

@@ -1,6 +1,7 @@
 //! The work that would fail if its partition closed, and for which an optional move skips the partition.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,10 +20,10 @@ struct WorkTable {
 }
 
 impl WorkTable {
-    /// Whether any work with an id below `id_bound` is running and has not passed its deadline.
-    fn has_work_before(&self, id_bound: u64) -> bool {
+    /// Whether any work with one of `ids` is running and has not passed its deadline.
+    fn has_work(&self, ids: Range<u64>) -> bool {
         let now = Instant::now();
-        self.deadlines.range(..id_bound).any(|(_, deadline)| now < *deadline)
+        self.deadlines.range(ids).any(|(_, deadline)| now < *deadline)
     }
 }
 
@@ -54,21 +55,23 @@ impl RunningWork {
     }
 
     pub fn has_work(&self) -> bool {
-        self.table.lock().has_work_before(u64::MAX)
+        self.table.lock().has_work(0..u64::MAX)
     }
 
-    /// Waits for the work that is running at this call. A deadline does not wake it, so the caller needs a timeout.
-    pub fn wait_for_current_work(&self) -> impl Future<Output = ()> {
-        let id_bound = self.table.lock().next_id;
-        async move {
-            loop {
-                // The future is created before the check, so that it misses no later notification.
-                let work_ended = self.work_ended.notified();
-                if !self.table.lock().has_work_before(id_bound) {
-                    return;
-                }
-                work_ended.await;
+    /// The work that is running has lower ids.
+    pub fn get_next_id(&self) -> u64 {
+        self.table.lock().next_id
+    }
+
+    /// A deadline does not wake it, so the caller needs a timeout.
+    pub async fn wait_for_work(&self, ids: Range<u64>) {
+        loop {
+            // The future is created before the check, so that it misses no later notification.
+            let work_ended = self.work_ended.notified();
+            if !self.table.lock().has_work(ids.clone()) {
+                return;
             }
+            work_ended.await;
         }
     }
 }

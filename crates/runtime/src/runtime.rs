@@ -81,6 +81,7 @@ impl Runtime {
             cache_bytes: config.get_cache_mib() << 20,
             spill_bytes: config.get_spill_mib() << 20,
             max_database_bytes: config.max_database_mib << 20,
+            max_record_bytes: config.max_record_bytes.unwrap_or(u64::MAX),
             wall_clock: Arc::new(move || clock.get_application_time_ms()),
             ..Default::default()
         };
@@ -104,6 +105,7 @@ impl Runtime {
             pending_replacements: Default::default(),
             sql_streams: Default::default(),
             outgoing_calls: Default::default(),
+            delivery_pause: Default::default(),
             metrics: HostMetrics::register(),
             last_id: Default::default(),
         });
@@ -180,6 +182,10 @@ impl Runtime {
             stale_read: _,
             trace,
         } = request;
+        let operation = match operation {
+            Operation::DeliverVersion4(delivery) => Operation::Deliver(Box::new((*delivery).into())),
+            operation => operation,
+        };
         let submission = Submission {
             handler_id,
             client_id,

@@ -21,6 +21,8 @@ pub struct StorageConfig {
     pub max_database_bytes: u64,
     /// The limit on the encoded page deltas of one commit.
     pub max_commit_bytes: u64,
+    /// The log's limit on one record, which the commits of a replacement must fit.
+    pub max_record_bytes: u64,
     /// The heap memory that SQLite may allocate for one statement.
     pub max_statement_memory_bytes: u64,
     /// The number of SQLite connections that stay open between sessions. 0 disables connection reuse.
@@ -47,6 +49,7 @@ impl Default for StorageConfig {
             disk_reserve_bytes: 1 << 30,
             max_database_bytes: 10 << 30,
             max_commit_bytes: 128 << 20,
+            max_record_bytes: u64::MAX,
             max_statement_memory_bytes: 384 << 20,
             max_idle_connections: 128,
             wall_clock: Arc::new(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64),

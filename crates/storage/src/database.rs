@@ -57,6 +57,7 @@ struct SharedDatabase {
     source: Mutex<Option<Arc<dyn PageSource>>>,
     is_damaged: AtomicBool,
     has_size_limit: AtomicBool,
+    has_headroom: AtomicBool,
     /// The number of times that a session has waited for `source`.
     fault_count: AtomicUsize,
     state: Mutex<DatabaseState>,
@@ -116,6 +117,7 @@ impl Database {
             source: Mutex::new(source),
             is_damaged: AtomicBool::new(false),
             has_size_limit: AtomicBool::new(true),
+            has_headroom: AtomicBool::new(false),
             fault_count: AtomicUsize::new(0),
             state,
         }))
@@ -175,11 +177,27 @@ impl Database {
         self.0.has_size_limit.store(false, Ordering::Relaxed);
     }
 
+    /// The transactions that begin before the result is dropped may exceed `max_database_bytes`, by half as much as an export.
+    #[must_use]
+    pub fn allow_headroom(&self) -> impl Drop + use<> {
+        struct HeadroomGuard(Database);
+        impl Drop for HeadroomGuard {
+            fn drop(&mut self) {
+                self.0.0.has_headroom.store(false, Ordering::Relaxed);
+            }
+        }
+        self.0.has_headroom.store(true, Ordering::Relaxed);
+        HeadroomGuard(self.clone())
+    }
+
     pub(crate) fn get_size_limit_bytes(&self) -> u64 {
-        if self.0.has_size_limit.load(Ordering::Relaxed) {
-            self.get_cache().config.max_database_bytes
-        } else {
+        let config = &self.get_cache().config;
+        if !self.0.has_size_limit.load(Ordering::Relaxed) {
             u64::MAX
+        } else if self.0.has_headroom.load(Ordering::Relaxed) {
+            config.max_database_bytes.midpoint(config.get_export_limit_bytes())
+        } else {
+            config.max_database_bytes
         }
     }
 

@@ -16,8 +16,8 @@ use crate::snapshot::CHUNK_PAGES;
 use crate::transaction::{PreparedCommit, StagedCommit, StagedPages};
 use crate::{Database, Snapshot};
 
-/// The commits that an unfinished replacement has made to a name with only staged pages. Each adds one chunk, and the
-/// padding and the marker, at most 129 pages, are less than another.
+/// A lower bound on the commits that an unfinished replacement has made to a name with only staged pages. Each adds at
+/// most `CHUNK_PAGES`, and the padding and the marker, at most 129 pages, are less than that.
 pub fn count_staging_commits(metadata: &EntityMetadata) -> u64 {
     (metadata.page_count / CHUNK_PAGES).into()
 }

@@ -13,7 +13,7 @@ use std::sync::{Arc, OnceLock};
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use pindb_protocol::page_delta::{Page, ZERO_PAGE};
-use pindb_protocol::{PageSource, RestoreError};
+use pindb_protocol::{PAGE_BYTES, PageSource, RestoreError};
 
 use crate::Database;
 use crate::cache::{Cache, Origin, PageTable, convert_to_bytes};
@@ -122,7 +122,13 @@ impl Snapshot {
 
     /// The number of commits that a replacement with this snapshot makes.
     pub fn count_replacement_commits(&self) -> u64 {
-        self.page_count.div_ceil(CHUNK_PAGES).max(1).into()
+        self.page_count.div_ceil(self.get_chunk_page_count()).max(1).into()
+    }
+
+    /// A chunk takes at most half of a record, which leaves space for the headers and the markers.
+    fn get_chunk_page_count(&self) -> u32 {
+        let page_count = self.get_cache().config.max_record_bytes / 2 / PAGE_BYTES as u64;
+        page_count.clamp(1, CHUNK_PAGES.into()) as u32
     }
 
     pub(crate) fn is_unread(&self) -> bool {
@@ -130,7 +136,7 @@ impl Snapshot {
     }
 
     pub(crate) fn fits_in_one_chunk(&self) -> bool {
-        self.page_count <= CHUNK_PAGES
+        self.page_count <= self.get_chunk_page_count()
     }
 
     pub(crate) fn has_page_source(&self) -> bool {
@@ -148,7 +154,7 @@ impl Snapshot {
     /// The pages of the next `read_chunk`, counted from the start of the file.
     pub(crate) fn get_next_chunk_range(&self) -> Range<u32> {
         let start = self.preserved.next_index.load(Ordering::Acquire) - self.get_file_start();
-        start..self.page_count.min(start + CHUNK_PAGES)
+        start..self.page_count.min(start + self.get_chunk_page_count())
     }
 
     /// Reads a page that `read_chunk` has not returned yet. Earlier pages are no longer preserved.
@@ -165,11 +171,11 @@ impl Snapshot {
         self.preserved.failure.get().cloned().map_or(Ok(()), Err)
     }
 
-    /// Returns the next 1 MiB of the file, or `None` at its end. It blocks on page faults. The last chunk is
+    /// Returns the next chunk of up to 1 MiB of the file, or `None` at its end. It blocks on page faults. The last chunk is
     /// returned only if the whole file matches the rolling checksum. A failed call can be repeated.
     pub fn read_chunk(&mut self) -> Result<Option<Bytes>> {
         let start = self.preserved.next_index.load(Ordering::Acquire);
-        let end = self.preserved.end_index.min(start + CHUNK_PAGES);
+        let end = self.preserved.end_index.min(start + self.get_chunk_page_count());
         if start == end {
             return Ok(None);
         }

@@ -250,11 +250,83 @@ async fn a_fork_delivers_new_messages_if_its_receiver_is_from_a_later_epoch_of_t
     let path = format!("partitions/{}", manifest.partition);
     open_prefix(directory, "copy").put_object(&path, earlier.get_object(&path).await.unwrap()).await.unwrap();
 
-    let output = run_script("pindb cluster fork --config node.toml --bucket bookings --prefix copy").await;
-    assert!(output.contains("Entities of class Mailbox delivered messages until"), "{output}");
+    let script = "pindb cluster fork --config node.toml --bucket bookings --prefix copy";
+    let result = run_command(&mut create_shell_command(directory, script), "").await;
+    result.expect_failure("entities of the classes [Mailbox] may have delivered messages");
+    run_script(&format!("{script} --accept-loss")).await;
     let start_fork_node = |id| spawn_node(create_node_command(directory, "pindb-fork/node.toml", id));
     let fork_nodes = futures::future::join_all(["f", "g", "h", "i"].map(start_fork_node)).await;
     assert_eq!(deliver_value(directory, "pindb-fork", &fork_nodes[0].1, 3).await, [1, 2, 3]);
+}
+
+const RING_APPLICATION: &str = r#"
+import { Entity } from "pindb:runtime";
+const SITES = ["a", "b", "c", "d"];
+export class Ring extends Entity {
+  pass(index, count) {
+    this.ctx.storage.kv.put(`pass ${count}`, (this.ctx.storage.kv.get(`pass ${count}`) ?? 0) + 1);
+    const next = (index + 1) % SITES.length;
+    this.ctx.send(this.env.Ring.getByName(`site:${SITES[next]}:ring`), "pass", [next, count + 1], { delayMs: count % 3 });
+  }
+  listPasses() { return [...this.ctx.storage.kv.list()].flatMap(([key, runCount]) => Array(runCount).fill(Number(key.slice(5)))); }
+}"#;
+
+/// The number of each pass of the ring's one message, in order.
+async fn list_ring_passes(directory: &Path, cluster_directory: &str, url: &str) -> Vec<u64> {
+    let mut passes = Vec::new();
+    for site in ["a", "b", "c", "d"] {
+        let arguments = format!("call Ring site:{site}:ring listPasses --timeout-ms 120000");
+        let output = run_admin_command(directory, cluster_directory, url, &arguments).await;
+        passes.extend(serde_json::from_str::<Vec<u64>>(&output).unwrap());
+    }
+    passes.sort();
+    passes
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_that_circles_during_a_backup_goes_on_once_in_a_fork_of_its_copy() {
+    let temporary_directory = tempfile::tempdir().unwrap();
+    let directory = temporary_directory.path();
+    let run_script = async |script: &str| run_command(&mut create_shell_command(directory, script), "").await;
+    initialize_cluster(directory, &start_object_store(directory), "first", "first").await.expect_success();
+    let config = std::fs::read_to_string(directory.join("first/node.toml")).unwrap();
+    let config = config.replace("[cluster]", "[cluster]\ngroup_partitions_per_host = 1");
+    for path in ["first/node.toml", "node.toml"] {
+        std::fs::write(directory.join(path), &config).unwrap();
+    }
+    let mut nodes = futures::future::join_all(["a", "b", "c", "d"].map(|id| start_node(directory, id))).await;
+    let (url, application) = (nodes[0].1.clone(), write_application(RING_APPLICATION));
+    run_admin_command(directory, "first", &url, &format!("deploy {}", application.path().display())).await;
+    run_admin_command(directory, "first", &url, "call Ring site:a:ring pass 0 0 --timeout-ms 120000").await;
+    let wait_for_more_passes = async |cluster_directory: &str, url: &str| {
+        let initial_count = list_ring_passes(directory, cluster_directory, url).await.len();
+        let passes = wait_until("the message circles", async || {
+            let passes = list_ring_passes(directory, cluster_directory, url).await;
+            passes.contains(&(initial_count as u64 + 20)).then_some(passes)
+        });
+        let passes = passes.await;
+        // The entities are read at different times, so only the passes before the first read are complete.
+        assert_eq!(passes[..initial_count], Vec::from_iter(0..initial_count as u64));
+        assert!(passes.is_sorted_by(|left, right| left < right), "{passes:?}");
+    };
+    wait_for_more_passes("first", &url).await;
+    let backup = "pindb cluster backup --config node.toml --bucket bookings --prefix";
+    run_script(&format!("{backup} backup")).await.expect_success();
+    run_script(&format!("{backup} unpaused --archived-only")).await.expect_success();
+    wait_for_more_passes("first", &url).await;
+    for (process, _) in &mut nodes {
+        process.kill().await.unwrap();
+    }
+
+    let fork = "pindb cluster fork --config node.toml --bucket bookings --prefix";
+    run_script(&format!("{fork} unpaused --output-directory refused"))
+        .await
+        .expect_failure("add --accept-loss");
+    run_script(&format!("PINDB_OBJECT_STORE__PREFIX=backup {backup} copy")).await.expect_success();
+    run_script(&format!("{fork} copy")).await.expect_success();
+    let start_fork_node = |id| spawn_node(create_node_command(directory, "pindb-fork/node.toml", id));
+    let fork_nodes = futures::future::join_all(["f", "g", "h", "i"].map(start_fork_node)).await;
+    wait_for_more_passes("pindb-fork", &fork_nodes[0].1).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

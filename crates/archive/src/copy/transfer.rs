@@ -47,6 +47,18 @@ impl Archive {
         excluded_path: &str,
         report_progress: impl Fn(u64),
     ) -> Result<()> {
+        self.copy_objects_with_hooks(target, excluded_path, report_progress, async {}, async {}).await
+    }
+
+    /// Like [`Self::copy_objects`]. It copies each log and partition manifest between the two hooks, and no segment or layer.
+    pub async fn copy_objects_with_hooks(
+        &self,
+        target: &Self,
+        excluded_path: &str,
+        report_progress: impl Fn(u64),
+        before_manifests: impl Future<Output = ()>,
+        after_manifests: impl Future<Output = ()>,
+    ) -> Result<()> {
         let copy_paths = async |paths: Vec<String>| {
             let copy_object = async |path: String| match self.get_object(&path).await {
                 Err(ArchiveError::NotFound(_)) => Ok(()),
@@ -84,6 +96,7 @@ impl Archive {
             manifest_paths.into_iter().partition(|path| get_directory(path) == LOG_DIRECTORY);
         let (application_paths, other_paths): (Vec<_>, _) =
             other_paths.into_iter().partition(|path| get_directory(path) == APPLICATION_DIRECTORY);
+        before_manifests.await;
         copy_paths(log_paths).await?;
         copy_paths(other_paths).await?;
         // A manifest that was created meanwhile can name objects that are newer than the listing that shows it.
@@ -107,6 +120,7 @@ impl Archive {
             copy_paths(manifests.iter().map(|manifest| format_partition_path(manifest.partition)).collect())
                 .await?;
         }
+        after_manifests.await;
         copy_paths(application_paths).await?;
         let mut paths = self.list_uncopied_paths(target).await?;
         paths.retain(|path| {

@@ -2,9 +2,10 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use pindb_protocol::EntityKey;
-use pindb_runtime::testing::TestHost;
-use pindb_runtime::{ErrorCode, MessageRequest, MessageSelection, Operation, Request};
+use pindb_runtime::testing::{TestHost, create_call_request, create_sql_request};
+use pindb_runtime::{ErrorCode, HostConfig, MessageRequest, MessageSelection, Operation, Request};
 use serde_json::{Value, json};
 
 use crate::support::*;
@@ -203,4 +204,141 @@ async fn a_failover_stops_a_message_that_has_had_an_effect_and_resumes_a_durable
     host.fail_over();
     assert_eq!(wait_for_log(&host, 4).await, ["started", "hanging", "later", "ended"]);
     assert_contains(wait_for_failure(&host).await["error"].as_str().unwrap(), "interrupted");
+}
+
+/// The seed selects where each message fails, until its sender has recorded that failure.
+#[tokio::test]
+async fn messages_start_once_and_in_order_whichever_constructors_and_first_turns_fail() {
+    let run_seed = async |kind: InstanceKind, seed: u32| {
+        let host = kind.start_host(&format!(
+            "{POST}
+            static durableMethods = ['runDurably'];
+            constructor(ctx, env) {{
+              super(ctx, env);
+              if (ctx.id.name !== 'a') return;
+              this.failAt(0);
+              ctx.blockConcurrencyWhile(async () => {{
+                ctx.storage.kv.put('constructed', Math.random());
+                await scheduler.wait(1);
+                this.failAt(1);
+              }});
+            }}
+            failAt(phase) {{
+              const sql = 'SELECT 1 FROM faults WHERE message_index = ? AND phase = ?';
+              if (this.sql.exec(sql, this.readLog().length, phase).toArray().length > 0) throw new Error('a fault');
+            }}
+            runOnce(value) {{ this.failAt(2); setTimeout(() => {{}}, 50); this.append(value); }}
+            async runDurably(value) {{ this.failAt(2); await this.ctx.getCall().step('append', () => this.append(value)); }}
+            run() {{ for (let index = 0; index < 8; index++) this.post(index % 2 ? 'runOnce' : 'runDurably', [index]); }}"
+        ));
+        let phases = seed.wrapping_mul(0x9e37_79b9) >> 16;
+        let rows = Vec::from_iter((0..8).map(|index| format!("({index}, {})", (phases >> (2 * index)) % 4)));
+        let sql = format!(
+            "CREATE TABLE faults (message_index, phase); INSERT INTO faults VALUES {}",
+            rows.join(",")
+        );
+        host.run_sql("Test", "a", &sql).await.unwrap();
+        call_method(&host, "b", "run").await.unwrap();
+        loop {
+            let message = run_request(&host, MessageRequest::List { limit: 1 }).await["messages"][0].clone();
+            if message.is_null() {
+                break;
+            }
+            assert_eq!(message["state"], "queued", "{kind:?}, seed {seed}: {message}");
+            if !message["error"].is_null() {
+                let sql = format!("DELETE FROM faults WHERE message_index = {}", message["arguments"][0]);
+                host.run_sql("Test", "a", &sql).await.unwrap();
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        assert_eq!(read_log(&host).await, json!(Vec::from_iter(0..8)), "{kind:?}, seed {seed}");
+    };
+    let kinds = [InstanceKind::Shared, InstanceKind::DeclaredPerCall];
+    join_all(kinds.into_iter().flat_map(|kind| (1..=6).map(move |seed| run_seed(kind, seed)))).await;
+}
+
+#[tokio::test]
+async fn a_failure_of_the_constructor_does_not_end_a_stored_call() {
+    for failure in [
+        "throw new Error('unset')",
+        "{ ctx.blockConcurrencyWhile(async () => { await scheduler.wait(1); throw new Error('unset'); }); return; }",
+    ] {
+        let members = format!(
+            "{POST}
+            static durableMethods = ['runDurably'];
+            constructor(ctx, env) {{
+              super(ctx, env);
+              if (ctx.id.name === 'a' && this.readLog().at(-1) === 'broken') {failure}
+              this.settings = {{ value: 'ended' }};
+            }}
+            async runDurably() {{
+              const {{ value }} = this.settings;
+              await this.ctx.step('start', () => this.append('started'));
+              while (!this.readLog().includes('repaired')) await scheduler.wait(1);
+              this.append(value);
+            }}
+            run() {{ this.post('runDurably'); }}"
+        );
+        let config = HostConfig { alarm_retry_delay_ms: 10, ..Default::default() };
+        let mut host = InstanceKind::DeclaredPerCall.start_host_with_config(&members, config);
+        call_method(&host, "b", "run").await.unwrap();
+        wait_for_log(&host, 1).await;
+        host.run_sql("Test", "a", "INSERT INTO log VALUES ('broken')").await.unwrap();
+        host.fail_over();
+        let inspect = || Request::new(EntityKey::new("Test", "a").unwrap(), Operation::Inspect);
+        loop {
+            let calls = host.execute_json(inspect()).await.unwrap()["durable_calls"].take();
+            if calls[0]["resume_count"].as_u64().expect("the call has ended") >= 2 {
+                break;
+            }
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        host.run_sql("Test", "a", "INSERT INTO log VALUES ('repaired')").await.unwrap();
+        assert_eq!(wait_for_log(&host, 4).await, ["started", "broken", "repaired", "ended"]);
+    }
+}
+
+#[tokio::test]
+async fn a_message_that_throws_on_a_busy_instance_is_retried_without_its_fields() {
+    let host = start_shared_class(&format!(
+        "{POST}
+        values = [];
+        startTimer() {{ setTimeout(() => {{}}, 1e6); }}
+        collect(value) {{
+          this.values.push(value);
+          if (!this.readLog().includes('ready')) throw new Error('not ready');
+          this.append(this.values.join());
+        }}
+        run() {{ this.post('startTimer'); this.post('collect', [1]); this.post('collect', [2]); }}
+        permit() {{ this.append('ready'); }}"
+    ));
+    call_method(&host, "b", "run").await.unwrap();
+    assert_eq!(wait_for_failure(&host).await["state"], "queued");
+    call_method(&host, "a", "permit").await.unwrap();
+    assert_eq!(wait_for_log(&host, 3).await, ["ready", "1", "1,2"]);
+}
+
+#[tokio::test]
+async fn a_timer_that_fails_after_the_deadline_of_its_delivery_lets_later_messages_pass() {
+    let members = format!(
+        "{POST}
+        async fail() {{ await scheduler.wait(1500); throw new Error('no answer'); }}
+        run() {{ this.post('fail', [], {{ delayMs: 1 }}); this.post('append', ['later'], {{ delayMs: 2 }}); }}"
+    );
+    let config = HostConfig { default_timeout_ms: 1000, ..Default::default() };
+    let host = InstanceKind::DeclaredPerCall.start_host_with_config(&members, config);
+    let send_request = async |request: Request| {
+        let mut request = request;
+        request.timeout_ms = Some(60_000);
+        host.execute_json(request).await.unwrap()
+    };
+    send_request(create_call_request("Test", "b", "run", &json!([]))).await;
+    for _ in 0..6000 {
+        let request = create_sql_request("Test", "a", &json!([{ "sql": "SELECT value FROM log" }]));
+        if send_request(request).await.to_string().contains("later") {
+            return;
+        }
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    panic!("the second timer has not run");
 }

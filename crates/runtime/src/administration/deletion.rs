@@ -271,10 +271,12 @@ impl EntityState {
 
     /// Deletes the pages that a failed replacement has left in a name without a database.
     pub(super) fn delete_staged_pages(&mut self, slot: &Arc<Slot>) -> Result<(), CallError> {
+        if self.get_stored().metadata.page_count == 0 { Ok(()) } else { self.commit_deletion_record(slot) }
+    }
+
+    /// Raises the sequence of a name without a database, and leaves it without pages.
+    pub fn commit_deletion_record(&mut self, slot: &Arc<Slot>) -> Result<(), CallError> {
         let metadata = self.get_stored().metadata;
-        if metadata.page_count == 0 {
-            return Ok(());
-        }
         let mut keys = slot.keys.lock();
         if keys.get_key_store_metadata().is_some() {
             keys.store_deletion_marker(slot, metadata.sequence.next())?;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use pindb_protocol::PAGE_BYTES;
 use pindb_storage::Session;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -23,6 +24,7 @@ use crate::store::{Store, StoredEntity};
 const MAX_CHANGED_COUNT: usize = 4096;
 /// How long a deletion waits for the entity's queued messages.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
+const MAX_COPY_STEP_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MessageSelection {
@@ -240,7 +242,9 @@ impl EntityState {
         let (count, has_queued_message): (i64, bool) =
             self.read_table(slot, outbox::TABLE_NAME, count_rows)?.unwrap_or_default();
         let has_waited = start_time.elapsed() >= DELETION_TIMEOUT.min((deadline - start_time) / 2);
-        Ok((!has_queued_message || has_waited).then_some(count))
+        // A forced deletion has no time to wait. Any other must not discard messages that only a backup has held back.
+        let is_held_back = deadline > start_time && slot.get_host().delivery_pause.may_have_caused_backlog();
+        Ok((!has_queued_message || (has_waited && !is_held_back)).then_some(count))
     }
 }
 
@@ -267,29 +271,49 @@ fn is_table_damaged(slot: &Slot, stored: &StoredEntity, table_name: &str) -> boo
     stored.read_table(slot, table_name, read_rows).is_err_and(|error| error.is_damage())
 }
 
+/// Commits in steps, since the limit on a commit applies without a log too.
+fn copy_outbox(source: &Session, store: &mut Store<'_>) -> Result<(), CallError> {
+    outbox::create_table(store.begin()?).map_sql_error(&store.session)?;
+    let (mut step_bytes, mut result) = (0, Ok(()));
+    let mut copy_row = |row: OutboxRow| {
+        outbox::insert_row(store.begin()?, &row, &mut Backlog::default()).map_sql_error(&store.session)?;
+        // The row and the entry of its replacement key can each change a page.
+        step_bytes += row.arguments.len() + 2 * PAGE_BYTES;
+        if step_bytes >= MAX_COPY_STEP_BYTES {
+            step_bytes = 0;
+            store.commit_without_log()?;
+        }
+        Ok(())
+    };
+    let visit_row = |row| {
+        result = copy_row(row);
+        Ok(result.is_ok())
+    };
+    outbox::visit_rows(source, "SELECT * FROM _pindb_outbox", [], visit_row).map_sql_error(source)?;
+    result
+}
+
+fn copy_inbox(source: &Session, store: &mut Store<'_>) -> Result<(), CallError> {
+    let destination = store.begin()?;
+    let result = inbox::create_table(destination).and_then(|()| inbox::copy_rows(source, destination));
+    result.map_sql_error(if source.get_failure().is_some() { source } else { destination })
+}
+
 /// Gives the replacement in `store`, which has neither table, the outbox and the inbox of `old`. A replacement is how an
-/// operator repairs damage, so it succeeds without a table that is damaged.
+/// operator repairs damage, so it succeeds without the rest of a table that is damaged.
 pub(crate) fn copy_tables(old: &StoredEntity, store: &mut Store<'_>) -> Result<(), CallError> {
-    type CopyTable = fn(&Session, &Session) -> rusqlite::Result<()>;
-    let copy_outbox: CopyTable = |source, destination| {
-        outbox::create_table(destination)?;
-        let insert_row = |row| outbox::insert_row(destination, &row, &mut Backlog::default()).map(|()| true);
-        outbox::visit_rows(source, "SELECT * FROM _pindb_outbox", [], insert_row)
-    };
-    let copy_inbox: CopyTable = |source, destination| {
-        inbox::create_table(destination).and_then(|()| inbox::copy_rows(source, destination))
-    };
+    type CopyTable = fn(&Session, &mut Store<'_>) -> Result<(), CallError>;
     let slot = store.slot;
-    for (table_name, copy_table) in [(outbox::TABLE_NAME, copy_outbox), (inbox::TABLE_NAME, copy_inbox)] {
+    for (table_name, copy_table) in
+        [(outbox::TABLE_NAME, copy_outbox as CopyTable), (inbox::TABLE_NAME, copy_inbox)]
+    {
         let mut copy = || {
             if old.read_existence(slot)? {
                 let source = slot.get_host().storage.open(&old.database)?;
                 source.begin()?;
-                let destination = store.begin()?;
-                let result = has_table(&source, table_name)
-                    .and_then(|exists| if exists { copy_table(&source, destination) } else { Ok(()) });
-                let failed_session = if source.get_failure().is_some() { &source } else { destination };
-                result.map_sql_error(failed_session)?;
+                if has_table(&source, table_name).map_sql_error(&source)? {
+                    copy_table(&source, store)?;
+                }
             }
             store.commit_without_log()
         };

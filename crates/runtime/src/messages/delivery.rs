@@ -1,21 +1,29 @@
 //! The sender's side of one delivery: its requests, and what their responses say about each message.
 
 use std::sync::Arc;
+use std::time::Duration;
 
-use pindb_protocol::{EntityKey, Sequence};
+use pindb_protocol::{EntityKey, ProtocolVersion, Sequence};
 
 use super::inbox::RunState;
-use super::{Delivery, InternalOperation, Message, Origin, Position, Receipt, send_request};
+use super::receiving::STILL_RUNNING_MESSAGE;
+use super::{
+    Delivery, InternalOperation, Message, Origin, Position, Receipt, Version4Delivery, send_request,
+};
 use crate::host::Host;
-use crate::{CallError, Operation, TransferMemory};
+use crate::{CallError, ErrorCode, Operation, Outcome, TransferMemory};
 
 const INTERRUPTION_MESSAGE: &str = "the run failed or was interrupted after it may have had an effect";
+const MIN_SETTLE_DELAY: Duration = Duration::from_millis(8);
+const MAX_SETTLE_DELAY: Duration = Duration::from_secs(1);
 
 /// The first queued messages of one receiver.
 pub(super) struct Batch {
     pub receiver: EntityKey,
     pub origin: Origin,
     pub messages: Arc<[Message]>,
+    /// The used fraction of the sender's backlog limit.
+    pub sender_fill: f64,
     pub _memory: TransferMemory,
 }
 
@@ -47,15 +55,32 @@ pub(super) struct DeliveryReport {
     pub receiver_sequence: Result<Sequence, CallError>,
 }
 
+/// Whether the receiver has started a message, and the delivery has then passed its deadline.
+fn is_unanswered_run(error: &CallError) -> bool {
+    error.outcome == Outcome::Unknown && error.code == ErrorCode::DeadlineExceeded
+}
+
 impl Batch {
     pub async fn deliver(&self, host: &Host) -> DeliveryReport {
-        let delivery = Delivery::new(self.origin.clone(), self.messages.clone());
-        let error = match send_request(host, &self.receiver, Operation::Deliver(Box::new(delivery))).await {
-            Err(error) if !error.is_transient() => error,
+        let (origin, messages) = (self.origin.clone(), self.messages.clone());
+        let operation = match (host.get_cluster_version)() >= ProtocolVersion::V5 {
+            true => Operation::Deliver(Box::new(Delivery::new(origin, messages, self.sender_fill))),
+            false => Operation::DeliverVersion4(Box::new(Version4Delivery { origin, messages })),
+        };
+        let error = match send_request(host, &self.receiver, operation).await {
+            Err(error) if !error.is_transient() || is_unanswered_run(&error) => error,
             response => return self.create_report(response, None),
         };
         // An error does not pass the receiver's output gate on every path, so it cannot tell which messages have run.
-        let report = self.create_report(self.settle(host, None).await, Some(&error));
+        let response = self.settle(host, None).await;
+        if error.is_transient() {
+            // The run without an answer may be one that has finished since.
+            let report = self.create_report(response.clone(), None);
+            if report.delivered_count > 0 || report.receiver_sequence.is_err() {
+                return report;
+            }
+        }
+        let report = self.create_report(response, Some(&error));
         let Some(Failure { kind: FailureKind::NotRecorded, .. }) = report.failure else { return report };
         let message = &self.messages[report.delivered_count];
         if message.is_timer
@@ -66,13 +91,21 @@ impl Batch {
         report
     }
 
+    /// Waits for the end of a message that is still running.
     async fn settle(
         &self,
         host: &Host,
         skipped_position: Option<Position>,
     ) -> Result<(Receipt, Sequence), CallError> {
         let operation = InternalOperation::Settle { origin: self.origin.clone(), skipped_position };
-        send_request(host, &self.receiver, operation).await
+        let mut delay = MIN_SETTLE_DELAY;
+        loop {
+            match send_request(host, &self.receiver, operation.clone()).await {
+                Err(error) if error.message == STILL_RUNNING_MESSAGE => tokio::time::sleep(delay).await,
+                response => return response,
+            }
+            delay = (2 * delay).min(MAX_SETTLE_DELAY);
+        }
     }
 
     /// `error` is that of the first message that the receipt in `response` does not show as finished.

@@ -17,6 +17,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit};
 
 use super::delivery::DeliveryReport;
 use super::outbox::Backlog;
+use super::timer_retries::TimerRetries;
 use crate::Response;
 use crate::alarms::compute_retry_delay_ms;
 use crate::slot::Slot;
@@ -50,6 +51,9 @@ pub(super) struct DispatcherState {
     pub needs_step: bool,
     /// Whether the task is waiting for a step that it has submitted.
     is_stepping: bool,
+    /// How often the number of reports and timers in one step is halved, because its commit has exceeded a limit.
+    pub step_halving_count: u32,
+    pub timer_retries: TimerRetries,
     pub backlog: Backlog,
     /// Why the latest delivery had no receipt, if it had none.
     pub last_error: Option<String>,
@@ -181,6 +185,7 @@ async fn run_dispatcher(slot: Arc<Slot>, dispatcher: Arc<Dispatcher>) {
             dispatcher.changed.notified().await;
             continue;
         }
+        slot.get_host().delivery_pause.wait_until_resumed().await;
         let stepped_dispatcher = dispatcher.clone();
         let step = slot.submit_action(None, Default::default(), move |state, slot, responder| {
             // Only the deliveries leave the entity, so this response need not wait at the output gate.

@@ -14,13 +14,14 @@ use super::delivery::{Batch, DeliveryReport, FailureKind};
 use super::dispatcher::{Dispatcher, MAX_BATCH_COUNT, UNAVAILABLE_RETRY_DELAY_MS};
 use super::outbox::{self, Backlog, MessageState, OutboxRow};
 use super::sending::THROTTLE_FILL;
+use super::timer_retries::TimerRetries;
 use crate::alarms::compute_retry_delay_ms;
 use crate::error::SqlResult;
 use crate::gate::Output;
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::Store;
-use crate::{CallError, TransferMemory};
+use crate::{CallError, ErrorCode, TransferMemory};
 
 const MAX_DELIVERIES_IN_FLIGHT: usize = 1024;
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -43,8 +44,9 @@ impl Store<'_> {
         }
         let Some(failure) = &report.failure else { return Ok(Duration::ZERO) };
         // A later message may have replaced it, or an operator may have discarded it.
-        let Some(row) = outbox::read_queued_row(&self.session, &report.receiver, failure.index)
-            .map_sql_error(&self.session)?
+        let Some(row) =
+            outbox::read_row(&self.session, MessageState::Queued, 0, &report.receiver, failure.index)
+                .map_sql_error(&self.session)?
         else {
             return Ok(Duration::ZERO);
         };
@@ -61,36 +63,35 @@ impl Store<'_> {
         Ok(Duration::from_millis(delay_ms))
     }
 
-    /// Returns the backlog afterwards, and the time at which the next timer can be queued.
-    fn queue_due_timers(&mut self, now_ms: i64) -> Result<(Backlog, Option<i64>), CallError> {
+    /// Queues up to `max_count` first runs and as many retries. Returns the backlog afterwards, and the time at which the
+    /// next timer can be queued.
+    fn queue_due_timers(
+        &mut self,
+        retries: &mut TimerRetries,
+        now_ms: i64,
+        max_count: usize,
+    ) -> Result<(Backlog, Option<i64>), CallError> {
         let (state, config) = (self.open_outbox()?, &self.slot.get_host().config);
+        retries.handle_clock_step(now_ms);
         if state.next_timer_ms.is_none_or(|time_ms| time_ms > now_ms) {
             return Ok((state.backlog, state.next_timer_ms));
         }
         // Timers alone never slow their sender. A postponed one is in the backlog already, which only its retry shortens.
+        let retry_time_ms = retries.queue_retries(self, now_ms, max_count)?;
         let free_fraction = (THROTTLE_FILL - state.backlog.compute_fill(config)).max(0.0);
         let free_count = (free_fraction * config.max_message_backlog as f64).ceil() as usize;
-        for (state, max_count) in [
-            (MessageState::Postponed, MAX_BATCH_COUNT),
-            (MessageState::Delayed, free_count.min(MAX_BATCH_COUNT)),
-        ] {
-            for row in outbox::read_due_timers(&self.session, state, now_ms, max_count)
-                .map_sql_error(&self.session)?
-            {
-                self.requeue_message(row)?;
-            }
+        for row in outbox::read_due_delayed_timers(&self.session, now_ms, free_count.min(max_count))
+            .map_sql_error(&self.session)?
+        {
+            self.requeue_message(row)?;
         }
         let state = self.transaction.outbox.as_mut().expect("the outbox is open");
         state.next_timer_ms = outbox::find_next_timer_ms(&self.session).map_sql_error(&self.session)?;
-        if state.backlog.compute_fill(config) < THROTTLE_FILL {
-            return Ok((state.backlog, state.next_timer_ms));
-        }
         // A change that shortens the backlog causes another step, which finds the delayed timers.
-        Ok((
-            state.backlog,
-            outbox::find_first_due_time_ms(&self.session, MessageState::Postponed)
-                .map_sql_error(&self.session)?,
-        ))
+        let delayed_time_ms = outbox::find_first_due_time_ms(&self.session, MessageState::Delayed, 0)
+            .map_sql_error(&self.session)?
+            .filter(|_| state.backlog.compute_fill(config) < THROTTLE_FILL);
+        Ok((state.backlog, retry_time_ms.into_iter().chain(delayed_time_ms).min()))
     }
 }
 
@@ -100,16 +101,36 @@ impl EntityState {
         slot: &Arc<Slot>,
         dispatcher: &Arc<Dispatcher>,
     ) -> Result<(), CallError> {
+        let Some(_step_guard) = slot.get_host().delivery_pause.try_begin_step() else {
+            dispatcher.state.lock().needs_step = true;
+            return Ok(());
+        };
         let now_ms = slot.get_host().environment.get_application_time_ms() as i64;
-        let (reports, sequence) =
-            (std::mem::take(&mut dispatcher.state.lock().reports), self.get_stored().metadata.sequence);
-        let (delays, backlog, next_timer_ms) = match self.record_deliveries(slot, &reports, now_ms) {
+        let sequence = self.get_stored().metadata.sequence;
+        let mut state = dispatcher.state.lock();
+        let max_count = MAX_BATCH_COUNT >> state.step_halving_count;
+        let report_count = state.reports.len().min(max_count);
+        let reports = Vec::from_iter(state.reports.drain(..report_count));
+        let mut retries = std::mem::take(&mut state.timer_retries);
+        drop(state);
+        reports.iter().for_each(|report| retries.record_report(report));
+        let result = self.record_deliveries(slot, &reports, &mut retries, now_ms, max_count);
+        let mut state = dispatcher.state.lock();
+        let (delays, backlog, next_timer_ms) = match result {
             Ok(result) => result,
             Err(error) => {
-                dispatcher.state.lock().reports.extend(reports);
-                return Err(error);
+                state.reports.extend(reports);
+                if error.code != ErrorCode::TooLarge || max_count == 1 {
+                    return Err(error);
+                }
+                (state.step_halving_count, state.needs_step) = (state.step_halving_count + 1, true);
+                return Ok(());
             }
         };
+        state.needs_step |= !state.reports.is_empty();
+        state.step_halving_count = state.step_halving_count.saturating_sub(1);
+        state.timer_retries = retries;
+        drop(state);
         for (report, delay) in
             reports.into_iter().zip(delays.into_iter().chain(std::iter::repeat(Duration::ZERO)))
         {
@@ -134,7 +155,9 @@ impl EntityState {
         &mut self,
         slot: &Arc<Slot>,
         reports: &[DeliveryReport],
+        retries: &mut TimerRetries,
         now_ms: i64,
+        max_timer_count: usize,
     ) -> Result<(Vec<Duration>, Backlog, Option<i64>), CallError> {
         if self.get_stored().metadata.message_time_ms.is_none() {
             return Ok(Default::default());
@@ -143,7 +166,7 @@ impl EntityState {
             let reports = if store.open_outbox()?.has_table { reports } else { &[] };
             let delays = reports.iter().map(|report| store.record_delivery(report, now_ms));
             let delays = delays.collect::<Result<_, _>>()?;
-            let (backlog, next_timer_ms) = store.queue_due_timers(now_ms)?;
+            let (backlog, next_timer_ms) = store.queue_due_timers(retries, now_ms, max_timer_count)?;
             Ok((delays, backlog, next_timer_ms))
         })
     }
@@ -163,6 +186,7 @@ impl EntityState {
             let state = &mut *dispatcher.state.lock();
             state.ready_receivers.drain(..).for_each(|receiver| _ = state.streams.remove(&receiver));
             state.has_all_receivers = true;
+            state.timer_retries = TimerRetries::default();
         }
         // Only a receiver's sequence claims that the read is recent. Without one, a superseded owner's delivery is harmless,
         // so it waits for the commits that it has read, and for no quorum round.
@@ -258,9 +282,11 @@ fn read_batches(
         state.ready_receivers.pop_front();
         if !messages.is_empty() {
             state.in_flight_count += 1;
-            batches.push(Batch { receiver, origin, messages: messages.into(), _memory: memory });
+            let sender_fill = state.backlog.compute_fill(&slot.get_host().config);
+            batches.push(Batch { receiver, origin, messages: messages.into(), sender_fill, _memory: memory });
         } else if has_memory {
             state.streams.remove(&receiver);
+            state.needs_step |= state.timer_retries.end_stream(&receiver);
         } else {
             dispatcher.schedule_retry(slot, receiver, Duration::from_millis(CallError::RETRY_AFTER_MS));
             state.needs_step = true;

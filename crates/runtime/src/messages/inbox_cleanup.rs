@@ -134,10 +134,11 @@ impl EntityState {
         receiver: &EntityKey,
         position: Position,
     ) -> CallResult {
-        let mut has_message = false;
+        // A backup may lack the commit that has removed the message, so the receiver must keep its row.
+        let mut has_message = slot.get_host().delivery_pause.is_active();
         self.read_table(slot, outbox::TABLE_NAME, |session| {
             outbox::visit_queued_messages(session, receiver, |first_message| {
-                has_message = first_message.position <= position;
+                has_message |= first_message.position <= position;
                 false
             })
         })?;

@@ -13,9 +13,11 @@ mod dispatcher_step;
 mod inbox;
 mod inbox_cleanup;
 mod outbox;
+mod pause;
 mod receiver_deletion;
 mod receiving;
 mod sending;
+mod timer_retries;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Weak};
@@ -31,8 +33,9 @@ pub(crate) use self::administration::{copy_tables, drop_tables};
 pub(crate) use self::adoption::{ADOPTED_TABLE_NAME, adopt_outbox, drop_inbox};
 pub(crate) use self::dispatcher::Dispatchers;
 use self::inbox::InboxRow;
+pub(crate) use self::pause::DeliveryPause;
 pub(crate) use self::receiver_deletion::{ConfirmedReceipts, record_deleted_inbox};
-pub use self::receiving::Delivery;
+pub use self::receiving::{Delivery, Version4Delivery};
 pub(crate) use self::sending::OutboxState;
 use crate::alarms::AlarmQueue;
 use crate::error::SqlResult;
@@ -212,7 +215,8 @@ impl EntityState {
         self.get_stored().read_table(slot, table_name, read)
     }
 
-    /// Commits what `change` writes to the internal tables. The instance stays valid.
+    /// Commits what `change` writes to the internal tables. The instance stays valid. The database may grow past its size
+    /// limit, since only the delivery of its messages may be able to free space.
     fn change_tables<T>(
         &mut self,
         slot: &Arc<Slot>,
@@ -221,6 +225,7 @@ impl EntityState {
         slot.check_quarantine(crate::QuarantineLevel::Sql)?;
         let class = self.select_class(slot)?;
         crate::migrations::upgrade_entity_format(slot, self.get_stored())?;
+        let _headroom = self.get_stored().database.allow_headroom();
         let mut store = crate::store::Store::open(slot, self.get_stored(), &class, Duration::MAX, None)?;
         let value = change(&mut store).map_err(|error| store.abort(error))?;
         store.commit(|| Ok(()))?;

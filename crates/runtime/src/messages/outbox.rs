@@ -203,7 +203,7 @@ pub(super) fn visit_rows(
 }
 
 /// Bounds the work and the commit of one job.
-const MAX_READ_BYTES: usize = 4 << 20;
+pub(super) const MAX_READ_BYTES: usize = 4 << 20;
 
 /// Returns the first `max_count` rows of [`visit_rows`], or fewer if they are large.
 pub(super) fn read_rows(
@@ -223,33 +223,55 @@ pub(super) fn read_rows(
     Ok(rows)
 }
 
-pub(super) fn read_queued_row(
+pub(super) fn read_row(
     session: &Session,
+    state: MessageState,
+    due_time_ms: i64,
     receiver: &EntityKey,
     index: i64,
 ) -> Result<Option<OutboxRow>> {
     const SELECT: &str =
-        "SELECT * FROM _pindb_outbox WHERE state = 0 AND due_time_ms = 0 AND receiver = ? AND position = ?";
-    Ok(read_rows(session, SELECT, (encode_key(receiver), index), 1)?.pop())
+        "SELECT * FROM _pindb_outbox WHERE state = ? AND due_time_ms = ? AND receiver = ? AND position = ?";
+    Ok(read_rows(session, SELECT, (state as i64, due_time_ms, encode_key(receiver), index), 1)?.pop())
 }
 
-pub(super) fn read_due_timers(
+pub(super) fn read_due_delayed_timers(
     session: &Session,
-    state: MessageState,
     now_ms: i64,
     max_count: usize,
 ) -> Result<Vec<OutboxRow>> {
-    const SELECT: &str = "SELECT * FROM _pindb_outbox WHERE state = ? AND due_time_ms <= ?";
-    read_rows(session, SELECT, [state as i64, now_ms], max_count)
+    read_rows(
+        session,
+        "SELECT * FROM _pindb_outbox WHERE state = 3 AND due_time_ms <= ?",
+        [now_ms],
+        max_count,
+    )
 }
 
-pub(super) fn find_first_due_time_ms(session: &Session, state: MessageState) -> Result<Option<i64>> {
-    const SELECT: &str = "SELECT min(due_time_ms) FROM _pindb_outbox WHERE state = ?";
-    session.prepare_internal(SELECT)?.query_row([state as i64], |row| row.get(0))
+/// Lists the receiver, the due time and the position's index of those that are due after `start_ms`, up to `end_ms`.
+pub(super) fn list_postponed_timers(
+    session: &Session,
+    start_ms: i64,
+    end_ms: i64,
+) -> Result<Vec<(EntityKey, (i64, i64))>> {
+    const SELECT: &str = "SELECT receiver, due_time_ms, position FROM _pindb_outbox \
+        WHERE state = 2 AND due_time_ms > ? AND due_time_ms <= ?";
+    let read_timer = |row: &rusqlite::Row<'_>| Ok((read_key(row, 0)?, (row.get(1)?, row.get(2)?)));
+    session.prepare_internal(SELECT)?.query_map([start_ms, end_ms], read_timer)?.collect()
+}
+
+/// Considers only the times after `start_ms`.
+pub(super) fn find_first_due_time_ms(
+    session: &Session,
+    state: MessageState,
+    start_ms: i64,
+) -> Result<Option<i64>> {
+    const SELECT: &str = "SELECT min(due_time_ms) FROM _pindb_outbox WHERE state = ? AND due_time_ms > ?";
+    session.prepare_internal(SELECT)?.query_row([state as i64, start_ms], |row| row.get(0))
 }
 
 pub(super) fn find_next_timer_ms(session: &Session) -> Result<Option<i64>> {
-    let find_time = |state| find_first_due_time_ms(session, state);
+    let find_time = |state| find_first_due_time_ms(session, state, 0);
     Ok(find_time(MessageState::Postponed)?.into_iter().chain(find_time(MessageState::Delayed)?).min())
 }
 

@@ -1,6 +1,7 @@
 //! The receiver's side of a delivery. It is one request, whose messages run one after another, each as a call.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use pindb_protocol::{EntityKey, Mutation};
@@ -13,6 +14,7 @@ use super::{Message, Origin, Position, Receipt, has_table};
 use crate::durable::DurableRun;
 use crate::error::SqlResult;
 use crate::gate::Output;
+use crate::handlers::{Handler, compute_handler_id};
 use crate::instance::{Activity, Instance, PendingCall};
 use crate::job::{Job, RequestJob};
 use crate::responder::{CallResult, Responder};
@@ -25,12 +27,29 @@ use crate::{CallError, ErrorCode, Event, Operation, Response};
 const MAX_PRECEDENCE: Duration = Duration::from_millis(20);
 /// No message starts later than this after the first, so that each has most of the request's timeout.
 const MAX_DELIVERY_DURATION: Duration = Duration::from_secs(1);
+/// Senders compare it, so it is a part of the protocol.
+pub(super) const STILL_RUNNING_MESSAGE: &str = "an earlier message is still running";
+
+/// A [`Delivery`] as protocol version 4 encodes it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Version4Delivery {
+    pub(super) origin: Origin,
+    pub(super) messages: Arc<[Message]>,
+}
+
+impl From<Version4Delivery> for Delivery {
+    fn from(Version4Delivery { origin, messages }: Version4Delivery) -> Self {
+        Self::new(origin, messages, f64::INFINITY)
+    }
+}
 
 /// Consecutive messages of one sender.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delivery {
     origin: Origin,
     messages: Arc<[Message]>,
+    /// The used fraction of the sender's backlog limit.
+    sender_fill: f64,
     #[serde(skip)]
     progress: Progress,
 }
@@ -43,11 +62,28 @@ struct Progress {
     /// When the delivery last went to the end of the entity's queue, until its next message starts.
     queue_time: Option<Instant>,
     precedence_end_time: Option<Instant>,
+    message_start_time: Option<Instant>,
+    /// The used fraction of the receiver's backlog limit, before the delivery's first `send`.
+    receiver_fill: Option<f64>,
 }
 
 impl Delivery {
-    pub(super) fn new(origin: Origin, messages: Arc<[Message]>) -> Self {
-        Self { origin, messages, progress: Progress::default() }
+    pub(super) fn new(origin: Origin, messages: Arc<[Message]>, sender_fill: f64) -> Self {
+        Self { origin, messages, sender_fill, progress: Progress::default() }
+    }
+
+    /// Whether the backlog limit must let the delivery's methods send. So the fullest entity of any cycle advances.
+    /// `committed_fill` is that of the receiver's backlog. It rises during the delivery, so only the first value counts.
+    pub(super) fn is_from_fuller_sender(&mut self, committed_fill: f64) -> bool {
+        self.sender_fill >= *self.progress.receiver_fill.get_or_insert(committed_fill)
+            && !Mutation::RefuseFullerSenders.is_active()
+    }
+
+    /// Has the mean duration of the current message's method. A durable one counts only with its first turn.
+    pub(crate) fn get_method_handler(&self, slot: &Slot) -> Arc<Handler> {
+        let handler_id = compute_handler_id(slot.key.class(), self.get_method());
+        // The complement keeps the calls of the method apart from its messages.
+        slot.get_host().handlers.get_handler(!handler_id)
     }
 
     pub(crate) fn get_method(&self) -> &str {
@@ -96,13 +132,19 @@ impl Delivery {
 
     /// Follows the commit that has finished the current message.
     pub(crate) fn run_next_message(mut self: Box<Self>, store: &Store<'_>, responder: Responder) {
-        let (now, position, progress) = (Instant::now(), self.get_position(), &mut self.progress);
+        let (now, position) = (Instant::now(), self.get_position());
+        if let Some(start_time) = self.progress.message_start_time {
+            self.get_method_handler(store.slot).record_duration(now - start_time);
+        }
+        let progress = &mut self.progress;
         progress.index += 1;
         if progress.index == self.messages.len()
             || progress.start_time.is_some_and(|time| now - time > MAX_DELIVERY_DURATION)
         {
             // The delay that a backlog adds to the responses of writes must not slow the deliveries that shorten it.
-            if self.origin.sender == store.slot.key {
+            let is_from_fuller_sender = progress.receiver_fill.is_none_or(|fill| self.sender_fill >= fill);
+            let is_delayed = store.slot.message_delay_ms.load(Ordering::Relaxed) > 0;
+            if self.origin.sender == store.slot.key || (is_delayed && is_from_fuller_sender) {
                 responder.release_claim();
             }
             let response = create_response(store, Some(InboxRow { position, state: RunState::Finished }));
@@ -124,7 +166,7 @@ fn create_response(store: &Store<'_>, receipt: Receipt) -> Response {
 fn check_no_running_message(activity: &Activity, sender: &EntityKey) -> Result<(), CallError> {
     let mut deliveries = activity.calls.values().filter_map(|call| call.delivery.as_ref());
     if deliveries.any(|delivery| delivery.origin.sender == *sender) {
-        return Err(CallError::not_applied(ErrorCode::Unavailable, "an earlier message is still running"));
+        return Err(CallError::not_applied(ErrorCode::Unavailable, STILL_RUNNING_MESSAGE));
     }
     Ok(())
 }
@@ -167,6 +209,7 @@ impl EntityState {
             Some(_) => progress.queue_time.map(|time| now - time),
         };
         progress.start_time.get_or_insert(now);
+        progress.message_start_time = Some(now);
         if let Some(waited) = waited {
             progress.precedence_end_time = Some(now + waited.min(MAX_PRECEDENCE));
         }
@@ -204,7 +247,12 @@ impl EntityState {
             .unwrap_or_else(|| (None, self.get_stored().accepts_first_message(origin)));
         if let Some(position) = skipped_position.filter(|_| is_new) {
             let row = *receipt.insert(InboxRow { position, state: RunState::Skipped });
-            self.change_tables(slot, |store| store.write_inbox_row(&origin.sender, row))?;
+            if self.get_stored().exists() {
+                self.change_tables(slot, |store| store.write_inbox_row(&origin.sender, row))?;
+            } else {
+                // A row would create the entity. The higher sequence refuses each late copy too.
+                self.commit_deletion_record(slot)?;
+            }
         }
         Ok(self.create_json_response(&receipt))
     }

@@ -24,7 +24,7 @@ const MAX_BACKLOG_BYTES: i64 = 64 << 20;
 pub(super) const THROTTLE_FILL: f64 = 0.5;
 /// The delay of a response rises from 0 at `THROTTLE_FILL` to this at the limit.
 const MAX_THROTTLE_DELAY_MS: f64 = 250.0;
-/// The handler of a message may fill this multiple of the limit, since the backlog may shrink only if it succeeds.
+/// The handler of a message may fill this multiple of the limit, and more if its sender's backlog is at least as full.
 const HANDLER_LIMIT_FACTOR: f64 = 2.0;
 
 impl Backlog {
@@ -47,6 +47,8 @@ pub(crate) struct OutboxState {
     /// The messages that application code has sent in the open transaction.
     sent_count: u64,
     is_sent_by_message: bool,
+    /// See [`super::Delivery::is_from_fuller_sender`].
+    is_exempt_from_limit: bool,
 }
 
 impl OutboxState {
@@ -123,11 +125,12 @@ impl Store<'_> {
         outbox::delete_row(&self.session, row, &mut state.backlog).map_sql_error(&self.session)
     }
 
-    /// Moves `row` to the end of its receiver's queue.
-    pub(super) fn requeue_message(&mut self, row: OutboxRow) -> Result<(), CallError> {
+    /// Moves `row` to the end of its receiver's queue, and returns its new position.
+    pub(super) fn requeue_message(&mut self, row: OutboxRow) -> Result<Position, CallError> {
         self.delete_message(&row)?;
         let position = self.allocate_position()?;
-        self.insert_message(&OutboxRow { state: MessageState::Queued, due_time_ms: 0, position, ..row })
+        self.insert_message(&OutboxRow { state: MessageState::Queued, due_time_ms: 0, position, ..row })?;
+        Ok(position)
     }
 
     /// Precedes a commit, and refuses one in which application code has grown the backlog past its limit.
@@ -147,8 +150,10 @@ impl Store<'_> {
                 let message = format!("the transaction sends more than {limit}");
                 return Err(CallError::not_applied(ErrorCode::TooLarge, message));
             }
-            let message = format!("the entity has a backlog of {limit}; see `pindb message list`");
-            return Err(CallError::overloaded(&message));
+            if !state.is_exempt_from_limit && !self.slot.get_host().delivery_pause.may_have_caused_backlog() {
+                let message = format!("the entity has a backlog of {limit}; see `pindb message list`");
+                return Err(CallError::overloaded(&message));
+            }
         }
         let receivers = std::mem::take(&mut self.transaction.receivers);
         Ok(Some(OutboxCommit { state, receivers, previous_time_ms: self.stored.metadata.message_time_ms }))
@@ -166,7 +171,13 @@ impl Store<'_> {
         let (slot, host) = (self.slot, self.slot.get_host());
         let previous = std::mem::replace(
             &mut **self.stored.messages.outbox.as_mut().expect("the outbox is open"),
-            OutboxState { position_count: 0, sent_count: 0, is_sent_by_message: false, ..state },
+            OutboxState {
+                position_count: 0,
+                sent_count: 0,
+                is_sent_by_message: false,
+                is_exempt_from_limit: false,
+                ..state
+            },
         );
         host.metrics.sent_messages.increment(state.sent_count);
         if let Some(time_ms) = state.next_timer_ms.filter(|_| state.next_timer_ms != previous.next_timer_ms) {
@@ -175,7 +186,9 @@ impl Store<'_> {
         if !receivers.is_empty() || state.backlog != previous.backlog {
             let excess = ((state.backlog.compute_fill(&host.config) - THROTTLE_FILL) / (1.0 - THROTTLE_FILL))
                 .clamp(0.0, 1.0);
-            slot.message_delay_ms.store((excess * MAX_THROTTLE_DELAY_MS) as u32, Ordering::Relaxed);
+            let is_throttled = excess > 0.0 && !host.delivery_pause.may_have_caused_backlog();
+            let delay_ms = if is_throttled { excess * MAX_THROTTLE_DELAY_MS } else { 0.0 };
+            slot.message_delay_ms.store(delay_ms as u32, Ordering::Relaxed);
             slot.dispatch_messages(receivers, state.backlog);
         }
     }
@@ -227,9 +240,15 @@ impl ActiveTurn<'_> {
             method,
             arguments,
         })?;
-        let origin_call = self.activity.origin_call_id.and_then(|call_id| self.activity.calls.get(&call_id));
+        let origin_call =
+            self.activity.origin_call_id.and_then(|call_id| self.activity.calls.get_mut(&call_id));
         let state = self.store.transaction.outbox.as_mut().expect("the outbox is open");
-        state.is_sent_by_message |= origin_call.is_some_and(|call| call.delivery.is_some());
+        if let Some(delivery) = origin_call.and_then(|call| call.delivery.as_mut()) {
+            let committed = self.store.stored.messages.outbox.as_ref().expect("the outbox is open");
+            state.is_sent_by_message = true;
+            state.is_exempt_from_limit |=
+                delivery.is_from_fuller_sender(committed.backlog.compute_fill(&host.config));
+        }
         state.sent_count += 1;
         Ok(())
     }

@@ -58,7 +58,11 @@ impl ActiveTurn<'_> {
             claim_call(Some(call))?;
         }
         let PendingCall { kind, fingerprint, .. } = **call;
-        let (is_durable, is_message) = (call.durable_run.is_some(), call.delivery.is_some());
+        let is_durable = call.durable_run.is_some();
+        let is_started_message = call.delivery.is_some() && !call.is_waiting_for_constructor;
+        if call.is_waiting_for_constructor {
+            self.mark_run_interrupted(answer.call_id, false);
+        }
         if is_durable && self.end_durable_run(answer.call_id)? {
             return Ok(());
         }
@@ -76,7 +80,7 @@ impl ActiveTurn<'_> {
         if let Some(fingerprint) = fingerprint {
             self.store_key_record(fingerprint, record, effect, answer)?;
         }
-        if is_message
+        if is_started_message
             && record != KeyRecord::Unchanged
             && let Some(delivery) = &self.activity.calls[&answer.call_id].delivery
         {

@@ -31,7 +31,11 @@ impl ActiveTurn<'_> {
             return Ok(self.store.get_sequence());
         }
         if let Some(call_id) = self.new_call_id
-            && self.activity.calls.get(&call_id).is_some_and(|call| call.has_other_effect.is_none())
+            && self
+                .activity
+                .calls
+                .get(&call_id)
+                .is_some_and(|call| call.has_other_effect.is_none() && !call.is_unstarted_message())
         {
             self.store_durable_call(call_id)?;
         }
@@ -121,6 +125,7 @@ impl ActiveTurn<'_> {
     /// that a retry after a failover does not repeat it. Returns whether there were any.
     fn record_started_calls(&mut self, has_outputs: bool) -> Result<bool, CallError> {
         let mut calls = (self.activity.calls.values_mut().rev())
+            .filter(|call| !call.is_unstarted_message())
             .take_while(|call| call.initial_effect_count == self.activity.effect_count)
             .filter(|call| call.has_other_effect.is_none() && call.durable_run.is_none())
             .filter(|call| call.fingerprint.is_some() || call.delivery.is_some())

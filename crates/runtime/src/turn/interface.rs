@@ -76,6 +76,23 @@ impl Turn for ActiveTurn<'_> {
         self.store.transaction.has_requested_write = false;
     }
 
+    fn set_waiting_for_constructor(&mut self, call_id: CallId, is_waiting: bool) {
+        let Some(call) = self.activity.calls.get_mut(&call_id) else { return };
+        call.is_waiting_for_constructor = is_waiting;
+        if !is_waiting && call.delivery.is_some() {
+            // A message's run begins with its method. Events were blocked, so the turn has no other new call.
+            call.initial_effect_count = self.activity.effect_count;
+            self.new_call_id = Some(call_id);
+        }
+    }
+
+    fn is_retriable_message(&self, call_id: CallId) -> bool {
+        let call = self.activity.calls.get(&call_id);
+        call.is_some_and(|call| {
+            call.delivery.is_some() && !call.may_have_had_effect(self.activity.effect_count)
+        })
+    }
+
     fn record_requested_write(&mut self) {
         self.store.transaction.has_requested_write |= self.read_only_call_id.is_none();
     }

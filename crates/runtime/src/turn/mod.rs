@@ -112,6 +112,9 @@ impl<'a> ActiveTurn<'a> {
             && let Some(call) = self.activity.calls.get_mut(&call_id)
         {
             claim_call(Some(call))?;
+            if call.is_unstarted_message() {
+                return Ok(());
+            }
             call.has_waited = true;
             // A stored durable call ends by itself, so the sender's next message does not wait for it.
             if call.durable_run.is_some()

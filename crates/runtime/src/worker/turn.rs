@@ -175,6 +175,12 @@ impl Turn for Invocation {
 
     fn end_constructor(&mut self) {}
 
+    fn set_waiting_for_constructor(&mut self, _: CallId, _: bool) {}
+
+    fn is_retriable_message(&self, _: CallId) -> bool {
+        false
+    }
+
     fn set_events_blocked(&mut self, _: bool) {}
 
     fn set_operation_blocked(&mut self, _: OperationId, _: bool) {}

@@ -244,3 +244,25 @@ async fn a_transfer_postpones_an_optional_move_while_it_makes_progress() {
     host.runtime.import_database(&key, chunks, Default::default()).await.unwrap();
     assert!(moving.await.unwrap() < Duration::from_secs(33));
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_a_drain_has_started_gets_the_whole_timeout() {
+    for is_abandoned in [false, true] {
+        let host = start_simulated_host(HostConfig::default());
+        host.execute_json(create_long_writer(1)).await.unwrap();
+        let _first_call = spawn_request(&host, create_long_writer(3000));
+        run_until_idle().await;
+        let (closing, start_time) = (host.runtime.close_partition(TEST_PARTITION), Instant::now());
+        sleep(Duration::from_millis(2700)).await;
+        let second_call = spawn_request(&host, create_long_writer(4500));
+        run_until_idle().await;
+        if is_abandoned {
+            second_call.abort();
+        }
+        closing.await.unwrap();
+        assert_eq!(start_time.elapsed().as_secs(), 7);
+        if !is_abandoned {
+            assert_eq!(second_call.await.unwrap().unwrap().body, "6");
+        }
+    }
+}

@@ -17,6 +17,7 @@ mod isolation;
 mod key_lifetime;
 mod key_stores;
 mod memory_limits;
+mod message_properties;
 mod messages;
 mod migrations;
 mod output_gate;

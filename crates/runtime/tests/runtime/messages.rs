@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{EntityKey, PartitionSource};
+use pindb_protocol::{EntityKey, PartitionHost, PartitionSource, ProtocolVersion};
 
 use crate::fixtures::*;
 
@@ -239,6 +239,144 @@ async fn failed_timers_are_retried_however_full_the_backlog_is() {
         set_refused_value(&host, 0).await;
         host.environment.set_wall_clock_offset_ms(2 * HOUR_MS as i64);
         assert_eq!(read_final_log(&host, "b").await, vec![1; timer_count]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_of_a_skipped_timer_does_not_run_on_a_receiver_that_was_absent() {
+    let (host, deliveries) = (start_mailboxes(HostConfig::default()), Arc::default());
+    host.runtime.set_router(Arc::new(RecordingRouter(host.runtime.clone(), Arc::clone(&deliveries))));
+    send_values(&host, &[1], HOUR_MS, None).await.unwrap();
+    host.runtime.set_application(create_mailboxes("renamed"));
+    host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+    wait_until(async || describe_outbox(&host).await.failed_count == 1).await;
+    assert_eq!(run_operation(&host, "b", Operation::Inspect).await["exists"], false);
+    host.runtime.set_application(create_mailboxes("append"));
+    let requests = std::mem::take(&mut *deliveries.lock());
+    for request in requests {
+        host.runtime.execute(request).await.unwrap();
+    }
+    host.environment.set_wall_clock_offset_ms(2 * HOUR_MS as i64);
+    assert_eq!(read_final_log(&host, "b").await, [1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn timers_run_although_their_database_is_full() {
+    let host = start_mailboxes(HostConfig { max_database_mib: 1, ..Default::default() });
+    let mut timer_count = 0;
+    for count in [500, 50, 5, 1] {
+        while send_values(&host, &vec![i64::MAX; count], HOUR_MS, None).await.is_ok() {
+            timer_count += count;
+        }
+    }
+    host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+    assert_eq!(read_final_log(&host, "b").await.len(), timer_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_commit_of_a_replacement_fits_the_lowest_record_limit() {
+    let host = start_mailboxes(HostConfig { max_record_bytes: Some(1 << 20), ..Default::default() });
+    host.run_sql("Mailbox", "a", "INSERT INTO log VALUES (randomblob(1500000)), (randomblob(1500000))")
+        .await
+        .unwrap();
+    let image = export_file(&host, "a").await;
+    for name in ["a", "import"] {
+        host.archive_log();
+        let chunks = futures::stream::iter([Ok(image.clone().into())]);
+        host.runtime.import_database(&get_key(name), chunks, ImportOptions::default()).await.unwrap();
+        let records = host.log.take_confirmed_records();
+        assert!(records.iter().all(|record| record.deltas.len() < 1_000_000));
+        records.iter().for_each(|record| host.source.apply_record(record));
+        let rows = host.run_sql("Mailbox", name, "SELECT sum(length(value)) FROM log").await.unwrap();
+        assert_eq!(rows, json!([[3_000_000]]));
+    }
+}
+
+#[tokio::test]
+async fn a_restore_keeps_more_timers_than_one_commit_can_have() {
+    let class = create_mailbox_class("append").with_method("sendLarge", |_, turn, ()| {
+        let arguments = json!(["x".repeat(1_000_000)]).to_string();
+        let options = SendOptions { delay: Duration::from_millis(HOUR_MS), replacement_key: None };
+        (0..10).try_for_each(|_| turn.send_message(get_key("b"), "append", &arguments, options))
+    });
+    let host = TestHost::start(Arc::new(NativeApplication::default().with_class(class)));
+    for _ in 0..14 {
+        host.call_method("Mailbox", "a", "sendLarge", json!([])).await.unwrap();
+    }
+    host.archive_log();
+    let restored = host.source.restore_entity(&get_key("a")).await.unwrap();
+    host.runtime.restore_database(&get_key("a"), restored, ImportOptions::default()).await.unwrap();
+    assert_eq!(describe_outbox(&host).await.timer_count, 140);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pause_refuses_no_sender_and_ends_without_its_renewal() {
+    let host = start_mailboxes(HostConfig { max_message_backlog: 10, ..Default::default() });
+    host.runtime.pause_deliveries(1).await;
+    let start_time = tokio::time::Instant::now();
+    for value in 0..30 {
+        send_values(&host, &[value], 0, None).await.unwrap();
+    }
+    assert!(start_time.elapsed() < Duration::from_millis(200));
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert!(host.runtime.renew_delivery_pause(1));
+    assert_eq!(describe_outbox(&host).await.backlog_count, 30);
+    assert_eq!(run_operation(&host, "a", Operation::Delete).await, json!({ "deleted": true }));
+    assert_eq!(read_final_log(&host, "b").await, Vec::from_iter(0..30));
+    assert!(!host.runtime.renew_delivery_pause(1) && !host.runtime.resume_deliveries(1));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cluster_of_protocol_version_4_delivers_in_its_own_format() {
+    let (host, deliveries) = (start_mailboxes(HostConfig::default()), Arc::default());
+    host.runtime.set_router(Arc::new(RecordingRouter(host.runtime.clone(), Arc::clone(&deliveries))));
+    *host.cluster_version.lock() = ProtocolVersion::V4;
+    send_values(&host, &[1, 2], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [1, 2]);
+    assert!(deliveries.lock().is_empty());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_drain_starts_a_message_only_if_its_own_method_is_known_to_be_short() {
+    let class = create_mailbox_class("append")
+        .with_method("appendRarely", |_, turn, ()| {
+            Ok(turn.get_session()?.prepare("INSERT INTO log VALUES (9)")?.execute([])?)
+        })
+        .with_method("sendBoth", |_, turn, ()| {
+            turn.send_message(get_key("b"), "append", "[2]", SendOptions::default())?;
+            turn.send_message(get_key("b"), "appendRarely", "[]", SendOptions::default())
+        });
+    let application = Arc::new(NativeApplication::default().with_class(class));
+    let (mut host, deliveries) =
+        (TestHost::start_simulated(application, HostConfig::default()), Arc::default());
+    send_values(&host, &[1], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [1]);
+    host.runtime.set_router(Arc::new(HoldingRouter(Arc::clone(&deliveries))));
+    host.call_method("Mailbox", "a", "sendBoth", json!([])).await.unwrap();
+    wait_until(async || !deliveries.lock().is_empty()).await;
+    // An unconfirmed write keeps the drain waiting.
+    host.log.set_paused(true);
+    let _write = spawn_request(&host, create_call_request("Mailbox", "c", "append", &json!([0])));
+    run_until_idle().await;
+    let closing = host.runtime.close_partition(TEST_PARTITION);
+    let _delivery = spawn_request(&host, deliveries.lock().remove(0));
+    run_until_idle().await;
+    host.log.set_paused(false);
+    closing.await.unwrap();
+    host.fail_over();
+    assert_eq!(read_final_log(&host, "b").await, [1, 2]);
+}
+
+/// Keeps each request, and answers none.
+struct HoldingRouter(Arc<parking_lot::Mutex<Vec<Request>>>);
+
+impl Router for HoldingRouter {
+    fn route_request(
+        &self,
+        request: Request,
+    ) -> futures::future::BoxFuture<'static, Result<Response, CallError>> {
+        self.0.lock().push(request);
+        Box::pin(std::future::pending())
     }
 }
 
