@@ -190,6 +190,19 @@ async fn module_level_promise_cache_recovers_from_the_rollback_of_its_loader() {
     }
 }
 
+/// The timer keeps the entity in the isolate, in which `wait()` would never return.
+#[tokio::test]
+async fn busy_entity_leaves_an_isolate_in_which_its_calls_wait_for_discarded_code() {
+    let host = InstanceKind::DeclaredPerCall.start_host(&format!(
+        "{NEIGHBOR_MEMBERS}
+         fail() {{ globalThis.lock = Promise.withResolvers(); setTimeout(globalThis.lock.resolve, 1e6); this.append(1); throw new Error(); }}
+         async wait() {{ await globalThis.lock?.promise; }}"
+    ));
+    call_method(&host, "a", "stayBusy").await.unwrap();
+    call_method(&host, "a", "fail").await.unwrap_err();
+    wait_for_success(&host, "wait").await;
+}
+
 /// Retries a call of `Test/a`, since an isolate is retired only from a minimum age.
 async fn wait_for_success(host: &TestHost, method: &str) -> serde_json::Value {
     let deadline = Instant::now() + Duration::from_secs(60);
