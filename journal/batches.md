@@ -41,7 +41,7 @@ The order now holds by construction:
 
 Waiting for each answer before the next call was rejected: it costs a round trip for each call, and a call may wait for a later one.
 
-One case remains, by argument: an owner refuses a keyed call for overload, runs a later one, and dies before either reply. The keyed call is then repeated, as its client would have done after the refusal.
+A repeated call with a key [carries the keys of its later calls](bugs/known_refused_keyed_call_runs_after_later_call_of_batch.md), and the owner refuses it if one of those has run.
 
 ## The Rust client
 

@@ -33,13 +33,13 @@ Let *t* be a key's time, and *r* the cluster time of its row.
 
 1. An unknown key is admitted only if *t* < now + 10 s. The row is written later, so *t* < *r* + 10 s.
 2. A row is removed only 10 s after its lifetime. So after the full lifetime *L*, *t* < now − *L*, which needs no stored state. That matters, since an expired key store leaves nothing of its name.
-3. A removal before *L*, on a busy entity or through damage, stores the latest such *r* in a *watermark* row, in the same transaction. Deletions, replacements and first commits carry it like a key.
+3. Every other removal, also through damage, stores the latest such *r* in a *watermark* row, in the same transaction. Deletions, replacements and first commits carry it like a key.
 4. An unknown key with *t* below now − *L*, or below the watermark plus 10 s, gets `key_expired`.
 
 No step trusts the client's clock. A wrong one causes refusals, never a second run. Both refusals carry `cluster_time_ms`, from which a client corrects its later keys. If it knows that
 no attempt ran, it repeats the request at once with a new key. The outcome of `key_expired` is `unknown`, unless the request asked for that of itself alone.
 
-The argument assumes that cluster time does not go back, and that *L* is not raised: a key that expired under a shorter lifetime is within the longer one until that has passed.
+The argument assumes that cluster time does not go back, and that *L* is not raised after a key store has expired: its keys are within the longer one until that has passed.
 Nodes of 0.4.0 remove rows without a watermark, so the guarantee covers keys from after the upgrade.
 
 `no_timed_key_runs_twice_in_a_random_history` checks the argument with wrong clocks, deletions, restores and failovers. Its first seed fails if step 4 omits the 10 s.

@@ -20,6 +20,14 @@ export class Profile extends Entity {
     return this.ctx.storage.sql.exec("SELECT count(*) AS count FROM emails").one().count;
   }
 }
+
+export default {
+  async fetch(request, env) {
+    const profile = env.Profile.getByName("a", { idempotencyKey: request.headers.get("Idempotency-Key") });
+    const describeError = ({ code, outcome }) => [code, outcome];
+    return Response.json(await profile.addEmail("ada@example.com").catch(describeError));
+  },
+};
 "#;
 const PATH: &str = "/v1/entities/Profile/a";
 
@@ -96,4 +104,12 @@ async fn one_request_deletes_many_keys_under_the_lowest_backlog_limit() {
         assert_eq!(send_call(index).await, Err("result_erased".into()));
     }
     assert_eq!(count_emails(&cluster).await, 1);
+}
+
+#[tokio::test]
+async fn the_outcome_of_a_workers_call_covers_the_earlier_requests_with_its_key() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "4", "--sites", "2"]).await;
+    let url = cluster.get_node("node-1").public_url.as_ref().unwrap();
+    let request = cluster.http.post(url).header("Idempotency-Key", "pindb:0000000000001:a");
+    assert_eq!(send_request(request).await.1, json!(["key_expired", "unknown"]));
 }

@@ -83,6 +83,26 @@ async fn a_token_allows_only_its_scopes_and_entities_until_it_is_revoked() {
 }
 
 #[tokio::test]
+async fn only_routes_that_cannot_write_accept_a_read_only_request() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "4", "--sites", "2"]).await;
+    for (method, path, expected) in [
+        (Method::POST, "/v1/tokens/created", 403),
+        (Method::PUT, "/v1/secrets/KEY", 403),
+        (Method::PUT, "/v1/nodes/node-4/drain", 403),
+        (Method::POST, "/v1/deployments/rollback", 403),
+        (Method::DELETE, "/v1/entities/Account/a", 403),
+        (Method::GET, "/v1/tokens", 200),
+        // The empty body is invalid.
+        (Method::POST, "/v1/query", 400),
+    ] {
+        for (name, value) in [("Pindb-Read-Only", "true"), ("Pindb-Max-Staleness-Ms", "100")] {
+            let request = cluster.build_request("node-1", method.clone(), path).header(name, value);
+            assert_eq!(send_request(request).await.0, expected, "{method} {path} with {name}");
+        }
+    }
+}
+
+#[tokio::test]
 async fn revocation_reports_the_nodes_that_a_restarted_node_has_not_heard_of() {
     let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5", "--sites", "5"]).await;
     cluster.run_command(&["token", "create", "service", "--scope", "call"]).await.expect_success();

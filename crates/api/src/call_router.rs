@@ -7,14 +7,17 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::{BoxFuture, Either};
 use pindb_cluster::{Cluster, Route, run_ordered_call};
 use pindb_flow_control::MemoryBudget;
 use pindb_javascript::ISOLATE_LOST_MESSAGE;
-use pindb_protocol::{DecodeError, EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
+use pindb_protocol::{
+    DecodeError, EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned,
+};
 use pindb_runtime::{
-    CallError, CallOrder, ErrorCode, Operation, Outcome, PageSet, ROLLBACK_RESET_MESSAGE, Request, Response,
-    Router, Runtime, SpanKind, TimingReport, TraceContext,
+    CallError, CallOrder, ErrorCode, LaterCalls, Operation, Outcome, PageSet, ROLLBACK_RESET_MESSAGE,
+    Request, Response, Router, Runtime, SpanKind, TimingReport, TraceContext,
 };
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
@@ -26,6 +29,7 @@ use self::forwarding_credits::ForwardingCredits;
 use self::path_monitor::PathMonitor;
 use self::path_probes::ClusterPaths;
 use self::reply_window::ReplyWindows;
+use self::stale_reads::get_remaining_ms;
 use crate::deployments::Deployments;
 
 mod batch_order;
@@ -47,6 +51,8 @@ const STALE_READ_VERSION: u8 = 6;
 const READ_PAGES_VERSION: u8 = 7;
 /// The version of a request that is followed by an optional `StaleRead` and its `TraceContext`.
 const TRACED_VERSION: u8 = 8;
+/// The version of a request that is followed by an optional `TraceContext` and its `LaterCalls`. It needs protocol version 5.
+const LATER_CALLS_VERSION: u8 = 9;
 /// How long a reply is awaited past the deadline, or after the entity has moved. The owner's reply knows the
 /// outcome, which the forwarding node does not.
 pub(crate) const REPLY_GRACE_PERIOD: Duration = Duration::from_millis(300);
@@ -65,8 +71,12 @@ struct ForwardedRequest<R> {
     request: R,
 }
 
-fn encode_request(owner: &NodeId, request: &Request) -> Bytes {
+fn encode_request(owner: &NodeId, request: &Request, cluster_version: ProtocolVersion) -> Bytes {
     let forwarded = ForwardedRequest { owner: owner.clone(), request };
+    if let Some(later_calls) = request.later_calls.as_ref().filter(|_| cluster_version >= ProtocolVersion::V5)
+    {
+        return encode_versioned(LATER_CALLS_VERSION, &(forwarded, request.trace, later_calls));
+    }
     match (request.stale_read, request.trace) {
         (read, Some(trace)) => encode_versioned(TRACED_VERSION, &(forwarded, read, trace)),
         (Some(read), None) => encode_versioned(STALE_READ_VERSION, &(forwarded, read)),
@@ -75,6 +85,12 @@ fn encode_request(owner: &NodeId, request: &Request) -> Bytes {
 }
 
 fn decode_request(payload: &[u8]) -> Result<ForwardedRequest<Request>, DecodeError> {
+    if payload.first() == Some(&LATER_CALLS_VERSION) {
+        let (mut forwarded, trace, later_calls): (ForwardedRequest<Request>, _, _) =
+            decode_versioned(LATER_CALLS_VERSION, payload)?;
+        (forwarded.request.trace, forwarded.request.later_calls) = (trace, Some(later_calls));
+        return Ok(forwarded);
+    }
     if payload.first() == Some(&TRACED_VERSION) {
         let (mut forwarded, read, trace): (ForwardedRequest<Request>, _, _) =
             decode_versioned(TRACED_VERSION, payload)?;
@@ -179,12 +195,15 @@ impl CallRouter {
         forwarding: Forwarding,
         position: Option<BatchPosition>,
     ) -> impl Future<Output = CallResult> {
-        match self.start_span(&mut request, kind) {
+        let is_outcome_per_key = has_stored_key(&request) && !request.is_outcome_per_request;
+        let routing = match self.start_span(&mut request, kind) {
             Some(span) => {
                 Either::Left(Box::pin(span.run_call(self.select_path(request, forwarding, position))))
             }
             None => Either::Right(self.select_path(request, forwarding, position)),
-        }
+        };
+        routing
+            .map_err(move |error| if is_outcome_per_key { error.include_earlier_requests() } else { error })
     }
 
     fn select_path(
@@ -222,7 +241,7 @@ impl CallRouter {
                 }
             }
         }
-        position.iter().for_each(BatchPosition::begin_routing);
+        position.iter().for_each(|position| position.begin_routing(&request));
         let request = Box::new(request);
         run_ordered_call(self.clone().deliver_request(
             request,
@@ -311,13 +330,15 @@ impl CallRouter {
             if is_redirect || !is_repeatable || !needs_other_route(&error) {
                 return Err(error);
             }
-            // With a key, an attempt that has run is not repeated.
-            if let Some(position) = &position
-                && (request.idempotency_key.is_none() || request.operation.is_read_only())
-                && tokio::time::timeout_at(deadline, position.was_overtaken()).await == Ok(true)
-            {
-                let message = "the entity's owner changed after a later call of the batch may have run";
-                return Err(CallError::not_applied(ErrorCode::Unavailable, message));
+            if let Some(position) = &position {
+                let may_have_run =
+                    tokio::time::timeout_at(deadline, position.was_overtaken()).await == Ok(true);
+                // With a key, only the owner can tell whether the call would start again.
+                if has_stored_key(&request) {
+                    request.later_calls = position.list_later_calls(may_have_run);
+                } else if may_have_run {
+                    return Err(LaterCalls::create_refusal());
+                }
             }
             let Some(_charge) = self.memory.try_charge_waiting_request(request.operation.get_payload_bytes())
             else {
@@ -424,12 +445,16 @@ impl CallRouter {
         let Some(runtime) = &self.runtime else {
             return Err(create_not_owner_error(&request.key));
         };
-        if request.call_depth == 0 && self.deployments.held_classes.is_active() {
-            let deadline = self.compute_deadline(request.timeout_ms);
-            Box::pin(self.deployments.held_classes.wait_for_release(request.key.class(), deadline)).await?;
-        }
+        let (held_classes, deadline) =
+            (&self.deployments.held_classes, self.compute_deadline(request.timeout_ms));
         let deployment_id = self.deployments.get_loaded_id();
-        match execute_with_restarts(runtime, request, self.compute_deadline(request.timeout_ms)).await {
+        let result = if request.call_depth == 0 && held_classes.is_active() {
+            let execution = || execute_with_restarts(runtime, request, get_remaining_ms(deadline), deadline);
+            Box::pin(held_classes.run_in_order(&request.key, deadline, execution)).await
+        } else {
+            execute_with_restarts(runtime, request, request.timeout_ms, deadline).await
+        };
+        match result {
             // The entity's previous owner may have had a deployment that this host has not loaded yet.
             Err(error) if error.code == ErrorCode::SchemaTooNew => {
                 let deadline = self.compute_deadline(request.timeout_ms);
@@ -450,7 +475,8 @@ impl CallRouter {
         let _credit = self.credits.acquire_credit(owner, request)?;
         request.sender_time_ms =
             request.sender_time_ms.max(Some(self.context.environment.get_wall_time_ms()));
-        let payload = encode_request(owner, request);
+        let payload =
+            encode_request(owner, request, self.context.network.accepted_peers().get_cluster_version());
         if payload.len() + cancellation::HEADER_BYTES > MAX_MESSAGE_BYTES {
             let message = format!(
                 "the request has {} bytes, and at most {MAX_MESSAGE_BYTES} can be forwarded to another host",
@@ -638,6 +664,11 @@ fn combine_outcomes(request: &Request, earlier_outcome: Outcome, error: CallErro
     }
 }
 
+/// Whether `request` has an idempotency key that its owner does not ignore.
+fn has_stored_key(request: &Request) -> bool {
+    request.idempotency_key.is_some() && !request.operation.is_read_only()
+}
+
 /// Whether `request` may be sent to the next owner while an earlier attempt is in flight.
 fn can_abandon_attempt(request: &Request) -> bool {
     request.idempotency_key.is_some() || request.operation.is_read_only()
@@ -662,8 +693,13 @@ fn create_probe(key: EntityKey, timeout_ms: Option<u64>) -> Request {
 }
 
 /// An entity's call does not start again, because its later calls to the same entity may have begun.
-async fn execute_with_restarts(runtime: &Runtime, request: &Request, deadline: Instant) -> CallResult {
-    let (mut timeout_ms, mut restart_count) = (request.timeout_ms, 0);
+async fn execute_with_restarts(
+    runtime: &Runtime,
+    request: &Request,
+    mut timeout_ms: Option<u64>,
+    deadline: Instant,
+) -> CallResult {
+    let mut restart_count = 0;
     loop {
         let mut attempt = request.clone();
         attempt.timeout_ms = timeout_ms;
@@ -727,7 +763,18 @@ mod tests {
         let mut request = create_sql_request("Ledger", "a", &serde_json::json!([]));
         request.trace = Some(TraceContext { trace_id: [7; 16], span_id: 9 });
         request.stale_read = pindb_runtime::StaleRead::new(100, 3);
-        let payload = encode_request(&owner, &request);
+        let payload = encode_request(&owner, &request, ProtocolVersion::V4);
+        assert_eq!(decode_request(&payload).unwrap().request, request);
+    }
+
+    #[test]
+    fn later_calls_reach_only_an_owner_of_protocol_5() {
+        let owner: NodeId = serde_json::from_str(r#""node-1""#).unwrap();
+        let mut request = create_sql_request("Ledger", "a", &serde_json::json!([]));
+        let expected = encode_request(&owner, &request, ProtocolVersion::V4);
+        request.later_calls = Some(Box::new(LaterCalls { may_have_run: true, key_hashes: vec![u128::MAX] }));
+        assert_eq!(encode_request(&owner, &request, ProtocolVersion::V4), expected);
+        let payload = encode_request(&owner, &request, ProtocolVersion::V5);
         assert_eq!(decode_request(&payload).unwrap().request, request);
     }
 

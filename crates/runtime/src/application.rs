@@ -64,6 +64,13 @@ pub(crate) struct Class {
 }
 
 impl Class {
+    /// A class that no deployment has, for work on a database alone.
+    pub fn create_without_code(name: &str, migrations: Vec<String>, edits: MigrationEdits) -> Arc<Self> {
+        let definition = ClassDefinition { name: name.into(), migrations, ..Default::default() };
+        let application: Arc<dyn Application> = Arc::new(crate::NativeApplication::default());
+        Arc::new(Self::new(definition, &application, None, edits))
+    }
+
     pub fn new(
         definition: ClassDefinition,
         application: &Arc<dyn Application>,

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use serde::de::IgnoredAny;
 
+use crate::host::Host;
 use crate::{CallError, Fingerprint, Operation};
 
 const MAX_NESTING_DEPTH: usize = 128;
@@ -19,7 +20,11 @@ pub(crate) struct CheckedArguments {
 
 impl CheckedArguments {
     /// Returns `None` unless `operation` is a call with valid arguments that are neither empty nor large.
-    pub fn check_operation(operation: &Operation, idempotency_key: Option<&str>) -> Option<Self> {
+    pub fn check_operation(
+        host: &Host,
+        operation: &Operation,
+        idempotency_key: Option<&str>,
+    ) -> Option<Self> {
         let (method, arguments, key) = match operation {
             Operation::Call { method, arguments } | Operation::OrderedCall { method, arguments, .. } => {
                 (method, arguments, idempotency_key)
@@ -33,7 +38,7 @@ impl CheckedArguments {
             .as_ptr_range()
             .contains(&text.as_ptr())
             .then(|| text.as_ptr().addr() - arguments.as_ptr().addr())?;
-        let fingerprint = key.map(|key| Fingerprint::from_call(key, method, text));
+        let fingerprint = key.map(|key| Fingerprint::from_call(host, key, method, text));
         Some(Self { text_range: start as u32..(start + text.len()) as u32, fingerprint })
     }
 

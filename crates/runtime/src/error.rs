@@ -271,6 +271,15 @@ impl CallError {
         }
     }
 
+    /// Returns the outcome of all requests with this one's idempotency key. An owner that was unreachable or too late has
+    /// not looked the key up, and one without a quorum may have a stale database. An expired key cannot be looked up.
+    #[must_use]
+    pub fn include_earlier_requests(self) -> Self {
+        let is_unproven =
+            matches!(self.code.get_http_status(), 503 | 504) || self.code == ErrorCode::KeyExpired;
+        if is_unproven { Self { outcome: Outcome::Unknown, ..self } } else { self }
+    }
+
     /// Also replaces the code `overloaded`, which promises that the request had no effect.
     #[must_use]
     pub fn with_unknown_outcome(self) -> Self {

@@ -95,6 +95,12 @@ impl Host {
         }
     }
 
+    /// Like [`Self::find_class`], for work on the internal tables of an entity that exists, which needs no deployment.
+    pub fn find_class_for_tables(&self, key: &EntityKey) -> Arc<Class> {
+        self.find_class(key)
+            .unwrap_or_else(|_| Class::create_without_code(key.class(), Vec::new(), Default::default()))
+    }
+
     pub fn check_response_limit(&self, byte_count: usize) -> Result<(), CallError> {
         let limit_mib = self.config.max_response_mib;
         if byte_count as u64 > limit_mib << 20 {

@@ -2,6 +2,9 @@
 //!
 //! A job on such an entity runs on a private copy. Only if it commits does the copy become the entity's database,
 //! with one log record for the migrations and the commit together.
+//!
+//! Migrations that use the time or a random value give another result each time. So theirs is committed before
+//! application code or a client can read it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -9,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use pindb_protocol::page_delta::{apply_deltas, merge_deltas};
 use pindb_protocol::{EntityMetadata, RestoredEntity, RestoredPages};
-use pindb_storage::{Database, PreparedCommit, get_clock_read_count};
+use pindb_storage::{Database, PreparedCommit, get_nondeterministic_value_count};
 
 use crate::application::Class;
 use crate::slot::Slot;
@@ -21,6 +24,7 @@ const MAX_CACHED_IMAGE_BYTES: usize = 4 << 20;
 pub(crate) struct InitialImage {
     commit: PreparedCommit,
     file: Bytes,
+    is_deterministic: bool,
 }
 
 fn get_initial_image(slot: &Arc<Slot>, class: &Class) -> Result<Arc<InitialImage>, CallError> {
@@ -29,17 +33,14 @@ fn get_initial_image(slot: &Arc<Slot>, class: &Class) -> Result<Arc<InitialImage
     }
     let (host, scripts) = (slot.get_host(), &class.definition.migrations);
     let interrupt = Interrupt::new(slot.clone(), Duration::from_millis(host.config.max_turn_cpu_ms), None);
-    let (checked_interrupt, clock_read_count) = (interrupt.clone(), get_clock_read_count());
+    let (checked_interrupt, initial_value_count) = (interrupt.clone(), get_nondeterministic_value_count());
     let commit =
         migrations::build_initial_commit(&host.storage, scripts, move || checked_interrupt.should_stop())
             .map_err(|error| interrupt.get_reason().cloned().unwrap_or(error))?;
     let mut file = Vec::new();
     apply_deltas(&mut file, &commit.deltas, commit.page_count).expect("storage produces valid deltas");
-    let image = Arc::new(InitialImage { commit, file: file.into() });
-
-    // The clock and the functions `random` and `randomblob` are all that can differ between two runs.
-    let is_deterministic = get_clock_read_count() == clock_read_count
-        && !scripts.iter().any(|sql| sql.to_ascii_lowercase().contains("random"));
+    let is_deterministic = get_nondeterministic_value_count() == initial_value_count;
+    let image = Arc::new(InitialImage { commit, file: file.into(), is_deterministic });
     if is_deterministic && image.file.len() <= MAX_CACHED_IMAGE_BYTES {
         _ = class.initial_image.set(image.clone());
     }
@@ -61,6 +62,10 @@ impl InitialDatabase {
             pages: RestoredPages::Complete(image.file.clone()),
         })?;
         Ok(Self { database, image })
+    }
+
+    pub fn is_deterministic(&self) -> bool {
+        self.image.is_deterministic
     }
 
     /// Returns the commit that leads from no database to this one, with `change` applied.

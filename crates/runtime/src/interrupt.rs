@@ -1,8 +1,6 @@
 //! The signal that stops a turn.
 
 use std::cell::Cell;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -18,8 +16,9 @@ use crate::{CallError, ErrorCode};
 /// An operator's request that has waited too long for its entity.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Interruption {
-    /// It stops application code, but not a migration, an import or a client's SQL.
+    /// It goes first, but stops nothing.
     Inspection,
+    /// It also stops the running job.
     Deletion,
 }
 
@@ -33,7 +32,6 @@ struct Limits {
 #[derive(Default)]
 struct InterruptState {
     limits: Option<Limits>,
-    is_application_code: AtomicBool,
     reason: OnceLock<CallError>,
     abandonment: OnceLock<AbandonmentFlag>,
 }
@@ -72,7 +70,7 @@ impl Interrupt {
                 self.stop(CallError::deadline_exceeded());
             } else if slot.is_some_and(|slot| slot.partition.is_closed()) {
                 self.stop(CallError::not_owner());
-            } else if slot.and_then(Slot::get_interruption).is_some_and(|kind| self.is_stopped_by(kind)) {
+            } else if slot.and_then(Slot::get_interruption) == Some(Interruption::Deletion) {
                 let message = "the code was stopped because an operator's request was waiting for the entity";
                 self.stop(CallError::not_applied(ErrorCode::Unavailable, message));
             } else if is_evicted {
@@ -90,15 +88,6 @@ impl Interrupt {
 
     pub(crate) fn stop_when_abandoned(&self, flag: AbandonmentFlag) {
         _ = self.0.abandonment.set(flag);
-    }
-
-    /// Lets an [`Interruption::Inspection`] stop the work too.
-    pub(crate) fn mark_as_application_code(&self) {
-        self.0.is_application_code.store(true, Relaxed);
-    }
-
-    fn is_stopped_by(&self, interruption: Interruption) -> bool {
-        interruption == Interruption::Deletion || self.0.is_application_code.load(Relaxed)
     }
 
     fn stop(&self, reason: CallError) {

@@ -19,6 +19,7 @@ use crate::{CallError, CallOrder, Operation, OperationId, OperationOutput, WebSo
 pub(crate) struct RequestJob {
     pub operation: Operation,
     pub idempotency_key: Option<String>,
+    pub later_calls: Option<Box<crate::LaterCalls>>,
     pub checked_arguments: Option<CheckedArguments>,
     pub call_depth: u32,
     /// Whether an outdated instance may be waiting for this call, or for a later one from the same entity.
@@ -34,6 +35,7 @@ impl RequestJob {
         Self {
             operation,
             idempotency_key: None,
+            later_calls: None,
             checked_arguments: None,
             call_depth: 0,
             may_be_awaited: false,

@@ -154,7 +154,7 @@ pub(crate) fn upgrade_entity_format(slot: &Arc<Slot>, stored: &mut StoredEntity)
     if stored.migration_digest.is_some() || !stored.read_existence(slot)? {
         return Ok(());
     }
-    let class = slot.get_host().find_class(&slot.key)?;
+    let class = slot.get_host().find_class_for_tables(&slot.key);
     commit_format_upgrade(&mut Store::open(slot, stored, &class, Duration::MAX, None)?)
 }
 

@@ -135,6 +135,12 @@ pub struct Request {
     /// Present if the request is traced. Nodes send it beside the request too.
     #[serde(skip)]
     pub trace: Option<TraceContext>,
+    /// Whether the router reports the outcome of this request alone. By default it also covers earlier ones with the key.
+    #[serde(skip)]
+    pub is_outcome_per_request: bool,
+    /// Present if this repeats a batch's call that has an idempotency key. Nodes send it beside the request too.
+    #[serde(skip)]
+    pub later_calls: Option<Box<crate::LaterCalls>>,
 }
 
 impl Request {
@@ -150,6 +156,8 @@ impl Request {
             client_id: 0,
             stale_read: None,
             trace: None,
+            is_outcome_per_request: false,
+            later_calls: None,
         }
     }
 

@@ -180,6 +180,8 @@ impl Runtime {
             call_depth,
             client_id,
             stale_read: _,
+            is_outcome_per_request: _,
+            later_calls,
             trace,
         } = request;
         let operation = match operation {
@@ -210,20 +212,26 @@ impl Runtime {
                 return Err(CallError::bad_request("this operation accepts no idempotency key"));
             }
             let slot = self.get_slot(&key)?;
+            let is_inspection = matches!(operation, Operation::Inspect);
             let create_job = move |responder| {
                 Job::Request(RequestJob {
                     checked_arguments: CheckedArguments::check_operation(
+                        &self.host,
                         &operation,
                         idempotency_key.as_deref(),
                     ),
                     operation,
                     idempotency_key,
+                    later_calls,
                     call_depth,
                     may_be_awaited: false,
                     has_waited_for_handlers: false,
                     responder,
                 })
             };
+            if call_depth == 0 && is_inspection {
+                return Box::pin(self.inspect_entity(&slot, submission, create_job)).await;
+            }
             if call_depth == 0 && order.is_none() {
                 return slot.submit_request(submission, create_job).await;
             }

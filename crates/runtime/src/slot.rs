@@ -91,6 +91,7 @@ pub(crate) struct Slot {
     pub request_bytes: AtomicUsize,
     /// The sum of the entity's `TransferMemory`.
     pub transfer_bytes: AtomicUsize,
+    pub running_turn: crate::administration::RunningTurn,
     latest_slice_id: AtomicU64,
     /// Whether a restore is needed, and no task has started it yet.
     pub is_restore_queued: AtomicBool,
@@ -116,6 +117,7 @@ impl Slot {
             backlog: OnceLock::new(),
             request_bytes: AtomicUsize::new(0),
             transfer_bytes: AtomicUsize::new(0),
+            running_turn: Default::default(),
             latest_slice_id: AtomicU64::new(0),
             is_restore_queued: AtomicBool::new(false),
             recent_request_count: AtomicU32::new(0),
@@ -240,7 +242,7 @@ impl Slot {
         }
     }
 
-    /// Makes an operator's request the next job, and stops the turn that it waits for.
+    /// Makes an operator's request the next job. A deletion also stops the turn that it waits for.
     pub fn interrupt_for_operator(self: &Arc<Self>) {
         let mut inbox = self.inbox.lock();
         let interruptions = inbox.jobs.iter().map(Job::get_interruption).enumerate().rev();

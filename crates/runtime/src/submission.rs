@@ -23,7 +23,7 @@ const NESTED_CALL_FACTOR: u32 = 4;
 /// A late request is examined at least this often within its timeout.
 const MIN_CHECK_COUNT: u32 = 8;
 /// How long an operator's request lets the entity's other work go on.
-const INTERRUPTION_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const INTERRUPTION_DELAY: Duration = Duration::from_secs(1);
 
 /// What happens to a request that would wait too long for its start.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]

@@ -85,6 +85,10 @@ impl WebSockets {
         self.0.is_empty()
     }
 
+    pub fn count_sockets(&self) -> usize {
+        self.0.len()
+    }
+
     pub fn insert(
         &mut self,
         socket_id: WebSocketId,

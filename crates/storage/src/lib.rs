@@ -37,9 +37,9 @@ pub use replacement::count_staging_commits;
 pub use session::{ConnectionState, GroupableCommit, Session};
 pub use snapshot::Snapshot;
 pub use sqlite::{
-    BlobLocation, MAX_VALUE_BYTES, SqlPermissions, Statement, find_foreign_keys_values, get_clock_read_count,
-    install_math_functions, is_setting_pragma, quote_identifier, set_statement_memory_budget,
-    split_first_statement, split_token_list, tokenize_sql, unquote_name,
+    BlobLocation, MAX_VALUE_BYTES, SqlPermissions, Statement, find_foreign_keys_values,
+    get_nondeterministic_value_count, install_math_functions, is_setting_pragma, quote_identifier,
+    set_statement_memory_budget, split_first_statement, split_token_list, tokenize_sql, unquote_name,
 };
 pub use storage::{Storage, StorageUsage};
 pub use transaction::PreparedCommit;

@@ -7,14 +7,16 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use pindb_protocol::EntityKey;
-use pindb_runtime::{CallOrder, Outcome, Request};
+use pindb_runtime::{CallOrder, Fingerprint, LaterCalls, Outcome, Request};
 use tokio::sync::Notify;
 
-use super::CallResult;
+use super::{CallResult, has_stored_key};
 
 #[derive(Clone, Copy, Default)]
 struct CallState {
     entity_hash: u64,
+    /// Set for a routed call that can write and has an idempotency key.
+    key_hash: Option<u128>,
     is_finished: bool,
     /// Whether the call has needed more than a first attempt on this node.
     is_routed: bool,
@@ -73,8 +75,10 @@ impl BatchPosition {
     }
 
     /// Makes the entity's later calls name their predecessors.
-    pub(super) fn begin_routing(&self) {
+    pub(super) fn begin_routing(&self, request: &Request) {
+        let key = request.idempotency_key.as_deref().filter(|_| has_stored_key(request));
         let state = &mut *self.batch.state.lock();
+        state.calls[self.index].key_hash = key.map(Fingerprint::hash_key);
         (state.has_routed_call, state.calls[self.index].is_routed) = (true, true);
     }
 
@@ -113,18 +117,32 @@ impl BatchPosition {
         }
     }
 
+    /// Returns what the repetition of a call with a key must carry. `may_have_run` is from [`Self::was_overtaken`].
+    pub(super) fn list_later_calls(&self, may_have_run: bool) -> Option<Box<LaterCalls>> {
+        let calls = &self.batch.state.lock().calls;
+        let key_hashes: Vec<_> = (calls[self.index + 1..].iter())
+            .filter(|call| call.entity_hash == self.entity_hash && (call.has_run || !call.is_finished))
+            .filter_map(|call| call.key_hash)
+            .collect();
+        // Before its first attempt, the later calls wait for this one.
+        (calls[self.index].ended_attempt_count > 0 && (may_have_run || !key_hashes.is_empty()))
+            .then(|| Box::new(LaterCalls { may_have_run, key_hashes }))
+    }
+
     /// Whether a later call to the entity has run, so that a repetition of this one would follow it. It waits for the
     /// attempts of later writes that are in flight now. Any further attempt waits for this call.
+    ///
+    /// If this call has a key, the later calls with keys do not count, since the owner looks those up.
     pub(super) async fn was_overtaken(&self) -> bool {
+        let has_key = self.batch.state.lock().calls[self.index].key_hash.is_some();
         let get_later_calls = || self.batch.state.lock().calls[self.index + 1..].to_vec();
         let initial_calls = get_later_calls();
         loop {
             // The future is created before the check, so that it misses no later change.
             let attempt_ended = self.batch.attempt_ended.notified();
-            let mut calls = get_later_calls()
-                .into_iter()
-                .zip(&initial_calls)
-                .filter(|(call, _)| call.entity_hash == self.entity_hash);
+            let mut calls = get_later_calls().into_iter().zip(&initial_calls).filter(|(call, _)| {
+                call.entity_hash == self.entity_hash && !(has_key && call.key_hash.is_some())
+            });
             if calls.clone().any(|(call, _)| call.has_run) {
                 return true;
             }
@@ -163,13 +181,34 @@ mod tests {
         let (batch, requests) = (BatchOrder::new(0, 4), ["a", "b", "a", "a"].map(create_write));
         let [first, other, second, third] = requests.each_ref().map(|request| batch.add_call(&request.key));
         let create_order = |index, predecessor| Some(CallOrder::new(first.entity_hash, index, predecessor));
-        first.begin_routing();
+        first.begin_routing(&requests[0]);
         assert!(other.begin_local_attempt(&requests[1]) && !second.begin_local_attempt(&requests[2]));
         assert_eq!(first.begin_routed_attempt(&requests[0]), create_order(1, 0));
         assert_eq!(other.begin_routed_attempt(&requests[1]), None);
         assert_eq!(third.begin_routed_attempt(&requests[3]), create_order(4, 3));
         drop(second);
         assert_eq!(third.begin_routed_attempt(&requests[3]), create_order(4, 1));
+    }
+
+    #[test]
+    fn a_repeated_call_with_a_key_carries_the_later_keys_of_its_entity() {
+        let mut requests = ["a", "b", "a", "a"].map(create_write);
+        for (index, request) in requests[..3].iter_mut().enumerate() {
+            request.idempotency_key = Some(index.to_string());
+        }
+        let batch = BatchOrder::new(0, 4);
+        let positions = requests.each_ref().map(|request| batch.add_call(&request.key));
+        let lose_reply = |index: usize| {
+            positions[index].begin_routing(&requests[index]);
+            positions[index].begin_routed_attempt(&requests[index]);
+            positions[index].end_attempt(&Err(CallError::unknown(ErrorCode::NoOwner, "")));
+        };
+        (0..3).for_each(lose_reply);
+        assert_eq!(positions[0].was_overtaken().now_or_never(), Some(false));
+        assert_eq!(positions[0].list_later_calls(false).unwrap().key_hashes, [Fingerprint::hash_key("2")]);
+        assert_eq!(positions[2].list_later_calls(false), None);
+        lose_reply(3);
+        assert_eq!(positions[0].was_overtaken().now_or_never(), Some(true));
     }
 
     #[test]
@@ -181,7 +220,7 @@ mod tests {
             let (batch, request) = (BatchOrder::new(0, 2), create_write("a"));
             let [first, second] = [(); 2].map(|()| batch.add_call(&request.key));
             assert!(second.begin_local_attempt(&request));
-            first.begin_routing();
+            first.begin_routing(&request);
             let mut check = std::pin::pin!(first.was_overtaken());
             assert_eq!(check.as_mut().now_or_never(), None);
             second.end_attempt(&Err(error));

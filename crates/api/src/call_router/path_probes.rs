@@ -23,7 +23,9 @@ impl PathNetwork for ClusterPaths {
     fn probe_path(&self, owner: &NodeId, path: &CallPath) -> BoxFuture<'static, bool> {
         // The owner refuses the probe whether or not it has this entity.
         let key = EntityKey::new("Probe", "probe").expect("the class and the name are valid");
-        let payload = encode_request(owner, &create_probe(key, Some(PROBE_TIMEOUT.as_millis() as u64)));
+        let probe = create_probe(key, Some(PROBE_TIMEOUT.as_millis() as u64));
+        let payload =
+            encode_request(owner, &probe, self.context.network.accepted_peers().get_cluster_version());
         let recipient = path.get_relay().unwrap_or(owner);
         let reply =
             self.context.network.request(recipient, Service::Forwarding, Lane::Calls, payload, PROBE_TIMEOUT);

@@ -46,7 +46,7 @@ pub(super) fn start_replicas(context: &NodeContext, cluster: Arc<Cluster>, runti
     context.network.register_handler(Service::Replicas, Arc::new(handler));
 }
 
-fn get_remaining_ms(deadline: Instant) -> Option<u64> {
+pub(super) fn get_remaining_ms(deadline: Instant) -> Option<u64> {
     Some((deadline - Instant::now()).as_micros().div_ceil(1000) as u64)
 }
 

@@ -2,11 +2,15 @@
 //!
 //! A call could otherwise create an entity between the check that its class has none, and the switch to the new code.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use pindb_protocol::EntityKey;
 use pindb_runtime::{CallError, ErrorCode};
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -60,11 +64,72 @@ pub(crate) struct HeldClasses {
     hold: watch::Sender<Option<(HoldClasses, Instant)>>,
     /// Spares each request the lock of `hold`.
     is_active: AtomicBool,
+    /// The entities with waiting requests. The lock of each is fair.
+    queues: Mutex<BTreeMap<EntityKey, Arc<tokio::sync::Mutex<()>>>>,
+    /// The number of [`QueueEntry`] values. A new request must not pass them after the release.
+    waiting_count: AtomicUsize,
+}
+
+/// One request in its entity's queue.
+struct QueueEntry<'a> {
+    held_classes: &'a HeldClasses,
+    key: &'a EntityKey,
+    queue: Arc<tokio::sync::Mutex<()>>,
+}
+
+impl Drop for QueueEntry<'_> {
+    fn drop(&mut self) {
+        let mut queues = self.held_classes.queues.lock();
+        // The reference must be released under the lock, so that the last entry sees that it is the last.
+        if Arc::strong_count(&std::mem::take(&mut self.queue)) == 2 {
+            queues.remove(self.key);
+        }
+        self.held_classes.waiting_count.fetch_sub(1, Ordering::SeqCst);
+    }
 }
 
 impl HeldClasses {
     pub fn is_active(&self) -> bool {
-        self.is_active.load(Ordering::SeqCst)
+        self.is_active.load(Ordering::SeqCst) || self.waiting_count.load(Ordering::SeqCst) > 0
+    }
+
+    /// Returns `None` if the class of `key` is not held, and no earlier request to `key` is waiting.
+    fn join_queue<'a>(&'a self, key: &'a EntityKey) -> Option<QueueEntry<'a>> {
+        let mut queues = self.queues.lock();
+        if self.find_expiry_time(key.class()).is_none() && !queues.contains_key(key) {
+            return None;
+        }
+        self.waiting_count.fetch_add(1, Ordering::SeqCst);
+        Some(QueueEntry { held_classes: self, key, queue: queues.entry(key.clone()).or_default().clone() })
+    }
+
+    /// Runs `execute` after the release of the class. The requests to `key` get their first poll, which queues them at the
+    /// entity, in the order of this function's first polls.
+    pub async fn run_in_order<T, F: Future<Output = Result<T, CallError>>>(
+        &self,
+        key: &EntityKey,
+        deadline: Instant,
+        execute: impl FnOnce() -> F,
+    ) -> Result<T, CallError> {
+        let Some(entry) = self.join_queue(key) else { return execute().await };
+        // A task that has used up its budget would not join the lock's waiters.
+        let lock = tokio::time::timeout_at(deadline, tokio::task::unconstrained(entry.queue.lock()));
+        let guard = lock.await.map_err(|_| create_timeout_error(key.class()))?;
+        self.wait_for_release(key.class(), deadline).await?;
+        let mut execution = pin!(execute());
+        let first_poll = futures::poll!(&mut execution);
+        drop(guard);
+        drop(entry);
+        match first_poll {
+            Poll::Ready(result) => result,
+            Poll::Pending => execution.await,
+        }
+    }
+
+    fn find_expiry_time(&self, class: &str) -> Option<Instant> {
+        let hold = self.hold.borrow();
+        let (query, time) = hold.as_ref()?;
+        (query.classes.contains(class) && *time > Instant::now()).then_some(*time)
     }
 
     pub(super) fn release_before(&self, loaded_version: u64) {
@@ -77,16 +142,51 @@ impl HeldClasses {
 
     pub async fn wait_for_release(&self, class: &str, deadline: Instant) -> Result<(), CallError> {
         let mut holds = self.hold.subscribe();
-        loop {
-            let expiry_time = match &*holds.borrow_and_update() {
-                Some((query, time)) if query.classes.contains(class) && *time > Instant::now() => *time,
-                _ => return Ok(()),
-            };
+        while let Some(expiry_time) = self.find_expiry_time(class) {
             if Instant::now() >= deadline {
-                let message = format!("a deployment of class {class} did not finish before the deadline");
-                return Err(CallError::not_applied(ErrorCode::Unavailable, message));
+                return Err(create_timeout_error(class));
             }
             _ = tokio::time::timeout_at(expiry_time.min(deadline), holds.changed()).await;
         }
+        Ok(())
+    }
+}
+
+fn create_timeout_error(class: &str) -> CallError {
+    let message = format!("a deployment of class {class} did not finish before the deadline");
+    CallError::not_applied(ErrorCode::Unavailable, message)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn requests_start_in_order_also_if_they_arrive_after_the_release() {
+        let (held_classes, started) = (Arc::new(HeldClasses::default()), Arc::new(Mutex::new(Vec::new())));
+        let query = HoldClasses { classes: ["Ledger".into()].into(), manifest_version: 1 };
+        held_classes.hold.send_replace(Some((query, Instant::now() + HOLD_TIMEOUT)));
+        let mut tasks = Vec::new();
+        for index in 0..300 {
+            if index == 200 {
+                assert!(started.lock().is_empty());
+                held_classes.release_before(2);
+            }
+            let (held_classes, started) = (held_classes.clone(), started.clone());
+            let mut request = Box::pin(async move {
+                let (key, deadline) = (EntityKey::new("Ledger", "a").unwrap(), Instant::now() + HOLD_TIMEOUT);
+                let execute = async || {
+                    started.lock().push(index);
+                    Ok(())
+                };
+                held_classes.run_in_order(&key, deadline, execute).await
+            });
+            assert!(futures::poll!(&mut request).is_pending());
+            tasks.push(request);
+        }
+        assert!(held_classes.is_active());
+        futures::future::try_join_all(tasks.into_iter().rev().map(tokio::spawn)).await.unwrap();
+        assert_eq!(*started.lock(), Vec::from_iter(0..300));
+        assert!(!held_classes.is_active() && held_classes.queues.lock().is_empty());
     }
 }

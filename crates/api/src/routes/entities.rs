@@ -225,10 +225,7 @@ pub(super) async fn execute_at_position(
     let timings = RequestTimings { total_duration: end_time - start_time, owner_timings, is_local };
     REQUEST_DURATION.record(timings.total_duration);
     method_metrics.record_call(timings.total_duration, result.as_ref().err().map(|error| error.code));
-    (
-        result.map_err(|error| add_error_details(node, &target.key, target.include_earlier_requests(error))),
-        timings,
-    )
+    (result.map_err(|error| add_error_details(node, &target.key, error)), timings)
 }
 
 /// Adds cluster time to the refusal of an idempotency key's time, and otherwise is [`attach_owner`].

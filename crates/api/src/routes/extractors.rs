@@ -9,7 +9,7 @@ use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use pindb_protocol::EntityKey;
-use pindb_runtime::{CallError, ErrorCode, Operation, Outcome, Request, StaleRead, TraceParent};
+use pindb_runtime::{CallError, ErrorCode, Operation, Request, StaleRead, TraceParent};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
@@ -22,14 +22,23 @@ use crate::tokens::Grant;
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
 
 /// The permissions of the request's valid bearer token. Every route under `/v1` needs this extractor, or
-/// one that contains it.
+/// one that contains it. It also refuses a read-only request to a route that can write.
 pub(crate) struct Caller(pub Arc<Grant>);
 
 impl FromRequestParts<Arc<Node>> for Caller {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, node: &Arc<Node>) -> ApiResult<Self> {
-        Self::authenticate(&parts.headers, node)
+        let caller = Self::authenticate(&parts.headers, node)?;
+        if !can_be_read_only(parts) && is_read_only(&parts.headers)? {
+            let message = format!(
+                "{} {} can write, but the header pindb-read-only is true or pindb-max-staleness-ms is present",
+                parts.method,
+                parts.uri.path()
+            );
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        Ok(caller)
     }
 }
 
@@ -147,8 +156,7 @@ impl EntityTarget<()> {
             forwarding: parse_choice(headers, "pindb-forward", forwarding_choices)?,
             timeout_ms: parse_timeout_ms(headers)?,
             idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
-            is_read_only: parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])?
-                || max_staleness_ms.is_some(),
+            is_read_only: parse_read_only_header(headers)? || max_staleness_ms.is_some(),
             client_id: ClientId::default(),
             is_timing_requested: parse_choice(headers, "pindb-timing", [("false", false), ("true", true)])?,
             is_outcome_per_key: parse_choice(headers, "pindb-outcome", [("key", true), ("request", false)])?,
@@ -191,23 +199,16 @@ impl EntityTarget {
         Ok(Self { idempotency_key: template.idempotency_key, ..target })
     }
 
-    /// An earlier request with the key may have committed. An owner that was unreachable or too late has not looked it up,
-    /// and one without a quorum may have a stale database. An expired key cannot be looked up.
+    /// For an error that does not come from the router, which applies [`CallError::include_earlier_requests`] itself.
     pub fn include_earlier_requests(&self, error: CallError) -> CallError {
-        use ErrorCode::{DeadlineExceeded, KeyExpired, NoOwner, NoQuorum, Unavailable};
-        let has_key = self.idempotency_key.is_some() && !self.is_read_only;
-        if has_key
-            && self.is_outcome_per_key
-            && matches!(error.code, NoOwner | NoQuorum | Unavailable | DeadlineExceeded | KeyExpired)
-        {
-            return CallError { outcome: Outcome::Unknown, ..error };
-        }
-        error
+        let is_per_key = self.idempotency_key.is_some() && !self.is_read_only && self.is_outcome_per_key;
+        if is_per_key { error.include_earlier_requests() } else { error }
     }
 
     pub fn create_request(&self, operation: Operation) -> Request {
         let mut request = Request::new(self.key.clone(), operation);
         request.idempotency_key = self.idempotency_key.clone();
+        request.is_outcome_per_request = !self.is_outcome_per_key;
         request.timeout_ms = self.timeout_ms;
         request.is_quorum_read = self.is_quorum_read;
         request.sender_time_ms = self.sender_time_ms;
@@ -234,25 +235,27 @@ impl FromRequestParts<Arc<Node>> for EntityTarget {
             PathParameters::from_request_parts(parts, node).await?;
         let mut target = Self::new(caller, &class, &name, &parts.headers)?;
         target.client_id = parts.extensions.get().copied().unwrap_or_default();
-        if target.is_read_only && !can_be_read_only(parts) {
-            let message = format!(
-                "{} {} can write, but the header pindb-read-only is true or pindb-max-staleness-ms is present",
-                parts.method,
-                parts.uri.path()
-            );
-            return Err(ApiError::new(ErrorCode::Forbidden, message));
-        }
         Ok(target)
     }
 }
 
-/// Whether an entity's route never writes, or obeys [`EntityTarget::is_read_only`].
+/// Whether the route never writes, or obeys [`EntityTarget::is_read_only`].
 fn can_be_read_only(parts: &Parts) -> bool {
+    const OTHER_PATHS: [&str; 5] =
+        [super::BATCH_PATH, "/v1/query", "/v1/logs/query", "/v1/deployments/check", "/v1/deployments/trial"];
     match get_entity_route(parts) {
         Some("call" | "sql" | "query") => true,
         Some("websocket") => false,
-        _ => parts.method.is_safe(),
+        _ => parts.method.is_safe() || OTHER_PATHS.contains(&parts.uri.path()),
     }
+}
+
+fn is_read_only(headers: &HeaderMap) -> ApiResult<bool> {
+    Ok(parse_read_only_header(headers)? || headers.contains_key("pindb-max-staleness-ms"))
+}
+
+fn parse_read_only_header(headers: &HeaderMap) -> ApiResult<bool> {
+    parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])
 }
 
 /// The path segment after `/v1/entities/{class}/{name}`.

@@ -41,7 +41,7 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
 /// Returns `None` if the entity's work has ended since it was listed.
 async fn describe_work(node: Arc<Node>, key: EntityKey, work: UnfinishedWork) -> Option<Value> {
     let mut request = Request::new(key.clone(), Operation::Inspect);
-    // At depth 0, an inspection would interrupt a long turn.
+    // At depth 0, an inspection would pass the queue, and lack the pending steps during a long turn.
     (request.call_depth, request.timeout_ms) = (1, Some(INSPECTION_TIMEOUT_MS));
     let response = node
         .router

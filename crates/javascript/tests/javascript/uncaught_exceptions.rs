@@ -211,3 +211,22 @@ async fn unhandled_rejection_of_a_helper_without_writes_rolls_back_its_caller() 
         assert_eq!((error.outcome, log), (Outcome::NotApplied, json!([])), "{helper}");
     }
 }
+
+#[tokio::test]
+async fn a_field_of_a_calls_promise_is_read_only_if_it_is_awaited() {
+    let host = start_class(
+        "getOrder() { return { seat: { row: 7 } }; }
+         fail() { throw new Error('declined'); }
+         async run() {
+           const stub = this.env.Test.getByName('b');
+           const [order, failure] = [stub.getOrder(), stub.fail()];
+           const probes = [order.status === 'fulfilled', typeof failure.cancel === 'function'];
+           const messages = await Promise.all([failure, order.missing].map((promise) => promise.catch((error) => error.message)));
+           this.append(await order.seat.row.finally(() => {}));
+           return [probes, messages];
+         }",
+    );
+    let expected = serde_json::json!([[false, false], ["declined", "the result has no field \"missing\""]]);
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), expected);
+    assert_eq!(read_log(&host).await, serde_json::json!([7]));
+}

@@ -1,14 +1,19 @@
 //! A description of one entity.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
 use crate::error::SqlResult;
-use crate::responder::Responder;
+use crate::job::Job;
+use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::state::EntityState;
-use crate::{CallError, DurableCallDescription, OutboxDescription, migrations};
+use crate::submission::{INTERRUPTION_DELAY, Submission};
+use crate::{CallError, DurableCallDescription, OutboxDescription, Response, Runtime, migrations};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SchemaObject {
@@ -40,6 +45,67 @@ pub struct EntityDescription {
     #[serde(default)]
     pub messages: OutboxDescription,
     pub schema: Vec<SchemaObject>,
+}
+
+/// What an inspection can learn about an instance whose turn holds the entity's state. It is 0 between turns.
+#[derive(Default)]
+pub(crate) struct RunningTurn(AtomicU64);
+
+impl RunningTurn {
+    pub fn begin(&self, call_count: usize, web_socket_count: usize) {
+        self.0.store((call_count as u64 + 1) << 32 | web_socket_count as u64, Relaxed);
+    }
+
+    pub fn end(&self) {
+        self.0.store(0, Relaxed);
+    }
+
+    /// Returns the arguments of [`Self::begin`].
+    fn get_counts(&self) -> Option<(usize, usize)> {
+        let counts = self.0.load(Relaxed);
+        Some(((counts >> 32).checked_sub(1)? as usize, counts as u32 as usize))
+    }
+}
+
+impl Runtime {
+    /// Submits an inspection. If that waits for a long turn, a snapshot answers instead.
+    pub(crate) async fn inspect_entity(
+        &self,
+        slot: &Arc<Slot>,
+        submission: Submission,
+        create_job: impl FnOnce(Responder) -> Job,
+    ) -> CallResult {
+        let timeout =
+            Duration::from_millis(submission.timeout_ms.unwrap_or(self.host.config.default_timeout_ms));
+        let snapshot_inspection = async {
+            loop {
+                tokio::time::sleep(INTERRUPTION_DELAY.min(timeout / 4).max(Duration::from_millis(1))).await;
+                if let Some(response) = self.inspect_running_entity(slot).await {
+                    return response;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = slot.submit_request(submission, create_job) => result,
+            response = snapshot_inspection => Ok(response),
+        }
+    }
+
+    /// Returns `None` between turns, and if no snapshot can be read.
+    async fn inspect_running_entity(&self, slot: &Slot) -> Option<Response> {
+        let (unanswered_call_count, web_socket_count) = slot.running_turn.get_counts()?;
+        let (response, commit_time_ms) = self.inspect_snapshot(&slot.key).await?;
+        let description = EntityDescription {
+            cached_bytes: slot.commit_feed.lock().get_cached_bytes(),
+            commit_time_ms,
+            has_instance: true,
+            unanswered_call_count,
+            web_socket_count,
+            ..serde_json::from_slice(&response.body).ok()?
+        };
+        Some(Response { body: serde_json::to_vec(&description).ok()?.into(), ..response })
+    }
 }
 
 impl EntityState {

@@ -16,6 +16,7 @@ use std::time::Duration;
 pub(crate) use deletion::{Deletion, DeletionScope, explain_refused_deletion};
 pub use export::DatabaseExport;
 pub use import::ImportOptions;
+pub(crate) use inspect::RunningTurn;
 pub use inspect::{EntityDescription, SchemaObject};
 pub(crate) use listing::confirm_log;
 pub use listing::{EntityListing, ListQuery, UnfinishedWork};

@@ -6,14 +6,13 @@
 
 use std::ops::Range;
 
-use pindb_protocol::Sequence;
 use pindb_storage::Session;
 use rusqlite::{OptionalExtension, Result, params_from_iter};
 
 use super::key_index::read_row_id_range;
 use super::row::ResultRow;
 use super::unknown_keys::MAX_KEY_LEAD_MS;
-use super::{Fingerprint, Progress, table};
+use super::{Fingerprint, table};
 use crate::HostConfig;
 use crate::host::Host;
 
@@ -61,7 +60,8 @@ fn find_expired_row_id(session: &Session, limits: [i64; 4], first_id: i64) -> Re
         row_condition!(is_reliable),
         ", ",
         row_condition!(is_expired),
-        " FROM _pindb_results WHERE id >= ?5 ORDER BY id LIMIT 1"
+        // The time of `Fingerprint::EXPIRY_WATERMARK` is not in commit order.
+        " FROM _pindb_results WHERE id >= ?5 AND (key_hash, key_check) <> (3, 0) ORDER BY id LIMIT 1"
     );
     let mut statement = session.prepare_internal(PROBE)?;
     // An exponential search and then a binary search. The end of the table counts as a reliable row.
@@ -110,8 +110,8 @@ fn expire_window(
     now_ms: u64,
     sequence: i64,
 ) -> Result<bool> {
-    const FIND_LATEST_EARLY_TIME: &str = concat!(
-        "SELECT max(time) FROM _pindb_results WHERE id < ?5 AND time >= ?1 AND ",
+    const FIND_LATEST_TIME: &str = concat!(
+        "SELECT max(time) FROM _pindb_results WHERE id < ?5 AND ",
         row_condition!(is_expired),
         " AND ",
         row_condition!(is_reliable)
@@ -125,15 +125,14 @@ fn expire_window(
     );
     let limits = compute_limits(config, now_ms, sequence);
     let Some(expired_id) = find_expired_row_id(session, limits, window.start)? else { return Ok(false) };
-    // The removal of a row at the end of its full lifetime needs no record, since the time alone implies it.
-    let early_time_seconds: Option<f64> = (session.prepare_internal(FIND_LATEST_EARLY_TIME)?)
+    // The lifetime may be raised later, so the time alone does not imply the removal.
+    let latest_time_seconds: Option<f64> = (session.prepare_internal(FIND_LATEST_TIME)?)
         .query_row(params_from_iter(limits.into_iter().chain([window.end])), |row| row.get(0))?;
     let parameters = limits.into_iter().chain([expired_id, window.end]);
     session.prepare_internal(DELETE)?.execute(params_from_iter(parameters))?;
-    let Some(time_seconds) = early_time_seconds else { return Ok(false) };
+    let Some(time_seconds) = latest_time_seconds else { return Ok(false) };
     let time_ms = (time_seconds * 1000.0) as u64;
-    let watermark = ResultRow::new(Fingerprint::EXPIRY_WATERMARK, Progress::Started, Sequence(0), time_ms);
-    table::upsert_row(session, &watermark).map(|()| true)
+    table::upsert_row(session, &ResultRow::create_watermark(time_ms)).map(|()| true)
 }
 
 /// The sequences of a key store's rows are the entity's, which do not rise. So each later row counts as a commit.

@@ -2,10 +2,12 @@
 
 use std::num::NonZeroU64;
 
-use pindb_protocol::Sequence;
+use pindb_protocol::{ProtocolVersion, Sequence};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed, xxh3_128};
 
 use super::hash_json_value;
+use super::request_hash::hash_cloned_arguments;
+use crate::host::Host;
 use crate::{CallError, ErrorCode};
 
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 1024;
@@ -34,7 +36,8 @@ fn parse_key_time_ms(key: &str) -> Option<NonZeroU64> {
 pub struct Fingerprint {
     pub(crate) key_hash: u128,
     pub(crate) request_hash: i64,
-    /// The hash of the request's exact bytes, which protocol versions 1 and 2 stored.
+    /// Another hash that a stored request may have: that of its exact bytes, which protocol versions 1 and 2 stored, or for
+    /// cloned arguments that of the other protocol version, 4 or 5.
     byte_hash: i64,
     /// The time in a timed key. It is not stored.
     pub(super) key_time_ms: Option<NonZeroU64>,
@@ -50,7 +53,7 @@ impl Fingerprint {
     pub(super) const PENDING_ERASURE: Self = Self::from_hashes(1, 0);
     /// Keys up to the row's time were lost through damage.
     pub(super) const LOST_KEYS: Self = Self::from_hashes(2, 0);
-    /// Keys up to the row's time may have been removed before the end of their full lifetime.
+    /// Keys up to the row's time may have been removed.
     pub(super) const EXPIRY_WATERMARK: Self = Self::from_hashes(3, 0);
 
     /// In a key store, it follows the keys of the last database that was deleted up to the entity's `sequence`.
@@ -67,8 +70,20 @@ impl Fingerprint {
         }
     }
 
-    pub(crate) fn from_call(key: &str, method: &str, arguments: &str) -> Self {
-        Self::new(key, method, arguments.as_bytes(), hash_json_value(arguments))
+    pub(crate) fn from_call(host: &Host, key: &str, method: &str, arguments: &str) -> Self {
+        let fingerprint = Self::new(key, method, arguments.as_bytes(), hash_json_value(arguments));
+        let Some(clone_hash) = hash_cloned_arguments(arguments) else { return fingerprint };
+        let mut hashes = [hash_request(method, &clone_hash.to_le_bytes()), fingerprint.request_hash];
+        // The next owner must be able to match the stored hash.
+        if (host.get_cluster_version)() < ProtocolVersion::V5 {
+            hashes.reverse();
+        }
+        Self { request_hash: hashes[0], byte_hash: hashes[1], ..fingerprint }
+    }
+
+    /// Returns the hash by which an entity knows the idempotency key `key`.
+    pub fn hash_key(key: &str) -> u128 {
+        xxh3_128(key.as_bytes())
     }
 
     pub(crate) const fn from_hashes(key_hash: u128, request_hash: i64) -> Self {
@@ -76,10 +91,7 @@ impl Fingerprint {
     }
 
     fn from_key(key: &str, request_hash: i64) -> Self {
-        Self {
-            key_time_ms: parse_key_time_ms(key),
-            ..Self::from_hashes(xxh3_128(key.as_bytes()), request_hash)
-        }
+        Self { key_time_ms: parse_key_time_ms(key), ..Self::from_hashes(Self::hash_key(key), request_hash) }
     }
 
     /// Validates `key`. Two requests count as the same if they have the same `description`.

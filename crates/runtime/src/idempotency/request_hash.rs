@@ -7,6 +7,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Deeper JSON is hashed by its bytes.
 const MAX_DEPTH: usize = 256;
+const SEPARATORS: [char; 6] = [' ', '\t', '\r', '\n', ',', ':'];
 
 /// Returns a hash of `first` followed by `second`.
 pub(crate) fn combine_hashes(first: u64, second: u64) -> u64 {
@@ -50,7 +51,6 @@ fn hash_number(text: &str) -> Option<u64> {
 
 /// Removes one value from the start of `json`, together with the separators before it.
 fn take_value_hash(json: &mut &str, depth: usize) -> Option<u64> {
-    const SEPARATORS: [char; 6] = [' ', '\t', '\r', '\n', ',', ':'];
     *json = json.trim_start_matches(SEPARATORS);
     let first_byte = *json.as_bytes().first().filter(|_| depth < MAX_DEPTH)?;
     let (length, hash) = match first_byte {
@@ -85,11 +85,83 @@ pub(crate) fn hash_json_value(json: &str) -> u64 {
     take_value_hash(&mut { json }, 0).unwrap_or_else(|| hash_token(b'r', json.as_bytes()))
 }
 
+/// Like [`take_value_hash`], for a node of a structured clone. `object_hashes` has an entry for each object so far, which
+/// is `None` until that object's end.
+fn take_node_hash(json: &mut &str, object_hashes: &mut Vec<Option<u64>>, depth: usize) -> Option<u64> {
+    *json = json.trim_start_matches(SEPARATORS);
+    let Some((tag, fields)) = json.strip_prefix("[\"").and_then(|node| node.split_once('"')) else {
+        return take_value_hash(json, depth);
+    };
+    if matches!(tag, "undefined" | "number" | "bigint") {
+        return take_value_hash(json, depth);
+    }
+    if tag == "reference" {
+        let index;
+        (index, *json) = fields.strip_prefix(',')?.split_once(']')?;
+        return *object_hashes.get(index.parse::<usize>().ok()?)?;
+    }
+    let (index, mut hash) = (object_hashes.len(), 0_u64);
+    object_hashes.push(None);
+    if matches!(tag, "Object" | "Array" | "Map" | "Set") && depth < MAX_DEPTH {
+        *json = fields;
+        while !json.starts_with(']') {
+            let item_hash = take_node_hash(json, object_hashes, depth + 1)?;
+            hash = match tag {
+                "Object" => hash
+                    .wrapping_add(combine_hashes(item_hash, take_node_hash(json, object_hashes, depth + 1)?)),
+                _ => combine_hashes(hash, item_hash),
+            };
+        }
+        *json = &json[1..];
+    } else {
+        hash = take_value_hash(json, depth)?;
+    }
+    Some(*object_hashes[index].insert(combine_hashes(hash_token(b'c', tag.as_bytes()), hash)))
+}
+
+/// Hashes the arguments of a stub's call, which are a structured clone, without the order of objects' members or the
+/// identity of objects. Returns `None` for other arguments, a cyclic value, and one with the properties of errors or arrays.
+///
+/// The result differs from the hash of equal JSON arguments, because the stored result of such a call is a clone too.
+pub(super) fn hash_cloned_arguments(arguments: &str) -> Option<u64> {
+    let mut json = arguments.strip_prefix(r#"[{"$clone":[1,"#)?;
+    take_node_hash(&mut json, &mut Vec::new(), 0).filter(|_| json == "]}]")
+}
+
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeSet;
 
-    use super::hash_json_value;
+    use super::{hash_cloned_arguments, hash_json_value};
+
+    #[test]
+    fn only_clones_of_the_same_value_have_the_same_hash() {
+        let hash_node = |node: &str| hash_cloned_arguments(&format!(r#"[{{"$clone":[1,{node}]}}]"#));
+        let values: &[&[&str]] = &[
+            &[r#"["Object","a",1,"b",["Array"]]"#, r#"["Object","b",["Array"],"a",1]"#],
+            &[r#"["Object","a",["Array"],"b",1]"#],
+            &[r#"["Array","a",1,"b",["Array"]]"#],
+            &[r#"["Array","Object","a",1]"#],
+            &[r#"["Map","a",1,"b",2]"#],
+            &[r#"["Map","b",2,"a",1]"#],
+            &[
+                r#"["Array",["Date",5],["bigint","1"],["Set",2],["reference",2]]"#,
+                r#"["Array",["Date",5],["bigint","1"],["Set",2],["Set",2]]"#,
+            ],
+            &[r#"["Array",["Date",5],["bigint","1"],["Set",2],["reference",1]]"#],
+            &[r#"["Array",["undefined"]]"#],
+            &[r#"["Array",null]"#],
+        ];
+        let mut hashes = BTreeSet::new();
+        for encodings in values {
+            let expected = hash_node(encodings[0]).unwrap();
+            assert!(encodings.iter().all(|node| hash_node(node) == Some(expected)), "{encodings:?}");
+            assert!(hashes.insert(expected), "{encodings:?}");
+        }
+        for node in [r#"["Array",["reference",0]]"#, r#"["Array"],[[0,"a",1]]"#, r#"["Object","a"]"#] {
+            assert_eq!(hash_node(node), None, "{node}");
+        }
+    }
 
     #[test]
     fn only_encodings_of_the_same_value_have_the_same_hash() {

@@ -56,6 +56,11 @@ impl ResultRow {
         }
     }
 
+    /// Records that the rows up to `time_ms` may be missing.
+    pub fn create_watermark(time_ms: u64) -> Self {
+        Self::new(Fingerprint::EXPIRY_WATERMARK, Progress::Started, Sequence(0), time_ms)
+    }
+
     /// `row` starts with the columns `sequence`, `key_hash`, `key_check`, `request_hash`, `time`, `status` and `body`.
     pub fn decode(row: &rusqlite::Row<'_>) -> rusqlite::Result<Self> {
         let (sequence, key_hash, key_check, request_hash, time, status, body): (

@@ -38,6 +38,10 @@ impl KeyChanges {
         drop(keys);
         // The responses to the calls of this transaction have the sequence of its commit.
         let sequence = store.get_sequence().next().0 as i64;
+        // The lost keys would have been kept for `idempotency_max_commits` from about here, and not from sequence 0.
+        for row in rows.iter_mut().filter(|row| row.fingerprint == Fingerprint::LOST_KEYS) {
+            row.sequence = sequence;
+        }
         for mut row in self.read_rows.drain(..) {
             row.sequence = sequence;
             rows.push(row);
@@ -73,6 +77,20 @@ pub(super) fn find_row_times_ms(
         None => None,
     };
     Ok([database_row, key_store_row].map(|row| row?.get_time_ms()))
+}
+
+/// Passes `read` a store, or `None` for a name without a database. The class need not be deployed.
+fn read_key_tables<T>(
+    slot: &Arc<Slot>,
+    stored: &mut StoredEntity,
+    read: impl FnOnce(Option<&mut Store<'_>>) -> Result<T, CallError>,
+) -> Result<T, CallError> {
+    if !stored.read_existence(slot)? {
+        return read(None);
+    }
+    let class = slot.get_host().find_class_for_tables(&slot.key);
+    let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
+    read(Some(&mut store)).map_err(|error| store.abort(error))
 }
 
 impl Fingerprint {
@@ -118,7 +136,7 @@ impl Fingerprint {
         }
         let (missing_keys, host) = (MissingKeys::read(slot, store)?, slot.get_host());
         Ok(missing_keys
-            .check_loss(host)
+            .check_loss(host, self)
             .and_then(|()| missing_keys.check_key_time(host, self))
             .err()
             .map(Err))
@@ -131,18 +149,26 @@ impl Fingerprint {
         slot: &Arc<Slot>,
         stored: &mut StoredEntity,
     ) -> Result<Option<CallResult>, CallError> {
-        let find_result = |mut store: Option<&mut Store<'_>>| match self
-            .find_row(slot, store.as_deref_mut())?
-        {
+        read_key_tables(slot, stored, |mut store| match self.find_row(slot, store.as_deref_mut())? {
             Some(row) => self.answer_retry(slot, row).map(Some),
             None => Ok(MissingKeys::read(slot, store)?.check_key_time(slot.get_host(), self).err().map(Err)),
-        };
-        if !stored.read_existence(slot)? {
-            return find_result(None);
-        }
-        let class = slot.get_host().find_class(&slot.key)?;
-        let mut store = Store::open(slot, stored, &class, Duration::MAX, None)?;
-        find_result(Some(&mut store)).map_err(|error| store.abort(error))
+        })
+    }
+
+    /// Whether one of `key_hashes` has a row.
+    pub(crate) fn has_any_row(
+        slot: &Arc<Slot>,
+        stored: &mut StoredEntity,
+        key_hashes: &[u128],
+    ) -> Result<bool, CallError> {
+        read_key_tables(slot, stored, |mut store| {
+            for key_hash in key_hashes {
+                if Self::from_hashes(*key_hash, 0).find_row(slot, store.as_deref_mut())?.is_some() {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        })
     }
 
     /// Adds the key's row to the open transaction.

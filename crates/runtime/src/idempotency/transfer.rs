@@ -18,7 +18,7 @@ use crate::host::Host;
 use crate::slot::Slot;
 use crate::store::{Store, StoredEntity};
 
-/// Returns the next unexpired keys of `database`, and a cursor if more may follow. Those of unfinished durable calls are
+/// Returns the next unexpired keys of `database` with a watermark for the others, and a cursor if more may follow. Those of unfinished durable calls are
 /// the last, and get `sequence`.
 fn read_keys(
     host: &Host,
@@ -28,10 +28,12 @@ fn read_keys(
 ) -> Result<(Vec<ResultRow>, Option<Cursor>), CallError> {
     let read_step = |session: &Session| {
         let (mut rows, next_cursor) = table::read_rows(session, cursor, false).map_sql_error(session)?;
-        rows.retain(|row| {
+        let is_expired = |row: &mut ResultRow| {
             row.get_time_ms()
-                .is_none_or(|time_ms| host.is_within_key_lifetime(time_ms + MAX_KEY_LEAD_MS + 1000))
-        });
+                .is_some_and(|time_ms| !host.is_within_key_lifetime(time_ms + MAX_KEY_LEAD_MS + 1000))
+        };
+        let expired_time_ms = rows.extract_if(.., is_expired).filter_map(|row| row.get_time_ms()).max();
+        rows.extend(expired_time_ms.map(ResultRow::create_watermark));
         if next_cursor.is_none() {
             let now_ms = host.environment.get_wall_time_ms();
             let create_row = |fingerprint| ResultRow::new(fingerprint, Progress::Started, sequence, now_ms);
@@ -79,12 +81,7 @@ pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(),
                 let store_time_ms =
                     slot.keys.lock().get_key_store_metadata().map_or(0, |store| store.commit_time_ms);
                 let time_ms = old.metadata.commit_time_ms.max(store_time_ms);
-                loss_rows.push(ResultRow::new(
-                    Fingerprint::EXPIRY_WATERMARK,
-                    Progress::Started,
-                    Sequence(0),
-                    time_ms,
-                ));
+                loss_rows.push(ResultRow::create_watermark(time_ms));
             }
             result => {
                 let rows;

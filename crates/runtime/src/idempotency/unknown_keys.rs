@@ -53,15 +53,18 @@ impl MissingKeys {
         Ok(*slot.keys.lock().missing_keys.insert(missing_keys))
     }
 
-    /// Refuses a key that has no row, if it is within `host.idempotency_min_lifetime_seconds` of a loss of keys.
-    pub fn check_loss(&self, host: &Host) -> Result<(), CallError> {
-        if self.loss_time_ms.is_none_or(|time_ms| !host.is_within_min_key_lifetime(time_ms)) {
+    /// Refuses an opaque key that has no row, for as long as a lost key would have been kept. The watermark covers timed keys.
+    pub fn check_loss(&self, host: &Host, fingerprint: &Fingerprint) -> Result<(), CallError> {
+        if fingerprint.key_time_ms.is_some()
+            || self.loss_time_ms.is_none_or(|time_ms| !host.is_within_key_lifetime(time_ms))
+        {
             return Ok(());
         }
         let message = format!(
-            "the idempotency keys of this name are damaged, so the request may be a retry; send it without a key, or wait \
-             until host.idempotency_min_lifetime_seconds ({} s) have passed since the deletion or the last keyed request",
-            host.config.idempotency_min_lifetime_seconds
+            "the idempotency keys of this name are damaged, so the request may be a retry; send it with a timed key or \
+             without a key, or wait until host.idempotency_lifetime_seconds ({} s) have passed since the deletion or the \
+             last keyed request",
+            host.config.idempotency_lifetime_seconds
         );
         Err(CallError::unknown(ErrorCode::Unavailable, message))
     }

@@ -8,9 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::application::Class;
 use crate::host::Host;
-use crate::{
-    Application, CallError, ClassDefinition, ErrorCode, MigrationEdits, NativeApplication, migrations,
-};
+use crate::{CallError, ErrorCode, MigrationEdits, migrations};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MigrationTrial {
@@ -35,13 +33,7 @@ impl MigrationTrial {
     /// Fails as the entity's next call would after the deployment. The commit is prepared, and never published.
     pub(super) fn run(&self, host: &Host, class_name: &str, session: &Session) -> Result<(), CallError> {
         let class = self.class.get_or_init(|| {
-            let definition = ClassDefinition {
-                name: class_name.into(),
-                migrations: self.migrations.clone(),
-                ..Default::default()
-            };
-            let application: Arc<dyn Application> = Arc::new(NativeApplication::default());
-            Arc::new(Class::new(definition, &application, None, self.edits.clone()))
+            Class::create_without_code(class_name, self.migrations.clone(), self.edits.clone())
         });
         migrations::check_unhashed_migrations(session, class)?;
         migrations::apply_pending_migrations(session, class)?;

@@ -55,6 +55,7 @@ impl ScanTask {
             }
         };
         migrations::apply_pending_migrations(session, &*host.find_class(key)?)?;
+        session.check_commit_constraints().map_err(|error| migrations::convert_commit_error(error.into()))?;
         let mut row_prefix = Vec::new();
         write_json_string(&mut row_prefix, key.name());
         row_prefix.push(b',');

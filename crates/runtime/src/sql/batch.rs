@@ -96,7 +96,7 @@ pub(crate) fn run_batch(
     let (mut memory, interrupt) = (ResponseMemory::new(store.slot.get_host()), store.interrupt.clone());
     // An abandoned batch can neither commit nor be answered.
     interrupt.stop_when_abandoned(responder.get_abandonment_flag());
-    let session = store.begin()?;
+    let session = store.begin_for_application()?;
     let mut output = vec![b'['];
     let mut transaction = DeclaredTransaction::default();
     let mut has_only_pragmas = true;

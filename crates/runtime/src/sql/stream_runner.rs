@@ -224,7 +224,7 @@ impl StreamRunner<'_, '_> {
     ) -> Result<T, StepError> {
         self.transaction.check_not_aborted()?;
         let can_write = !self.read_only && !self.transaction.is_read_only();
-        let session = self.store.begin()?;
+        let session = self.store.begin_for_application()?;
         session.set_permissions(SqlPermissions { can_write, can_use_savepoints: true });
         let mut result = action(session, &mut self.transaction);
         session.set_permissions(SqlPermissions::default());

@@ -98,6 +98,17 @@ impl CommitFeed {
         (self.database, self.metadata) = (database.downgrade(), metadata);
     }
 
+    /// Like [`Self::set_database`], unless a commit or an earlier call has set the database.
+    pub fn set_missing_database(&mut self, database: &Database, metadata: EntityMetadata) {
+        if !self.has_database() {
+            self.set_database(database, metadata);
+        }
+    }
+
+    pub fn get_cached_bytes(&self) -> u64 {
+        self.database.upgrade().map_or(0, |database| database.get_cached_bytes())
+    }
+
     /// Precedes the invalidation of the database's versions, so that none is created afterwards.
     pub fn clear_database(&mut self) {
         self.database = WeakDatabase::default();

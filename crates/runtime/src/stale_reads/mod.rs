@@ -41,6 +41,8 @@ use crate::{CallError, ErrorCode, Operation, Request, Runtime};
 
 /// A replica holds all pages of a database up to this size.
 const MAX_SMALL_PAGE_COUNT: u32 = 256;
+/// A call whose snapshots keep becoming invalid then fails with `unavailable`.
+const MAX_SNAPSHOT_ATTEMPTS: usize = 4;
 const MAX_STALENESS_MS: u64 = 86_400_000;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -226,7 +228,63 @@ impl Runtime {
         request: &Request,
         read_pages: &mut PageSet,
     ) -> Option<CallResult> {
-        let (read, reads) = (get_stale_read(request)?, &self.stale_reads);
+        let (reads, start_time) = (&self.stale_reads, Instant::now());
+        let result = match self.try_read_snapshot(request, read_pages).await {
+            // SQL is one transaction on the entity too, but a call would share its instance and see later commits.
+            Some(Err(error))
+                if error.code == ErrorCode::Unavailable && request.operation.get_method().is_some() =>
+            {
+                Box::pin(self.repeat_snapshot_read(request, read_pages, start_time)).await
+            }
+            result => result.filter(is_final),
+        };
+        if result.is_some() { &reads.owner_reads } else { &reads.writer_fallbacks }.increment(1);
+        result
+    }
+
+    /// Follows a read whose snapshot lacked a migration or became invalid.
+    async fn repeat_snapshot_read(
+        &self,
+        request: &Request,
+        read_pages: &mut PageSet,
+        start_time: Instant,
+    ) -> Option<CallResult> {
+        let timeout_ms = request.timeout_ms.unwrap_or(self.host.config.default_timeout_ms);
+        let get_remaining_ms = || Some(timeout_ms.saturating_sub(start_time.elapsed().as_millis() as u64));
+        let (mut request, mut attempt_count) = (request.clone(), 1);
+        loop {
+            let snapshots = self.get_owned_snapshots(&request.key).ok()?;
+            let result = match snapshots.migrate_entity(get_remaining_ms()).await {
+                Ok(sequence) => {
+                    let read = request.stale_read.as_mut()?;
+                    (read.min_sequence, request.timeout_ms) =
+                        (read.min_sequence.max(sequence), get_remaining_ms());
+                    self.try_read_snapshot(&request, read_pages).await?
+                }
+                Err(error) => Err(error),
+            };
+            attempt_count += 1;
+            if !result.as_ref().is_err_and(|error| error.code == ErrorCode::Unavailable) {
+                return Some(result).filter(is_final);
+            }
+            if attempt_count == MAX_SNAPSHOT_ATTEMPTS {
+                return Some(result);
+            }
+        }
+    }
+
+    /// Describes the last confirmed commit of `key` without a job of the entity, and returns that commit's time too.
+    pub(crate) async fn inspect_snapshot(&self, key: &EntityKey) -> Option<(crate::Response, u64)> {
+        let freshness = Freshness::from_max_age(Instant::now(), Duration::ZERO);
+        let snapshot = self.get_owned_snapshots(key).ok()?.wait_for_snapshot(&freshness).await.ok()??;
+        let response =
+            snapshot.run_read(&self.host, &Request::new(key.clone(), Operation::Inspect)).await.ok()?;
+        Some((response, snapshot.metadata.commit_time_ms))
+    }
+
+    /// Returns `None` if the entity has no snapshot for `request`.
+    async fn try_read_snapshot(&self, request: &Request, read_pages: &mut PageSet) -> Option<CallResult> {
+        let read = get_stale_read(request)?;
         let (snapshots, freshness) =
             (self.get_owned_snapshots(&request.key).ok()?, Freshness::for_read(&read));
         let mut shortened_request = None;
@@ -252,7 +310,7 @@ impl Runtime {
             }
         };
         let request = shortened_request.as_deref().unwrap_or(request);
-        let result = match snapshot {
+        match snapshot {
             Some(snapshot) if read.needs_page_list && snapshot.metadata.page_count > MAX_SMALL_PAGE_COUNT => {
                 let result;
                 (result, *read_pages) = Box::pin(snapshot.trace_read(&self.host, request)).await;
@@ -260,10 +318,7 @@ impl Runtime {
             }
             Some(snapshot) => Some(snapshot.run_read(&self.host, request).await),
             None => None,
-        };
-        let result = result.filter(is_final);
-        if result.is_some() { &reads.owner_reads } else { &reads.writer_fallbacks }.increment(1);
-        result
+        }
     }
 
     fn get_owned_snapshots(&self, key: &EntityKey) -> Result<Arc<OwnedSnapshots>, CallError> {

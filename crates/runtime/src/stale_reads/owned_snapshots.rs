@@ -12,14 +12,15 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
 use parking_lot::Mutex;
-use pindb_protocol::{CommitLog, EntityMetadata, Mutation};
+use pindb_protocol::{CommitLog, EntityMetadata, Mutation, Sequence};
 use tokio::time::Instant;
 
 use super::Freshness;
 use super::snapshot::{Snapshot, SnapshotPages};
 use crate::gate::{Output, ReadPolicy};
 use crate::slot::Slot;
-use crate::{CallError, Response};
+use crate::store::Store;
+use crate::{CallError, Response, migrations};
 
 /// While the current snapshot suffices, reads take the locks of the entity's writer at most this often.
 const CHECK_INTERVAL: Duration = Duration::from_millis(1);
@@ -251,6 +252,23 @@ impl OwnedSnapshots {
             responder.send(Ok(Response { body: Default::default(), sequence: Default::default() }));
         });
         activation.await.map(drop)
+    }
+
+    /// Commits what only the entity itself can, so that a snapshot with the returned sequence can serve the deployed class.
+    pub async fn migrate_entity(&self, timeout_ms: Option<u64>) -> Result<Sequence, CallError> {
+        let migration =
+            self.slot.submit_action(timeout_ms, ReadPolicy::default(), |state, slot, responder| {
+                let result = state.select_class(slot).and_then(|class| {
+                    let stored = state.get_stored();
+                    migrations::migrate(slot, stored, &class)?;
+                    if !stored.exists() {
+                        Store::open(slot, stored, &class, Duration::MAX, None)?.commit_generated_values()?;
+                    }
+                    Ok(Response { body: Default::default(), sequence: stored.metadata.sequence })
+                });
+                state.send_response(slot, responder, result);
+            });
+        Ok(migration.await?.sequence)
     }
 
     /// Runs once a second. Frees the snapshots if no read has used them since, and returns whether the entry is still needed.

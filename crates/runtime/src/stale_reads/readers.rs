@@ -65,9 +65,10 @@ impl Readers {
         };
         let create_job = |responder| {
             Job::Request(RequestJob {
-                checked_arguments: CheckedArguments::check_operation(operation, None),
+                checked_arguments: CheckedArguments::check_operation(&self.partition.host, operation, None),
                 operation: operation.clone(),
                 idempotency_key: None,
+                later_calls: None,
                 call_depth: *call_depth,
                 may_be_awaited: false,
                 has_waited_for_handlers: false,

@@ -121,7 +121,10 @@ impl Turn for ActiveTurn<'_> {
     fn get_session(&mut self) -> Result<&Session, EntityError> {
         match &self.failure {
             Some(failure) => Err(failure.into()),
-            None => Ok(self.store.begin().inspect_err(|error| self.failure = Some(error.clone()))?),
+            None => Ok(self
+                .store
+                .begin_for_application()
+                .inspect_err(|error| self.failure = Some(error.clone()))?),
         }
     }
 

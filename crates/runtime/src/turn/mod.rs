@@ -83,9 +83,11 @@ impl<'a> ActiveTurn<'a> {
 
     /// Runs application code, and then [`Self::finish`].
     pub fn deliver_event(mut self, entity: &mut dyn Entity, event: Event<'_>) -> Result<(), CallError> {
-        self.store.interrupt.mark_as_application_code();
+        let running_turn = &self.store.slot.running_turn;
+        running_turn.begin(self.activity.calls.len(), self.web_sockets.sockets.count_sockets());
         let result = catch_entity_panic(|| entity.handle_event(event, &mut self))
             .map_err(|error| self.apply_refusal(error));
+        running_turn.end();
         self.finish(result)?;
         if matches!(self.activity.access, InstanceAccess::Uncommitted(_)) {
             if self.activity.calls.is_empty() {

@@ -195,9 +195,11 @@ async fn damaged_history_does_not_admit_a_retry_after_a_deletion() {
     delete_entity(&host).await;
     assert_retry_is_refused(&host).await;
     host.runtime.execute(create_call("add", json!([1]))).await.unwrap();
-    host.environment.set_wall_clock_offset_ms(480_000);
+    host.environment.set_wall_clock_offset_ms(86_000_000);
     assert_retry_is_refused(&host).await;
-    host.environment.set_wall_clock_offset_ms(602_000);
+    let timed_key = format!("pindb:{}:a", pindb_executor::Environment::get_wall_time_ms(&*host.environment));
+    host.runtime.execute(with_key(create_call("add", json!([1])), &timed_key)).await.unwrap();
+    host.environment.set_wall_clock_offset_ms(86_402_000);
     host.runtime.execute(create_keyed_write(1)).await.unwrap();
 }
 

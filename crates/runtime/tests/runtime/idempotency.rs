@@ -261,3 +261,49 @@ async fn a_read_of_a_new_name_whose_result_is_kept_is_never_not_applied() {
         assert_error(result, ErrorCode::DeadlineExceeded, Outcome::Unknown);
     }
 }
+
+#[tokio::test]
+async fn a_repeated_call_of_a_batch_does_not_start_after_a_later_one() {
+    let mut host = start_host();
+    let repeat_call = async |host: &TestHost, key: &str, may_have_run: bool, later_keys: &[&str]| {
+        let mut request = with_key(create_call("add", json!([1])), key);
+        let key_hashes = later_keys.iter().copied().map(Fingerprint::hash_key).collect();
+        request.later_calls = Some(Box::new(LaterCalls { may_have_run, key_hashes }));
+        host.execute_json(request).await
+    };
+    assert_eq!(repeat_call(&host, "b", false, &["c"]).await.unwrap(), 1);
+    host.fail_over();
+    assert_refused(repeat_call(&host, "a", false, &["c", "b"]).await, ErrorCode::Unavailable);
+    assert_refused(repeat_call(&host, "a", true, &[]).await, ErrorCode::Unavailable);
+    assert_eq!(repeat_call(&host, "c", false, &["d"]).await.unwrap(), 2);
+    assert_eq!(repeat_call(&host, "b", true, &["c"]).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn a_retry_gets_its_result_after_its_class_was_removed() {
+    let (mut host, request) = (start_host(), with_key(create_call("add", json!([1])), "key"));
+    host.execute_json(request.clone()).await.unwrap();
+    host.runtime.set_application(std::sync::Arc::new(NativeApplication::default()));
+    host.fail_over();
+    assert_eq!(host.execute_json(request.clone()).await.unwrap(), 1);
+    assert_refused(host.execute_json(with_key(request, "new")).await, ErrorCode::UnknownClass);
+}
+
+#[tokio::test]
+async fn cloned_arguments_match_in_any_member_order_and_across_the_upgrade() {
+    let class = create_counter_class().with_method("book", |_, turn, (_,): (Value,)| add_amount(turn, 1));
+    let host = TestHost::start(create_application(class));
+    let book = async |key: &str, object: Value| {
+        host.execute_json(with_key(create_call("book", json!([{ "$clone": [1, ["Array", object]] }])), key))
+            .await
+    };
+    let (order, reordered) = (json!(["Object", "a", 1, "b", 2]), json!(["Object", "b", 2, "a", 1]));
+    *host.cluster_version.lock() = pindb_protocol::ProtocolVersion::V4;
+    assert_eq!(book("old", order.clone()).await.unwrap(), 1);
+    assert_refused(book("old", reordered.clone()).await, ErrorCode::IdempotencyKeyReused);
+    *host.cluster_version.lock() = pindb_protocol::ProtocolVersion::V5;
+    assert_eq!(book("old", order.clone()).await.unwrap(), 1);
+    assert_eq!(book("new", order).await.unwrap(), 2);
+    assert_eq!(book("new", reordered).await.unwrap(), 2);
+    assert_refused(book("new", json!(["Object", "a", 2, "b", 1])).await, ErrorCode::IdempotencyKeyReused);
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use pindb_executor::Environment;
-use pindb_protocol::PartitionSource;
+use pindb_protocol::{Epoch, OwnedPartition, PartitionHost, PartitionSource};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fixtures::*;
@@ -33,6 +33,56 @@ async fn a_new_key_is_admitted_from_its_lifetime_ago_until_ten_seconds_ahead() {
         }
     }
     assert_eq!(get_value(&host, "Counter", "a").await, 2);
+}
+
+/// Lets a timed key expire through `expire_key` under a lifetime of a minute, and repeats it under the default lifetime.
+async fn retry_after_raising_lifetime(is_write: bool, expire_key: impl AsyncFnOnce(&TestHost)) {
+    let mut host = start_simulated_host(HostConfig {
+        idempotency_lifetime_seconds: 60,
+        idempotency_min_lifetime_seconds: 60,
+        ..Default::default()
+    });
+    let request = create_timed_request(&host, 0, 0, is_write);
+    host.runtime.execute(request.clone()).await.unwrap();
+    host.archive_log();
+    host.environment.set_wall_clock_offset_ms(2 * MINUTE_MS);
+    expire_key(&host).await;
+    host.fail_over();
+    let next_host = start_simulated_host(HostConfig::default());
+    next_host.environment.set_wall_clock_offset_ms(2 * MINUTE_MS);
+    next_host.runtime.discard_all_partitions();
+    next_host.runtime.open_partition(OwnedPartition {
+        partition: TEST_PARTITION,
+        epoch: Epoch(3),
+        log: next_host.log.clone(),
+        source: host.source.clone(),
+    });
+    let result = next_host.runtime.execute(request).await;
+    assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::KeyExpired), "the retry must not run");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_timed_key_stays_expired_after_the_lifetime_is_raised() {
+    retry_after_raising_lifetime(true, async |host| {
+        for id in 1..1000 {
+            host.runtime.execute(create_timed_request(host, 0, id, true)).await.unwrap();
+        }
+    })
+    .await;
+    retry_after_raising_lifetime(true, async |host| {
+        host.runtime.execute(Request::new(create_key("a"), Operation::Delete)).await.unwrap();
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the retry must not run")]
+async fn a_timed_key_of_a_cleared_key_store_stays_expired_after_the_lifetime_is_raised() {
+    retry_after_raising_lifetime(false, async |host| {
+        host.source.demote_entities();
+        tokio::time::sleep(Duration::from_secs(120)).await;
+    })
+    .await;
 }
 
 /// Runs random requests from clients with wrong clocks, between deletions, restores, erasures, failovers and jumps of time.

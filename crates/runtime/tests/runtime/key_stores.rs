@@ -138,7 +138,11 @@ async fn an_unreadable_key_store_admits_no_retry() {
         assert_error(host.runtime.execute(request.clone()).await, ErrorCode::Unavailable, outcome);
         host.source.set_error(None);
         host.environment.set_wall_clock_offset_ms(HOUR_MS);
-        assert_eq!(host.runtime.execute(request).await.unwrap() == expected, outcome == Outcome::NotApplied);
+        let expected =
+            if outcome == Outcome::NotApplied { Ok(expected) } else { Err(ErrorCode::Unavailable) };
+        assert_eq!(host.runtime.execute(request.clone()).await.map_err(|error| error.code), expected);
+        host.environment.set_wall_clock_offset_ms(25 * HOUR_MS);
+        host.runtime.execute(request).await.unwrap();
         host.archive_log();
     }
 }

@@ -1,3 +1,7 @@
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
+
 use crate::fixtures::*;
 
 const SECOND_MIGRATION: &str = "ALTER TABLE counter ADD note TEXT; UPDATE counter SET value = value * 10";
@@ -156,6 +160,57 @@ async fn an_inspection_does_not_interrupt_a_migration_that_has_the_cpu_limit_of_
     });
     let error = tokio::join!(biased; migration, inspection).0.unwrap_err();
     assert!(error.message.contains("CPU time limit of 1500 ms"), "{error}");
+}
+
+#[tokio::test]
+async fn a_snapshot_answers_an_inspection_while_a_turn_runs() {
+    let (is_running, is_released) = (Arc::new(AtomicBool::new(false)), Arc::new(AtomicBool::new(false)));
+    let flags = (is_running.clone(), is_released.clone());
+    let class = create_counter_class().with_method("addAndWait", move |_, turn, ()| {
+        let value = add_amount(turn, 1)?;
+        flags.0.store(true, SeqCst);
+        while !flags.1.load(SeqCst) && !turn.get_interrupt().should_stop() {}
+        Ok(value)
+    });
+    let config = HostConfig { max_turn_cpu_ms: 600_000, default_timeout_ms: 600_000, ..Default::default() };
+    let mut host = TestHost::start_with_config(create_application(class), config);
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    host.fail_over();
+    let call = spawn_request(&host, create_call("addAndWait", json!([])));
+    wait_until(async || is_running.load(SeqCst)).await;
+    let inspection = host.execute_json(Request::new(create_key("a"), Operation::Inspect)).await;
+    is_released.store(true, SeqCst);
+    assert_eq!(call.await.unwrap().unwrap().body, "2");
+    let description: EntityDescription = serde_json::from_value(inspection.unwrap()).unwrap();
+    assert_eq!((description.sequence, description.unanswered_call_count), (1, 1));
+    assert!(description.has_instance && description.commit_time_ms > 0 && description.schema.len() == 1);
+}
+
+#[tokio::test]
+async fn a_value_that_a_migration_has_generated_is_stored_before_it_is_read() {
+    const SELECT: &str = "SELECT value FROM seeds";
+    for (value, is_generated) in
+        [("hex(randomblob(8))", true), ("random() || ''", true), ("datetime()", true), ("'a'", false)]
+    {
+        let migration = format!(
+            "CREATE TABLE seeds (value, id DEFAULT (random())); INSERT INTO seeds VALUES ({value}, 1)"
+        );
+        let class =
+            create_counter_class().with_migration(&migration).with_method("throwSeed", |_, turn, ()| {
+                let seed: String = turn.get_session()?.prepare(SELECT)?.query_one([], |row| row.get(0))?;
+                Err::<(), _>(EntityError::new(seed))
+            });
+        let mut host = TestHost::start(create_application(class));
+        call_counter(&host, "countCalls", json!([])).await.unwrap();
+        assert!(host.log.take_confirmed_records().is_empty());
+        let thrown_seed = call_counter(&host, "throwSeed", json!([])).await.unwrap_err().message;
+        let selected_rows = host.run_sql("Counter", "b", SELECT).await.unwrap();
+        host.fail_over();
+        assert_eq!(host.run_sql("Counter", "a", SELECT).await.unwrap(), json!([[thrown_seed]]));
+        assert_eq!(host.run_sql("Counter", "b", SELECT).await.unwrap(), selected_rows);
+        let description = host.execute_json(Request::new(create_key("a"), Operation::Inspect)).await.unwrap();
+        assert_eq!(description["exists"], is_generated, "{value}");
+    }
 }
 
 #[tokio::test]

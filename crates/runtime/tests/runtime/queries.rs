@@ -227,6 +227,25 @@ async fn pending_migrations_run_on_a_copy_and_no_entity_is_activated() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_pending_migration_that_cannot_commit_fails_the_query() {
+    let (host, router) = start_counters().await;
+    for (pragma, deferral) in [
+        ("", "DEFERRABLE INITIALLY DEFERRED"),
+        ("PRAGMA defer_foreign_keys = ON;", ""),
+        ("PRAGMA foreign_keys = OFF;", ""),
+    ] {
+        let migration = format!(
+            "{pragma} CREATE TABLE parents (id PRIMARY KEY); CREATE TABLE children (id REFERENCES parents {deferral});
+             INSERT INTO children SELECT value FROM counter WHERE value = 2"
+        );
+        host.runtime.set_application(create_application(create_counter_class().with_migration(&migration)));
+        let message =
+            assert_refused(router.run_query("SELECT * FROM children").await, ErrorCode::MigrationFailed);
+        assert!(message.starts_with("cannot read the entity Counter/n2"), "{message}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_entity_that_cannot_be_read_is_named() {
     let (mut host, router) = start_counters().await;
     host.run_sql("Counter", "n1", "CREATE TABLE notes AS SELECT 1 AS a").await.unwrap();

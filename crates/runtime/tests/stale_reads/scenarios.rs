@@ -127,11 +127,11 @@ async fn a_minimum_sequence_goes_to_the_owner_or_is_refused() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_pending_migration_runs_on_the_writer_and_then_reaches_the_replica() {
+async fn a_pending_migration_commits_before_a_snapshot_serves_the_read_and_then_reaches_the_replica() {
     let cluster = start_with_replica(HostConfig::default(), 2).await;
     let application = create_application(&[MIGRATION.into(), "UPDATE items SET value = 4".into()]);
     cluster.hosts.iter().for_each(|host| host.runtime.set_application(application.clone()));
-    assert_eq!(read_sum(&cluster, 1, 1, 2).await, ("2:8".into(), Source::Writer));
+    assert_eq!(read_sum(&cluster, 1, 1, 2).await, ("2:8".into(), Source::Snapshot));
     sleep(SECOND).await;
     assert_eq!(read_sum(&cluster, 1, 1, 2).await, ("2:8".into(), Source::Replica));
 }

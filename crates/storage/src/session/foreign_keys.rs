@@ -60,6 +60,12 @@ impl Session {
         Ok(())
     }
 
+    /// Fails if a foreign key would fail [`Self::prepare_commit`], and leaves the transaction open.
+    pub fn check_commit_constraints(&self) -> Result<(), crate::StorageError> {
+        self.check_deferred_constraints()?;
+        self.get_usable_connection()?.check_orphan_count()
+    }
+
     /// Makes the commit fail if more rows lack a parent then than at the transaction's first call of this method.
     pub fn forbid_new_orphans(&self) -> rusqlite::Result<()> {
         self.get_usable_connection().map_err(convert_to_sql_error)?.forbid_new_orphans();

@@ -42,7 +42,7 @@ pub use settings::{find_foreign_keys_values, is_setting_pragma};
 pub use statement::Statement;
 pub(crate) use temporary_file::TemporaryFile;
 pub(crate) use vfs::VfsConnection;
-pub use vfs::get_clock_read_count;
+pub use vfs::get_nondeterministic_value_count;
 pub(crate) use virtual_file::{MainFile, VirtualFile, split_at_pages};
 pub(crate) use virtual_table::VirtualTableDefinition;
 

@@ -89,12 +89,16 @@ impl VfsConnection {
 }
 
 thread_local! {
-    static CLOCK_READ_COUNT: Cell<u64> = const { Cell::new(0) };
+    static NONDETERMINISTIC_VALUE_COUNT: Cell<u64> = const { Cell::new(0) };
 }
 
-/// How often SQL on this thread has asked for the current time.
-pub fn get_clock_read_count() -> u64 {
-    CLOCK_READ_COUNT.get()
+pub(super) fn count_nondeterministic_value() {
+    NONDETERMINISTIC_VALUE_COUNT.set(NONDETERMINISTIC_VALUE_COUNT.get() + 1);
+}
+
+/// How often SQL on this thread has asked for the current time or a random value.
+pub fn get_nondeterministic_value_count() -> u64 {
+    NONDETERMINISTIC_VALUE_COUNT.get()
 }
 
 unsafe extern "C" fn read_clock(
@@ -102,7 +106,7 @@ unsafe extern "C" fn read_clock(
     julian_time_ms: *mut ffi::sqlite3_int64,
 ) -> c_int {
     const UNIX_EPOCH_JULIAN_TIME_MS: i64 = 210_866_760_000_000;
-    CLOCK_READ_COUNT.set(CLOCK_READ_COUNT.get() + 1);
+    count_nondeterministic_value();
     // SAFETY: `vfs` is the first field of a `Vfs`, which outlives its connection.
     let files = unsafe { &(*vfs.cast::<Vfs>()).files };
     let unix_time_ms = (files.cache.config.wall_clock)() as i64;

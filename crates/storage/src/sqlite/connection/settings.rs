@@ -57,7 +57,7 @@ impl EntityConnection {
         }
     }
 
-    pub(super) fn check_orphan_count(self: &Rc<Self>) -> Result<()> {
+    pub fn check_orphan_count(self: &Rc<Self>) -> Result<()> {
         let Some(max_count) = self.max_orphan_count.get().filter(|_| self.has_writes()) else {
             return Ok(());
         };
