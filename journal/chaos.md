@@ -81,7 +81,7 @@ version replaced it.
 ## A failed call in `slow-machines`
 
 At d192b64c, `--scenario slow-machines --seed 700000 --duration-seconds 30` failed on a machine with a load average of about 100. One of 19,817 calls, a forwarded write without a key, got `no_owner` with
-the outcome `unknown` after 320 ms. No safety check failed. One rerun for the diagnosis passed, and nothing is fixed.
+the outcome `unknown` after 320 ms. No safety check failed. One rerun for the diagnosis passed. The probable cause [is fixed](bugs/write_fails_while_paused_owner_hands_over.md).
 
 The owner had been found slow and was paused again. The logs show no failed path, and the duration matches `REPLY_GRACE_PERIOD` of 300 ms. So the probable cause is that the forwarder learned of the partition's
 handover, and stopped waiting before the pause of up to 400 ms had ended.

@@ -410,9 +410,12 @@ impl CallRouter {
         let wait_for_route_change = |route: Route| async move {
             self.cluster.wait_until_route_changes(key, &route, Instant::now()).await;
         };
-        owner_change::wait_for_owner_change(route.clone(), wait_for_route_change, || {
-            self.cluster.get_route(key)
-        })
+        owner_change::wait_for_owner_change(
+            route.clone(),
+            wait_for_route_change,
+            || self.cluster.get_route(key),
+            |node_id| self.cluster.is_host_running(node_id),
+        )
         .await;
     }
 

@@ -124,6 +124,14 @@ impl Cluster {
         Ok(self.wait_for_route_change(key, stale, arrival_time, LOOKUP_INTERVAL).await)
     }
 
+    /// Whether `node_id` runs and has an open log. A failover closes that log first, and a handover does not.
+    pub fn is_host_running(&self, node_id: &NodeId) -> bool {
+        let directory = self.membership.read_directory();
+        directory
+            .get_node(node_id)
+            .is_some_and(|entry| entry.get_state().is_running() && entry.get_open_log().is_some())
+    }
+
     /// Returns once the remote host of `route` has lost `key`, and does not answer or does not know that. A host that has
     /// handed the entity over finishes its exchanges by itself. Each check follows a pause of `interval`.
     pub async fn wait_until_owner_has_failed(
