@@ -266,7 +266,7 @@ impl EntityState {
         }
         if has_checkpoint {
             let connection_state = store.session.get_connection_state();
-            let checkpoint = Checkpoint { request_count, sequence, connection_state, ..checkpoint };
+            let checkpoint = Checkpoint { request_count, sequence, connection_state };
             results[0] = Some(Ok(checkpoint.to_step_output()));
         }
 
