@@ -40,6 +40,8 @@ An object that is deleted after its copy reappears in the set, like a late put (
 The pause includes three listings of all objects, so it grows with the archive. It was measured only on a small one.
 An id that an abandoned target had must not be used again with other buckets. Only the latest target is recorded, so this is not checked.
 
+Later fixes closed [the new group](bugs/paused_process_creates_group_after_conversion.md), [the 500](bugs/paused_node_answers_500_after_conversion.md) and [the reused id](bugs/known_reused_bucket_set_id_loses_write.md), and gave Q7 a model.
+
 ## Checks
 
 The seeded test has four prepared processes that crash, one with the old configuration, one that tries to create a cluster in the set, a lister, and two competing commands that are killed or paused. In a third of the seeds a bucket is emptied after

@@ -19,6 +19,8 @@ I undid a checkpoint and its record after the log was pruned, with all nodes sto
 The bucket is the only durable store of archived data. A program that restores a manifest can restore its record and every other witness, and the result is a state that the bucket really had. No system
 that must start from its bucket alone can refuse that. Records catch the likely accident, which is one restored object. `a_rollback_is_detected_only_once_the_record_has_been_raised` pins both sides.
 
+The second option was [built later](bugs/known_rolled_back_manifest_before_its_record_loses_write.md) for prunes and for a writer's trims, which no failover waits for.
+
 ## A relay's data file after a power loss
 
 A power loss within 0.5 s of a write, followed by a copy from those 0.5 s that overwrites the data file in place, [is invisible with one sync](one-sync.md#an-earlier-copy-of-the-data-file). Two syncs detected it, so this one is a real difference from 0.4.0.

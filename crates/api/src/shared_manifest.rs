@@ -72,10 +72,31 @@ pub(crate) fn convert_read_error(error: ArchiveError) -> CallError {
     if error.is_damage() {
         return CallError::from_damage(error);
     }
-    let code = if matches!(error, ArchiveError::Unavailable(_)) {
+    let code = if matches!(error, ArchiveError::Unavailable(_)) || error.is_fence() {
         ErrorCode::Unavailable
     } else {
         ErrorCode::Internal
     };
     CallError::not_applied(code, error.to_string())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use pindb_executor::{SeededEnvironment, TaskScope};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_fence_is_reported_as_unavailable() {
+        let (store, environment) = (object_store::memory::InMemory::new(), SeededEnvironment::new(0));
+        let archive =
+            Archive::new(Arc::new(store), Default::default(), Arc::new(environment), TaskScope::new());
+        let fence =
+            r#"{"format_version":2,"bucket_set_id":"set","bucket_index":0,"updates_missing_objects":false}"#;
+        archive.put_object("logs/a", fence).await.unwrap();
+        let error = archive.read_manifest::<u64>("logs/a").await.unwrap_err();
+        assert_eq!(convert_read_error(error).code, ErrorCode::Unavailable);
+    }
 }

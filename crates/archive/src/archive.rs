@@ -15,6 +15,7 @@ use crate::ArchiveConfig;
 use crate::copy::fence::WriteFence;
 use crate::disk_cache::{DiskCache, DownloadPacer};
 use crate::error::{ArchiveError, Result};
+use crate::replicated_store::DamageReports;
 use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
 use crate::store::log_manifests::LogRegistry;
 use crate::store::manifests::ManifestCache;
@@ -79,6 +80,8 @@ pub(crate) struct SharedState {
     cluster_version_source: OnceLock<Box<dyn Fn() -> ProtocolVersion + Send + Sync>>,
     pub logs: LogRegistry,
     pub read_cache: ReadCache,
+    /// Only three buckets have them.
+    pub damage_reports: OnceLock<DamageReports>,
     /// Only a host has one.
     pub disk_cache: OnceLock<Arc<DiskCache>>,
     pub download_pacer: DownloadPacer,
@@ -141,6 +144,7 @@ impl Archive {
             cluster_version_source: OnceLock::new(),
             logs: LogRegistry::default(),
             read_cache: ReadCache::default(),
+            damage_reports: OnceLock::new(),
             disk_cache: OnceLock::new(),
             download_pacer: DownloadPacer::default(),
             view_changed: Notify::new(),

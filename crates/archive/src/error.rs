@@ -6,6 +6,10 @@ use pindb_protocol::{DecodeError, RestoreError};
 
 pub(crate) type Result<T, E = ArchiveError> = std::result::Result<T, E>;
 
+/// The message for a marker or a fence at the path of a single bucket's manifest.
+pub(crate) const FENCE_MESSAGE: &str = "the bucket is one of a cluster's three buckets, or a copy of one, and cannot be used \
+    alone; configure all three with object_store.second, object_store.third and object_store.bucket_set_id";
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
     /// A later attempt may succeed. The outcome of a write is unknown.
@@ -29,6 +33,11 @@ impl ArchiveError {
     /// Whether the object store answered with S3's error code for an exceeded request limit, or with status 429.
     pub fn is_throttling(&self) -> bool {
         matches!(self, Self::Unavailable(message) if message.contains("SlowDown") || message.contains("429 Too Many Requests"))
+    }
+
+    /// Whether this process has one bucket, but the cluster has three. The other nodes can serve the request.
+    pub fn is_fence(&self) -> bool {
+        matches!(self, Self::Invalid(message) if message == FENCE_MESSAGE)
     }
 
     /// Converts the error of a request that needs no existing object, for which a 404 refers to the bucket.

@@ -37,6 +37,16 @@ impl ConversionTarget {
     pub fn is_configured(&self, config: &ObjectStoreConfig) -> bool {
         config.bucket_set_id.as_ref() == Some(&self.bucket_set_id)
     }
+
+    /// Makes this the target of `identity`, unless any target so far has the same id and other buckets.
+    fn record_in_identity(&self, identity: &mut BucketIdentity) {
+        let mut targets = identity.abandoned_conversions.iter().chain(&identity.conversion);
+        if targets.any(|earlier| earlier.bucket_set_id == self.bucket_set_id && earlier != self) {
+            return;
+        }
+        identity.abandoned_conversions.extend(identity.conversion.replace(self.clone()));
+        identity.abandoned_conversions.retain(|earlier| earlier != self);
+    }
 }
 
 pub(crate) fn check_conversion_target(
@@ -84,9 +94,11 @@ pub(crate) async fn follow_conversion(store: ConvertingStore, cluster: Arc<Clust
         if matches!(timeout(REQUEST_TIMEOUT, store.is_fenced()).await, Ok(Ok(false))) {
             pause_start_time = None;
             if !is_recorded {
-                let result = store.record_preparation(boot_id).await;
-                is_recorded = result
-                    .inspect_err(|error| tracing::warn!(%error, "cannot write to the second or third bucket"))
+                let timeout_error =
+                    |_| ArchiveError::Unavailable(format!("no response within {REQUEST_TIMEOUT:?}"));
+                let result = timeout(REQUEST_TIMEOUT, store.record_preparation(boot_id)).await;
+                is_recorded = (result.map_err(timeout_error).flatten())
+                    .inspect_err(|error| tracing::warn!(%error, "this node cannot use all three buckets"))
                     .is_ok();
             }
             sleep(CHECK_INTERVAL).await;
@@ -125,7 +137,7 @@ async fn find_node_problem(
         && !store.is_process_prepared(boot_id).await?
     {
         return Ok(Some(format!(
-            "node {node_id} has not started with these three buckets, or cannot write to them"
+            "node {node_id} has not started with these three buckets, or cannot use them (see its log)"
         )));
     }
     for log_id in log_ids {
@@ -209,12 +221,7 @@ pub async fn convert_cluster(
             read_convertible_identity(&archive, config).await?;
             store.check_other_buckets().await?;
             check_nodes(&archive, &store).await?;
-            update_identity(&archive, |identity| {
-                if identity.conversion.as_ref().is_none_or(|earlier| !earlier.is_configured(store_config)) {
-                    identity.conversion = Some(target.clone());
-                }
-            })
-            .await?;
+            update_identity(&archive, |identity| target.record_in_identity(identity)).await?;
             check_processes().await?;
         }
         Ok(())
@@ -222,4 +229,27 @@ pub async fn convert_cluster(
     let timeout_error = |_| ArchiveError::Unavailable(format!("no response within {RECORDING_TIMEOUT:?}"));
     timeout(RECORDING_TIMEOUT, record_target).await.map_err(timeout_error).flatten()?;
     store.convert_bucket(check_processes, &SETTING_PATHS, report_progress).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Secret;
+
+    #[test]
+    fn no_id_of_an_earlier_target_names_other_buckets() {
+        let mut identity = BucketIdentity::generate(&Secret::generate());
+        for (id, url, is_accepted) in [
+            ("a", "1", true),
+            ("a", "2", false),
+            ("b", "2", true),
+            ("a", "3", false),
+            ("a", "1", true),
+            ("b", "3", false),
+        ] {
+            let target = ConversionTarget { bucket_set_id: id.into(), bucket_urls: vec![url.into()] };
+            target.record_in_identity(&mut identity);
+            assert_eq!(identity.conversion == Some(target), is_accepted, "{id} with {url}");
+        }
+    }
 }

@@ -53,6 +53,9 @@ pub(crate) struct BucketIdentity {
     /// The set to which a conversion moves the cluster, or has moved it. No node may start without that set.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub conversion: Option<ConversionTarget>,
+    /// The earlier values of `conversion`. Their buckets have markers, so no other buckets may get one of their ids.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub abandoned_conversions: Vec<ConversionTarget>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -80,6 +83,7 @@ impl BucketIdentity {
             location: None,
             fork_count: None,
             conversion: None,
+            abandoned_conversions: Vec::new(),
         }
     }
 

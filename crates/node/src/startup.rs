@@ -313,9 +313,8 @@ fn start_store_checks(
     let check = tasks.spawn(async move {
         wait_for_object_store(|| async {
             match &replicated_store {
-                // The capabilities of three buckets were checked before they got their markers.
-                Some(store) => Ok(store.check_quorum().await?),
-                // The first bucket has served the cluster before, and a conversion would change the probe's ETag.
+                Some(store) => Ok(store.check_buckets().await?),
+                // `follow_conversion` checks the buckets, since the first one may be lost after a conversion.
                 None if converts_first_bucket => Ok(()),
                 None => Ok(checked_archive.check_object_store().await?),
             }

@@ -7,7 +7,7 @@
 //! | [`LogModel`] | A closed log holds every commit, and its writer has no lease (R1, R4 to R10). |
 //! | [`OwnershipModel`] | Claims, releases and splits leave one owner, which has every commit (R9, R10). |
 //!
-//! [`buckets`] shows that three buckets provide the conditional puts that these assume (Q1 to Q6), and [`UploadModel`] that
+//! [`buckets`] shows that three buckets provide the conditional puts that these assume (Q1 to Q8), and [`UploadModel`] that
 //! the replacement of one loses no upload.
 
 pub mod buckets;

@@ -3,8 +3,13 @@
 use pindb_model::buckets::{list_check_names, run_check};
 
 /// Each of these takes a few seconds at most.
-const QUICK_CHECKS: [&str; 3] =
-    ["register/3-attempts", "register/replace-in-place-2-attempts", "failover/c-bucket-down-two-failovers"];
+const QUICK_CHECKS: [&str; 5] = [
+    "register/3-attempts",
+    "register/replace-in-place-2-attempts",
+    "register/catch-up-2-attempts",
+    "conversion/3-writers-2-commands",
+    "failover/c-bucket-down-two-failovers",
+];
 const SLOW_MUTATION: &str = "mutation/register/ReadComparesValues";
 
 fn is_quick_mutation(name: &str) -> bool {
@@ -21,16 +26,16 @@ fn run_checks(expected_count: usize, is_selected: impl Fn(&str) -> bool) {
 
 #[test]
 fn a_manifest_is_linearizable_and_failovers_are_safe_with_a_bucket_down() {
-    run_checks(3, |name| QUICK_CHECKS.contains(&name));
+    run_checks(5, |name| QUICK_CHECKS.contains(&name));
 }
 
 #[test]
 fn each_removed_clause_has_a_counterexample() {
-    run_checks(26, is_quick_mutation);
+    run_checks(32, is_quick_mutation);
 }
 
 #[test]
 #[ignore = "takes several minutes"]
 fn large_configurations_have_the_expected_outcomes() {
-    run_checks(12, |name| !QUICK_CHECKS.contains(&name) && !is_quick_mutation(name));
+    run_checks(14, |name| !QUICK_CHECKS.contains(&name) && !is_quick_mutation(name));
 }

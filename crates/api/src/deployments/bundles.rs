@@ -48,7 +48,7 @@ pub(super) async fn put_bundle(
 /// The manifest does not record which of the two paths was written, since an earlier build would drop such a field.
 async fn read_object(archive: &Archive, deployment: &Deployment) -> Result<Bytes, ArchiveError> {
     let mut path = format_numbered_path(deployment);
-    let bundle_json = match archive.get_object(&path).await {
+    let mut bundle_json = match archive.get_object(&path).await {
         Err(numbered_error @ ArchiveError::NotFound(_)) => {
             path = format_unnumbered_path(deployment);
             archive.get_object(&path).await.map_err(|error| match error {
@@ -58,7 +58,12 @@ async fn read_object(archive: &Archive, deployment: &Deployment) -> Result<Bytes
         }
         result => result?,
     };
-    if hash_bundle(&bundle_json) != deployment.bundle_hash {
+    let mut is_intact = hash_bundle(&bundle_json) == deployment.bundle_hash;
+    if !is_intact && archive.suspect_copies(&path) {
+        bundle_json = archive.get_object(&path).await?;
+        is_intact = hash_bundle(&bundle_json) == deployment.bundle_hash;
+    }
+    if !is_intact {
         return Err(ArchiveError::Corrupt(format!("object {path} does not match its hash")));
     }
     Ok(bundle_json)

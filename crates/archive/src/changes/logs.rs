@@ -145,7 +145,7 @@ impl LogCache {
                     return Ok(Arc::new(OpenSegment { path, sections, suffix, suffix_offset }));
                 }
                 Err(_) if suffix_offset > segment.index_offset => suffix_offset = segment.index_offset,
-                Err(error) => return Err(ArchiveError::from_damage(path, error)),
+                Err(error) => return Err(self.feed.archive.report_damage(&path, error)),
             }
         }
     }

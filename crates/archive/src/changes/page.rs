@@ -190,7 +190,9 @@ async fn read_changes(
 ) -> Result<DecodedChanges, ChangeFeedError> {
     let (decoded_read, shard) = (read.clone(), planner.shard);
     let decode = move || decode_changes(&decoded_read, &content, shard, &filter, capacity);
-    let mut decoded = planner.feed.archive.get_client().tasks.run_blocking(decode).await?;
+    let archive = &planner.feed.archive;
+    let result = archive.get_client().tasks.run_blocking(decode).await;
+    let mut decoded = result.inspect_err(|_| _ = archive.suspect_copies(&read.segment.path))?;
     let changes = &decoded.changes;
     let searches = stream::iter(decoded.without_events.clone())
         .map(|(indexes, batch)| planner.find_events(read, &changes[indexes.start], batch));

@@ -164,6 +164,7 @@ impl Archive {
     pub async fn replace_damaged_copies(&self, target: &Self, problems: &[String]) -> Result<()> {
         let words = problems.iter().flat_map(|problem| problem.split([' ', ':', ';', ',']));
         for path in BTreeSet::from_iter(words.filter(|word| is_immutable(word) && !word.ends_with('/'))) {
+            self.suspect_copies(path);
             let content = match self.get_object(path).await {
                 Err(ArchiveError::NotFound(_)) => continue,
                 result => result?,

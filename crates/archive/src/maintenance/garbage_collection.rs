@@ -24,7 +24,9 @@ use crate::format::paths::{
     SEGMENT_DIRECTORY, format_layer_directory, format_segment_path, parse_layer_path, parse_segment_path,
 };
 use crate::format::segment::{SectionHeader, SegmentOrigin, decode_directory};
+use crate::replicated_store::has_single_copy;
 use crate::restore::reader::PartitionReader;
+use crate::store::hedging::REQUEST_TIMEOUT;
 use crate::verification::find_gaps;
 
 /// Commits outlast the retention window by one grace period, in which a new cursor of the change feed can read them.
@@ -47,7 +49,7 @@ pub(crate) async fn collect_garbage(reader: &PartitionReader) -> MaintenanceResu
     let mut result = collector.collect_layers(reader.partition).await;
     if reader.partition.group == PlacementGroup::DEFAULT {
         let PartitionId { first_hash, last_hash, .. } = reader.partition;
-        for (log_id, segments) in archive.list_segments(LogId(first_hash), LogId(last_hash)).await? {
+        for (log_id, segments) in archive.list_segment_copies(LogId(first_hash), LogId(last_hash)).await? {
             // One damaged log does not keep the others from being collected.
             result = result.and(collector.collect_segments(log_id, &segments).await);
         }
@@ -116,16 +118,35 @@ impl Archive {
         first_log: LogId,
         last_log: LogId,
     ) -> Result<BTreeMap<LogId, Vec<SegmentReference>>> {
+        let logs = self.list_segment_copies(first_log, last_log).await?.into_iter();
+        Ok(logs
+            .map(|(log_id, listed)| (log_id, listed.into_iter().map(|listed| listed.segment).collect()))
+            .collect())
+    }
+
+    async fn list_segment_copies(
+        &self,
+        first_log: LogId,
+        last_log: LogId,
+    ) -> Result<BTreeMap<LogId, Vec<ListedSegment>>> {
         let bounds =
             format!("{SEGMENT_DIRECTORY}/{first_log}/0")..format!("{SEGMENT_DIRECTORY}/{last_log}/g");
-        let mut logs: BTreeMap<LogId, Vec<SegmentReference>> = BTreeMap::new();
-        for (log_id, segment) in
-            self.list_objects(SEGMENT_DIRECTORY, Some(bounds)).await?.iter().filter_map(parse_segment_path)
-        {
-            logs.entry(log_id).or_default().push(segment);
+        let mut logs: BTreeMap<LogId, Vec<ListedSegment>> = BTreeMap::new();
+        for object in self.list_objects(SEGMENT_DIRECTORY, Some(bounds)).await? {
+            if let Some((log_id, segment)) = parse_segment_path(&object) {
+                logs.entry(log_id)
+                    .or_default()
+                    .push(ListedSegment { segment, is_durable: !has_single_copy(&object) });
+            }
         }
         Ok(logs)
     }
+}
+
+struct ListedSegment {
+    segment: SegmentReference,
+    /// False if only one of three buckets has it. An interrupted upload leaves that, but so does the loss of a bucket.
+    is_durable: bool,
 }
 
 /// Whether `manifest` or a later version of it can name the layer.
@@ -138,7 +159,7 @@ fn can_use_layer(manifest: &PartitionManifest, id: LayerId) -> bool {
 }
 
 /// Whether `segment` is in no version of the log's manifest from `manifest` on, and other segments hold all
-/// of its batches that count.
+/// of its batches that count. `pruned_segments` must be durable.
 fn is_superseded(
     segment: &SegmentReference,
     manifest: &LogManifest,
@@ -178,13 +199,15 @@ struct Collector<'a> {
     archive: &'a Archive,
     /// The results of `read_unchecked_leaves`. An earlier manifest only keeps more objects.
     leaves: BTreeMap<PartitionId, Vec<PartitionManifest>>,
+    /// The keys of `leaves` whose epoch records have reached those manifests.
+    recorded_partitions: BTreeSet<PartitionId>,
     /// A damaged segment that could not be collected. It is reported once the other work is done.
     damage: Option<ArchiveError>,
 }
 
 impl<'a> Collector<'a> {
     fn new(archive: &'a Archive) -> Self {
-        Self { archive, leaves: BTreeMap::new(), damage: None }
+        Self { archive, leaves: BTreeMap::new(), recorded_partitions: BTreeSet::new(), damage: None }
     }
 
     async fn get_leaves(&mut self, partition: PartitionId) -> Result<&[PartitionManifest]> {
@@ -206,15 +229,16 @@ impl<'a> Collector<'a> {
         self.delete_objects(garbage).await
     }
 
-    async fn collect_segments(&mut self, log_id: LogId, segments: &[SegmentReference]) -> Result<()> {
+    async fn collect_segments(&mut self, log_id: LogId, listing: &[ListedSegment]) -> Result<()> {
         let manifest = self.prune_log(log_id).await?;
-        let mut pruned: Vec<_> = segments
-            .iter()
-            .filter(|segment| segment.last_batch <= manifest.get_pruned_index())
-            .cloned()
-            .collect();
-        let mut garbage: Vec<_> =
-            segments.iter().filter(|segment| is_superseded(segment, &manifest, &pruned)).cloned().collect();
+        let pruned = listing.iter().filter(|listed| listed.segment.last_batch <= manifest.get_pruned_index());
+        let durable = Vec::from_iter(
+            pruned.clone().filter(|listed| listed.is_durable).map(|listed| listed.segment.clone()),
+        );
+        let mut pruned = Vec::from_iter(pruned.map(|listed| listed.segment.clone()));
+        let segments = listing.iter().map(|listed| &listed.segment);
+        let mut garbage =
+            Vec::from_iter(segments.filter(|segment| is_superseded(segment, &manifest, &durable)).cloned());
         pruned.retain(|segment| !garbage.contains(segment));
         let ends_log = manifest.is_closed() && manifest.segments.is_empty();
         garbage.extend_from_slice(self.find_expired_prefix(log_id, &pruned, ends_log).await?);
@@ -224,10 +248,12 @@ impl<'a> Collector<'a> {
 
     async fn prune_log(&mut self, log_id: LogId) -> Result<LogManifest> {
         let manifest = self.archive.require_log_manifest(log_id).await?;
-        let (unused, records) = self.find_checkpointed_prefix(&manifest).await?;
+        let mut partitions = BTreeSet::new();
+        let (unused, records) = self.find_checkpointed_prefix(&manifest, &mut partitions).await?;
         let Some(through_index) = unused.last().map(|segment| segment.last_batch) else {
             return Ok(manifest);
         };
+        self.raise_epoch_records(partitions).await?;
         let change = LogChange::PruneSegments { through_index, records };
         self.archive.change_log_manifest(log_id, change).await.map_err(|error| match error {
             UpdateError::Archive(error) => error,
@@ -235,11 +261,36 @@ impl<'a> Collector<'a> {
         })
     }
 
+    /// Makes the records of `partitions` reach the checkpoints in `self.leaves`. Until then, a rollback to an earlier
+    /// checkpoint is not detected, and its restore would skip pruned segments.
+    async fn raise_epoch_records(&mut self, partitions: BTreeSet<PartitionId>) -> Result<()> {
+        let (archive, leaves) = (self.archive, &self.leaves);
+        let raise_records = move |partition: PartitionId| async move {
+            let raise = async {
+                match &leaves[&partition][..] {
+                    [leaf] if leaf.partition == partition => archive.raise_epoch_record(leaf).await,
+                    _ => archive.raise_descendant_records(partition).await,
+                }
+            };
+            let timeout_error = |_| {
+                ArchiveError::Unavailable(format!("cannot raise the epoch record of partition {partition}"))
+            };
+            tokio::time::timeout(REQUEST_TIMEOUT, Box::pin(raise)).await.map_err(timeout_error).flatten()
+        };
+        let raises =
+            Vec::from_iter(partitions.difference(&self.recorded_partitions).copied().map(raise_records));
+        stream::iter(raises).buffer_unordered(CONCURRENT_MANIFEST_READS).try_collect::<()>().await?;
+        self.recorded_partitions.extend(partitions);
+        Ok(())
+    }
+
     /// The leading segments of `log` that no restore of a current state replays, and their description. A damaged one may
-    /// hold the only copy of a commit, unless it is outside every partition's replay ranges.
+    /// hold the only copy of a commit, unless it is outside every partition's replay ranges. `partitions` receives those
+    /// with records in the segments.
     async fn find_checkpointed_prefix<'s>(
         &mut self,
         log: &'s LogManifest,
+        partitions: &mut BTreeSet<PartitionId>,
     ) -> Result<(&'s [SegmentReference], PrunedRecords)> {
         let (log_id, segments, mut replay_ranges) = (log.log_id, &log.segments, None);
         let mut records = PrunedRecords::new(log.get_pruned_index().next());
@@ -247,6 +298,7 @@ impl<'a> Collector<'a> {
             match self.find_segment_use(log_id, segment, |manifest| manifest.checkpoint.replay_start).await? {
                 SegmentUse::Empty => continue,
                 SegmentUse::Unused(headers) => {
+                    partitions.extend(headers.iter().map(|header| header.partition));
                     headers
                         .iter()
                         .for_each(|header| records.add_record(header.partition, get_end_position(header)));

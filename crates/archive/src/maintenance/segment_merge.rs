@@ -4,7 +4,7 @@ use futures::future::try_join_all;
 use pindb_protocol::{BatchIndex, LogChange, LogManifest, SegmentReference};
 
 use crate::Archive;
-use crate::error::{ArchiveError, Result, UpdateError};
+use crate::error::{Result, UpdateError};
 use crate::format::paths::format_segment_path;
 use crate::format::segment::{EncodedSegment, SegmentOrigin, split_segment};
 
@@ -51,7 +51,7 @@ impl Archive {
             let content = background.get_object(&path).await?;
             let sections =
                 background.get_client().tasks.run_blocking(move || split_segment(&content, origin)).await;
-            sections.map_err(|error| ArchiveError::from_damage(path, error))
+            sections.map_err(|error| self.report_damage(&path, error))
         }))
         .await?;
         let template = SegmentReference {

@@ -23,10 +23,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::cell::Cell;
 use super::create_error;
 use super::marker::{MARKER_PATH, Marker, Membership, format_directory};
+use crate::ArchiveError;
 use crate::store::hedging::{LatencyEstimate, REQUEST_TIMEOUT};
 
 /// The hedge delay in median latencies, and the time after which a bucket is suspected in hedge delays.
 const DELAY_FACTOR: u32 = 3;
+/// For this long after another bucket has overtaken one of its bodies, a bucket is suspected.
+const SLOW_BODY_PERIOD: Duration = Duration::from_secs(10);
+/// The longest wait for a third bucket's answer about immutable objects. It leaves time within `REQUEST_TIMEOUT`.
+const THIRD_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A cell, with the precondition of the put that replaces it.
 #[derive(Clone)]
@@ -50,6 +55,14 @@ struct Health {
     /// Whether any marker has had the field of this name.
     is_conversion_target: bool,
     has_failed_put: bool,
+    /// Whether the latest small request got no response in time.
+    has_timed_out: bool,
+    /// Whether the bucket has passed the capability check since its latest failed deletion.
+    has_passed_capability_check: bool,
+    /// The capability that the bucket lacks, which costs it its vote.
+    defect: Option<String>,
+    damaged_cell_path: Option<Path>,
+    slow_body_time: Option<Instant>,
     /// The start of the earliest small request since the latest response.
     wait_start_time: Option<Instant>,
     /// The duration of the latest small request, or the maximum if it failed.
@@ -62,6 +75,7 @@ struct BucketState {
     tag: u64,
     health: Mutex<Health>,
     latency: LatencyEstimate,
+    capability_check_lock: tokio::sync::Mutex<()>,
 }
 
 impl BucketState {
@@ -71,6 +85,7 @@ impl BucketState {
             tag: xxh3_64(format!("{index}/{set_id}").as_bytes()) ^ incarnation,
             health: Mutex::default(),
             latency: LatencyEstimate::default(),
+            capability_check_lock: Default::default(),
         })
     }
 }
@@ -124,10 +139,6 @@ impl Bucket {
         self.index
     }
 
-    pub fn is_own_cell(&self, content: Bytes) -> bool {
-        Cell::decode(content).is_some_and(|(tag, _)| tag == self.state.tag)
-    }
-
     pub fn get_root(&self) -> &Arc<dyn ObjectStore> {
         &self.root
     }
@@ -149,8 +160,54 @@ impl Bucket {
         self.state.health.lock().has_failed_put
     }
 
+    pub fn has_timed_out(&self) -> bool {
+        self.state.health.lock().has_timed_out
+    }
+
+    pub fn record_timeout(&self) {
+        self.state.health.lock().has_timed_out = true;
+    }
+
+    /// How long a listing or a read of immutable objects waits for this bucket after the other two have answered (Q4).
+    pub fn get_third_answer_timeout(&self) -> Duration {
+        if self.has_timed_out() { Duration::ZERO } else { THIRD_ANSWER_TIMEOUT }
+    }
+
+    pub fn record_slow_body(&self) {
+        self.state.health.lock().slow_body_time = Some(Instant::now());
+    }
+
+    /// The path of a cell that was damaged at its latest read.
+    pub fn get_damaged_cell_path(&self) -> Option<Path> {
+        self.state.health.lock().damaged_cell_path.clone()
+    }
+
+    pub async fn lock_capability_check(&self) -> tokio::sync::MutexGuard<'_, ()> {
+        self.state.capability_check_lock.lock().await
+    }
+
+    pub fn has_passed_capability_check(&self) -> bool {
+        self.state.health.lock().has_passed_capability_check
+    }
+
+    pub fn record_failed_deletion(&self) {
+        self.state.health.lock().has_passed_capability_check = false;
+    }
+
+    pub fn record_capability_check(&self, result: &Result<(), ArchiveError>) {
+        let mut health = self.state.health.lock();
+        match result {
+            Ok(()) => (health.has_passed_capability_check, health.defect) = (true, None),
+            Err(ArchiveError::Invalid(defect)) => health.defect = Some(defect.clone()),
+            Err(_) => {}
+        }
+    }
+
     /// Returns the client for the objects, after a check of the marker unless the latest one succeeded.
     pub async fn open_objects(&self) -> Result<&dyn ObjectStore> {
+        if let Some(defect) = &self.state.health.lock().defect {
+            return Err(create_error(defect));
+        }
         if self.state.health.lock().is_member != Some(true) {
             self.check_marker().await?;
         }
@@ -167,12 +224,6 @@ impl Bucket {
             Err(Error::NotFound { .. }) => Ok(None),
             response => response.map(Some),
         }
-    }
-
-    /// The id of the set that the bucket belongs to, if any.
-    pub async fn read_set_id(&self) -> Result<Option<String>> {
-        let marker = self.read_marker().await?.and_then(|(content, _)| serde_json::from_slice(&content).ok());
-        Ok(marker.map(|marker: Marker| marker.bucket_set_id))
     }
 
     /// Returns why the bucket does not belong to the set, if it does not. Fails if its marker has a later generation.
@@ -213,13 +264,19 @@ impl Bucket {
     }
 
     pub async fn read_cell(&self, path: &Path) -> Result<View> {
+        let view = self.read_undamaged_cell(path).await?;
+        view.ok_or_else(|| self.report_error("its cell is damaged or belongs to another bucket", Some(path)))
+    }
+
+    /// Returns `None` for a damaged cell. That is never overwritten, since it has lost its promise.
+    pub async fn read_undamaged_cell(&self, path: &Path) -> Result<Option<View>> {
         let objects = self.open_objects().await?;
         let read_object = async {
             let response = objects.get(path).await?;
             Ok((response.meta.e_tag.clone(), response.bytes().await?))
         };
         let (e_tag, content) = match self.send_small_request(read_object).await {
-            Err(Error::NotFound { .. }) => return Ok(View::default()),
+            Err(Error::NotFound { .. }) => return Ok(Some(View::default())),
             response => response?,
         };
         match Cell::decode(content) {
@@ -229,11 +286,13 @@ impl Bucket {
                 {
                     return Err(self.generation.report_outdated());
                 }
-                Ok(View { cell, precondition: PutMode::Update(UpdateVersion { e_tag, version: None }) })
+                self.state.health.lock().damaged_cell_path.take_if(|damaged_path| damaged_path == path);
+                Ok(Some(View { cell, precondition: PutMode::Update(UpdateVersion { e_tag, version: None }) }))
             }
             _ => {
-                self.state.health.lock().is_member = None;
-                Err(self.report_error("its cell is damaged or belongs to another bucket", Some(path)))
+                let mut health = self.state.health.lock();
+                (health.is_member, health.damaged_cell_path) = (None, Some(path.clone()));
+                Ok(None)
             }
         }
     }
@@ -261,7 +320,9 @@ impl Bucket {
     pub async fn send_small_request<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         let start_time = Instant::now();
         self.state.health.lock().wait_start_time.get_or_insert(start_time);
-        let result = match timeout(REQUEST_TIMEOUT, request).await {
+        let result = timeout(REQUEST_TIMEOUT, request).await;
+        self.state.health.lock().has_timed_out = result.is_err();
+        let result = match result {
             Ok(
                 result @ (Ok(_)
                 | Err(
@@ -374,20 +435,18 @@ impl BucketSet {
     }
 
     /// Whether `bucket` is probably failing. Only the choice of buckets depends on this, never a result.
-    fn is_suspected(&self, bucket: &Bucket) -> bool {
+    pub fn is_suspected(&self, bucket: &Bucket) -> bool {
         let health = bucket.state.health.lock();
         let wait_duration = health.wait_start_time.map_or(Duration::ZERO, |time| time.elapsed());
         health.is_member == Some(false)
+            || health.defect.is_some()
+            || health.slow_body_time.is_some_and(|time| time.elapsed() < SLOW_BODY_PERIOD)
             || wait_duration.max(health.last_duration) > DELAY_FACTOR * self.get_hedge_delay()
     }
 
     /// It is known once a bucket has answered about a manifest, since a read of its marker precedes that.
     pub fn is_conversion_target(&self) -> bool {
         self.iter().any(|bucket| bucket.state.health.lock().is_conversion_target)
-    }
-
-    pub fn has_suspected_bucket(&self) -> bool {
-        self.iter().any(|bucket| self.is_suspected(bucket))
     }
 
     /// In the configured order, but with suspected buckets last.

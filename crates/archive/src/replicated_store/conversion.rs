@@ -23,6 +23,7 @@ use super::replacement::{
 use super::setup::updates_missing_objects;
 use crate::error::{ArchiveError, Result};
 use crate::format::paths::ROOT_NAMES;
+use crate::store::capability_check::CAPABILITY_CHECK_PREFIX;
 
 /// The cluster waits for the manifests, which are small.
 const CONCURRENT_MANIFESTS: usize = 64;
@@ -87,8 +88,9 @@ impl ConvertingStore {
         format!("{PREPARATION_DIRECTORY}/{set_id}-{index}-{boot_id}").into()
     }
 
-    /// Shows that the process with `boot_id` uses this store, and can write to the other two buckets.
+    /// Shows that the process with `boot_id` uses this store, and that all three buckets pass its capability check.
     pub async fn record_preparation(&self, boot_id: BootId) -> Result<()> {
+        future::try_join_all((0..3).map(|index| self.set.check_capabilities(index))).await?;
         for index in [1, 2] {
             let (bucket, path) = (self.get_bucket(index), self.format_preparation_path(index, boot_id));
             bucket.send_small_request(bucket.get_root().put(&path, "prepared".into())).await?;
@@ -112,7 +114,10 @@ impl ConvertingStore {
         let mut objects = list_objects(self.get_single_bucket(), None).await?;
         objects.retain(|object| {
             let path = object.location.as_ref();
-            path != MARKER_PATH && path.split('/').next().is_some_and(|name| ROOT_NAMES.contains(&name))
+            // A node's probe must not become a fence or a manifest of the set.
+            path != MARKER_PATH
+                && !path.starts_with(CAPABILITY_CHECK_PREFIX)
+                && path.split('/').next().is_some_and(|name| ROOT_NAMES.contains(&name))
         });
         Ok(objects)
     }
@@ -304,6 +309,9 @@ impl ConvertingStore {
             if paths.is_empty() {
                 break;
             }
+            // Processes that complete the conversion together would otherwise compete for each manifest in turn.
+            let first_index = self.set.environment.generate_random() as usize % paths.len();
+            paths.rotate_left(first_index);
             let transfers = Vec::from_iter(
                 paths.iter().map(|path| retry_step(STEP_TIMEOUT, || self.transfer_manifest(path))),
             );

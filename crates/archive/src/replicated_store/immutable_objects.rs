@@ -4,19 +4,21 @@
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt, future, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, future, stream};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, GetResult, ObjectStoreExt, PutPayload, PutResult, Result};
 use pindb_protocol::Mutation;
 use tokio::time::timeout;
 
 use super::bucket::{Bucket, BucketSet};
+use super::damaged_copies::DamageReports;
+use super::hedged_body::hedge_body;
 use super::{create_error, create_not_found_error, create_quorum_error};
 use crate::store::capability_check::CAPABILITY_CHECK_PREFIX;
 
+pub(super) const BUNDLE_DIRECTORY: &str = "application/bundles/";
 /// This list is part of the stored format. Every other object is a register.
-const IMMUTABLE_DIRECTORIES: [&str; 5] =
-    ["segments/", "layers/", "replicas/", "checks/", "application/bundles/"];
+const IMMUTABLE_DIRECTORIES: [&str; 5] = ["segments/", "layers/", "replicas/", "checks/", BUNDLE_DIRECTORY];
 /// An upload that is slower than this also goes to the third bucket.
 const MIN_UPLOAD_BYTES_PER_MS: u64 = 4 << 10;
 
@@ -25,45 +27,62 @@ pub(crate) fn is_immutable(path: &str) -> bool {
         && !path.starts_with(CAPABILITY_CHECK_PREFIX)
 }
 
-/// Returns `count` successes of `request`. It asks a further bucket after each error, and after
-/// `hedge_delay` without a response.
+/// Whether a listing of `prefix` can have immutable objects.
+pub(super) fn may_list_immutable_objects(prefix: Option<&Path>) -> bool {
+    let prefix = prefix
+        .filter(|prefix| !prefix.as_ref().is_empty())
+        .map_or(String::new(), |prefix| format!("{prefix}/"));
+    IMMUTABLE_DIRECTORIES
+        .iter()
+        .any(|directory| directory.starts_with(&prefix) || prefix.starts_with(directory))
+}
+
+/// Returns `count` successes of `request`. It asks the next of `candidates` after each error, and after `hedge_delay`
+/// without a response.
 ///
-/// `NotFound` needs that answer from two buckets, and also from the third unless one is suspected. A listing includes
-/// the third under the same condition, and readers take an object that is listed but missing for damage.
+/// `NotFound` needs that answer from two buckets, and waits for the third as a listing does, since readers take an object
+/// that is listed but missing for damage.
 async fn collect_responses<'a, T, F: Future<Output = Result<T>>>(
-    buckets: &'a BucketSet,
+    candidates: &[&'a Bucket],
     count: usize,
     hedge_delay: Duration,
     request: impl Fn(&'a Bucket) -> F,
 ) -> Result<Vec<T>> {
-    let mut unused_buckets = buckets.sort_by_preference().into_iter();
-    let mut pending = FuturesUnordered::new();
-    for bucket in unused_buckets.by_ref().take(count) {
-        pending.push(request(bucket));
-    }
+    let (mut unused_buckets, mut unanswered_buckets) = (candidates.iter().copied(), candidates.to_vec());
+    let send_request = |bucket: &'a Bucket| request(bucket).map(move |response| (bucket, response));
+    let mut pending = FuturesUnordered::from_iter(unused_buckets.by_ref().take(count).map(&send_request));
     let (mut responses, mut absences, mut failures) = (Vec::new(), Vec::new(), Vec::new());
     loop {
-        match timeout(hedge_delay, pending.next()).await {
-            Ok(Some(Ok(response))) => {
-                responses.push(response);
-                if responses.len() == count {
-                    return Ok(responses);
+        let third_bucket = unanswered_buckets.first().copied().filter(|_| absences.len() >= 2);
+        let delay = third_bucket.map_or(hedge_delay, Bucket::get_third_answer_timeout);
+        match timeout(delay, pending.next()).await {
+            Ok(Some((bucket, response))) => {
+                unanswered_buckets.retain(|other| other.get_index() != bucket.get_index());
+                match response {
+                    Ok(response) => {
+                        responses.push(response);
+                        if responses.len() == count {
+                            return Ok(responses);
+                        }
+                        continue;
+                    }
+                    Err(error @ Error::NotFound { .. }) => absences.push(error),
+                    Err(error) => failures.push(error),
                 }
-                continue;
             }
-            Ok(Some(Err(error @ Error::NotFound { .. }))) => absences.push(error),
-            Ok(Some(Err(error))) => failures.push(error),
+            Ok(None) if absences.len() >= 2 => return Err(absences.remove(0)),
             Ok(None) => return Err(create_quorum_error(&failures)),
-            Err(_) => {}
+            Err(_) => {
+                if let Some(bucket) = third_bucket {
+                    bucket.record_timeout();
+                    return Err(absences.remove(0));
+                }
+            }
         }
-        if absences.len() >= 2 && (absences.len() + failures.len() == 3 || buckets.has_suspected_bucket())
-            || !absences.is_empty() && Mutation::Q4TrustOneNotFound.is_active()
-        {
+        if !absences.is_empty() && Mutation::Q4TrustOneNotFound.is_active() {
             return Err(absences.remove(0));
         }
-        if let Some(bucket) = unused_buckets.next() {
-            pending.push(request(bucket));
-        }
+        pending.extend(unused_buckets.next().map(&send_request));
     }
 }
 
@@ -84,22 +103,45 @@ pub(super) async fn put_object(
         Ok((future::try_join(put, bucket.check_marker()).await?.0, bucket.clone()))
     };
     let copy_count = if Mutation::Q4StoreOneCopy.is_active() { 1 } else { 2 };
-    let responses =
-        collect_responses(buckets, copy_count, buckets.get_hedge_delay() + transfer_time, put_copy).await?;
+    let responses = collect_responses(
+        &buckets.sort_by_preference(),
+        copy_count,
+        buckets.get_hedge_delay() + transfer_time,
+        put_copy,
+    )
+    .await?;
     let (mut results, copies): (Vec<_>, _) = responses.into_iter().unzip();
     Ok((results.remove(0), copies))
 }
 
-pub(super) async fn get_object(buckets: &BucketSet, path: &Path, options: GetOptions) -> Result<GetResult> {
-    let options = &options;
-    let get_copy = |bucket| async move {
+/// Returns the first response of one of `candidates`, and its bucket.
+pub(super) async fn get_copy(
+    buckets: &BucketSet,
+    candidates: &[Bucket],
+    path: &Path,
+    options: &GetOptions,
+) -> Result<(Bucket, GetResult)> {
+    let request_copy = |bucket| async move {
         let objects = Bucket::open_objects(bucket).await?;
         match bucket.send_small_request(objects.get_opts(path, options.clone())).await {
             Err(Error::NotFound { .. }) => bucket.check_marker().await.and(Err(create_not_found_error(path))),
-            response => response,
+            response => Ok((bucket.clone(), response?)),
         }
     };
-    Ok(collect_responses(buckets, 1, buckets.get_hedge_delay(), get_copy).await?.remove(0))
+    let candidates = Vec::from_iter(candidates);
+    Ok(collect_responses(&candidates, 1, buckets.get_hedge_delay(), request_copy).await?.remove(0))
+}
+
+pub(super) async fn get_object(
+    buckets: BucketSet,
+    damage_reports: &DamageReports,
+    path: &Path,
+    options: &GetOptions,
+) -> Result<GetResult> {
+    let candidates = damage_reports.select_buckets(&buckets, path).await;
+    let (bucket, mut response) = get_copy(&buckets, &candidates, path, options).await?;
+    response.extensions.insert(damage_reports.clone());
+    Ok(if options.head { response } else { hedge_body(buckets, candidates, path, bucket, response) })
 }
 
 /// A copy that the third bucket keeps is like a late put (R11): a later listing finds it.
@@ -111,7 +153,8 @@ pub(super) async fn delete_objects(buckets: &BucketSet, paths: Vec<Path>) -> Res
                 Ok(_) | Err(Error::NotFound { .. }) => Ok(()),
                 Err(error) => Err(error),
             });
-            bucket.send_small_request(results.boxed().try_collect::<()>()).await
+            let result = bucket.send_small_request(results.boxed().try_collect::<()>()).await;
+            result.inspect_err(|_| bucket.record_failed_deletion())
         })
     }));
     let (mut success_count, mut failures) = (0, Vec::new());

@@ -1,20 +1,20 @@
 //! Listings, as the union of those of at least two buckets (Q4).
 //!
 //! Each page has its own quorum, so a bucket may fail during a long listing, and a caller that stops early causes no
-//! further request. The third bucket is included while it is healthy, so that garbage collection finds its copies.
+//! further request. An immutable object has only two copies, so a listing of those waits for the third bucket too.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use futures::stream::{BoxStream, FuturesUnordered};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectMeta, Result};
 use tokio::time::timeout;
 
 use super::bucket::{Bucket, BucketSet};
 use super::cell::OVERHEAD_BYTES;
-use super::immutable_objects::is_immutable;
+use super::immutable_objects::{is_immutable, may_list_immutable_objects};
 use super::registers::Registers;
 use super::{ReplicatedStore, create_error, create_quorum_error};
 
@@ -68,18 +68,27 @@ async fn collect_pages(
 ) -> Result<Vec<Vec<ObjectMeta>>> {
     let mut pending = FuturesUnordered::new();
     for bucket in buckets.iter() {
-        pending.push(list_bucket_page(bucket, prefix, offset));
+        pending.push(list_bucket_page(bucket, prefix, offset).map(move |page| (bucket.get_index(), page)));
     }
-    let (mut pages, mut failures) = (Vec::new(), Vec::new());
+    let (mut pages, mut failures, mut unanswered_buckets) =
+        (Vec::new(), Vec::new(), Vec::from_iter(buckets.iter()));
     while pages.len() < 2 {
-        match pending.next().await {
-            Some(Ok(page)) => pages.push(page),
-            Some(Err(error)) => failures.push(error),
-            None => return Err(create_quorum_error(&failures)),
+        let Some((index, page)) = pending.next().await else { return Err(create_quorum_error(&failures)) };
+        unanswered_buckets.retain(|bucket| bucket.get_index() != index);
+        match page {
+            Ok(page) => pages.push(page),
+            Err(error) => failures.push(error),
         }
     }
-    if !buckets.has_suspected_bucket()
-        && let Ok(Some(Ok(page))) = timeout(2 * buckets.get_hedge_delay(), pending.next()).await
+    let Some(&third_bucket) = unanswered_buckets.first() else { return Ok(pages) };
+    if may_list_immutable_objects(prefix) {
+        match timeout(third_bucket.get_third_answer_timeout(), pending.next()).await {
+            Ok(answer) => pages.extend(answer.and_then(|(_, page)| page.ok())),
+            Err(_) => third_bucket.record_timeout(),
+        }
+    } else if !buckets.is_suspected(third_bucket)
+        // This page only saves the reads of the manifests that one of the others lacks.
+        && let Ok(Some((_, Ok(page)))) = timeout(2 * buckets.get_hedge_delay(), pending.next()).await
     {
         pages.push(page);
     }
@@ -106,7 +115,10 @@ async fn list_page(
             }
         }
         if end.as_ref().is_none_or(|end| object.location <= *end) {
-            objects.entry(object.location.clone()).or_insert((object, 0)).1 += 1;
+            let size = object.size;
+            let (listed, copy_count) = objects.entry(object.location.clone()).or_insert((object, 0));
+            // One copy may be truncated.
+            (listed.size, *copy_count) = (listed.size.max(size), *copy_count + 1);
         }
     }
     let confirmations = stream::iter(objects.into_values()).map(|(mut object, copy_count)| async move {

@@ -7,7 +7,7 @@ use super::create_error;
 
 /// The path of a single bucket's identity. A process that is configured with only this bucket reads it first, and refuses
 /// it for its format version. It sorts before every object directory, so a deletion in key order removes it first.
-pub(super) const MARKER_PATH: &str = "identity";
+pub(crate) const MARKER_PATH: &str = "identity";
 pub(super) const MARKER_FORMAT_VERSION: u32 = 2;
 const FIRST_DIRECTORY: &str = "replicated";
 const REPLACEMENT_DIRECTORY_PREFIX: &str = "objects-";

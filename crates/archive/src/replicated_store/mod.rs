@@ -1,22 +1,29 @@
-//! One linearizable object store on three buckets, of which any one may be down, slow or lost (Q1 to Q7).
+//! One linearizable object store on three buckets, of which any one may be down, slow or lost (Q1 to Q9).
 //!
 //! | Module | Job |
 //! |---|---|
 //! | `bucket` | Requests to one bucket, and the proof that it still belongs to the set (Q5) |
 //! | `cell` | The stored format of a mutable object |
 //! | `registers` | Reads and conditional puts of mutable objects (Q1 to Q3) |
+//! | `catch_up` | The cells that a bucket has missed (Q8) |
 //! | `immutable_objects`, `listing` | Q4 |
+//! | `hedged_body`, `damaged_copies` | Reads that continue on another copy (Q9) |
+//! | `monitor` | A node's checks of its buckets |
 //! | `marker`, `setup`, `replacement`, `unconfirmed_uploads` | Which buckets the set has (Q5, Q6) |
 //! | `conversion`, `converting_store` | The move from a single bucket (Q7) |
 //! | `verification` | The check of each bucket's copies |
 
 mod bucket;
+mod catch_up;
 mod cell;
 mod conversion;
 mod converting_store;
+mod damaged_copies;
+mod hedged_body;
 mod immutable_objects;
 mod listing;
 mod marker;
+mod monitor;
 mod registers;
 mod replacement;
 mod round;
@@ -43,9 +50,10 @@ use xxhash_rust::xxh3::xxh3_128;
 use self::bucket::BucketSet;
 use self::cell::Cell;
 pub use self::converting_store::ConvertingStore;
+pub(crate) use self::damaged_copies::DamageReports;
 pub(crate) use self::immutable_objects::is_immutable;
 pub(crate) use self::listing::has_single_copy;
-pub(crate) use self::marker::is_marker;
+pub(crate) use self::marker::{MARKER_PATH, is_marker};
 use self::registers::Registers;
 pub use self::replacement::TransferReport;
 use self::unconfirmed_uploads::UnconfirmedUploads;
@@ -60,6 +68,7 @@ pub struct ReplicatedStore {
     /// The latest generation that this process knows, and what it has seen of the cells in that generation.
     current_set: Arc<Mutex<(BucketSet, Arc<Registers>)>>,
     unconfirmed_uploads: Arc<UnconfirmedUploads>,
+    damage_reports: DamageReports,
     environment: Arc<dyn Environment>,
     /// Whether a [`ConvertingStore`] wraps this store.
     is_converting: bool,
@@ -99,6 +108,7 @@ impl ReplicatedStore {
             clients,
             current_set: Arc::new(Mutex::new(set)),
             unconfirmed_uploads: Arc::default(),
+            damage_reports: DamageReports::default(),
             environment,
             is_converting: false,
         }
@@ -224,10 +234,8 @@ impl ObjectStore for ReplicatedStore {
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
         if is_immutable(path.as_ref()) {
-            let options = &options;
-            let get = |buckets, _| async move {
-                immutable_objects::get_object(&buckets, path, options.clone()).await
-            };
+            let get =
+                |buckets, _| immutable_objects::get_object(buckets, &self.damage_reports, path, &options);
             return self.run_operation(get).await;
         }
         let read =

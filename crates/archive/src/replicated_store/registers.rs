@@ -19,6 +19,7 @@ use pindb_protocol::Mutation;
 use tokio::time::{Instant, sleep_until, timeout};
 
 use super::bucket::BucketSet;
+use super::catch_up::CatchUpQueue;
 use super::cell::Cell;
 use super::round::{RoundOutcome, Views, run_round};
 use super::{create_error, create_quorum_error};
@@ -51,6 +52,7 @@ struct Register {
 
 pub(super) struct Registers {
     registers: Mutex<BTreeMap<Path, Arc<Register>>>,
+    catch_up_queue: Arc<CatchUpQueue>,
     environment: Arc<dyn Environment>,
 }
 
@@ -87,7 +89,7 @@ fn create_preemption_error(path: &Path) -> object_store::Error {
 
 impl Registers {
     pub fn new(environment: Arc<dyn Environment>) -> Self {
-        Self { registers: Mutex::default(), environment }
+        Self { registers: Mutex::default(), catch_up_queue: Arc::default(), environment }
     }
 
     fn get_register(&self, path: &Path) -> Arc<Register> {
@@ -129,8 +131,11 @@ impl Registers {
         }
         let nonce = *backoff.own_nonce.insert(self.environment.generate_random());
         let outcome = run_round(buckets, path, views, nonce, derive_value).await?;
-        if matches!(outcome, RoundOutcome::Preempted) {
-            metrics::counter!("pindb_bucket_preempted_rounds_total").increment(1);
+        match &outcome {
+            RoundOutcome::Completed { chosen, .. } => {
+                self.catch_up_queue.enqueue_cell(buckets, path, chosen, views)
+            }
+            RoundOutcome::Preempted => metrics::counter!("pindb_bucket_preempted_rounds_total").increment(1),
         }
         Ok(outcome)
     }
@@ -138,6 +143,7 @@ impl Registers {
     pub async fn read_value(&self, buckets: &BucketSet, path: &Path) -> Result<Option<Bytes>> {
         let register = self.get_register(path);
         if let Some(cell) = read_agreed_cell(buckets, path, &register.views).await? {
+            self.catch_up_queue.enqueue_cell(buckets, path, &cell, &register.views);
             return Ok(cell.value);
         }
         // Usually a round is in progress, which ends before the next read.
@@ -203,7 +209,7 @@ impl Registers {
             }
             let attempt =
                 self.run_round_or_back_off(buckets, path, &register.views, &mut backoff, derive_value);
-            if let RoundOutcome::Completed { adopted } = attempt.await? {
+            if let RoundOutcome::Completed { adopted, .. } = attempt.await? {
                 return Ok(adopted);
             }
         }

@@ -14,6 +14,7 @@ use pindb_protocol::Mutation;
 use tokio::time::{sleep, timeout};
 
 use super::bucket::{Bucket, BucketSet};
+use super::damaged_copies::describe_damaged_cell;
 use super::immutable_objects::is_immutable;
 use super::listing::{find_page_end, list_bucket_page, list_unconfirmed_page};
 use super::marker::{MARKER_PATH, Marker, Membership, format_directory, split_directory};
@@ -99,6 +100,29 @@ fn check_survivors(survivors: &[StoredMarker; 2]) -> Result<(Membership, u64)> {
         }
     }
     Ok((membership, markers().map(|marker| marker.reserved_generation).max().unwrap_or_default()))
+}
+
+/// Fails if `survivor` has a damaged cell. That manifest would have one usable copy once the old bucket is excluded.
+async fn check_cells(survivor: &Bucket) -> Result<()> {
+    let mut offset = None;
+    loop {
+        let page = retry_step(STEP_TIMEOUT, || list_bucket_page(survivor, None, offset.as_ref())).await?;
+        let paths = page.iter().map(|object| &object.location).filter(|path| !is_immutable(path.as_ref()));
+        let checks = Vec::from_iter(paths.map(|path| async move {
+            match retry_step(STEP_TIMEOUT, || survivor.read_undamaged_cell(path)).await? {
+                Some(_) => Ok(()),
+                None => Err(ArchiveError::Invalid(format!(
+                    "a replacement needs both other buckets, but {}",
+                    describe_damaged_cell(survivor, path)
+                ))),
+            }
+        }));
+        stream::iter(checks).buffer_unordered(CONCURRENT_OBJECTS).try_collect::<()>().await?;
+        offset = find_page_end(&[page]);
+        if offset.is_none() {
+            return Ok(());
+        }
+    }
 }
 
 /// Returns the directories of incarnations in `bucket`, and fails if it holds anything that a set does not write.
@@ -238,6 +262,9 @@ impl ReplicatedStore {
             return Ok(None);
         }
         let mut unused_directories = list_directories(target.bucket).await?;
+        let current_buckets = buckets.with_membership(membership);
+        let [first, second] = [1, 2].map(|distance| check_cells(current_buckets.get((index + distance) % 3)));
+        future::try_join(first, second).await?;
         check_capabilities.await?;
 
         // Any two replacements have a survivor in common, so the later one gets a higher generation, even if the earlier

@@ -32,6 +32,11 @@ impl Views {
         view
     }
 
+    /// The ballot that `bucket` was seen to have accepted, or 0.
+    pub fn get_accepted_ballot(&self, bucket: &Bucket) -> u64 {
+        self.0.lock()[bucket.get_index()].as_ref().map_or(0, |view| view.cell.accepted)
+    }
+
     /// The value that a round would probably adopt, if two buckets have been seen.
     pub fn predict_value(&self) -> Option<Option<Bytes>> {
         let views = self.0.lock();
@@ -59,8 +64,8 @@ impl Views {
 }
 
 pub(super) enum RoundOutcome {
-    /// Two buckets have accepted the value that was derived from `adopted`.
-    Completed { adopted: Option<Bytes> },
+    /// Two buckets have accepted `chosen`, whose value was derived from `adopted`.
+    Completed { adopted: Option<Bytes>, chosen: Cell },
     /// Another round has interfered. If this one had proposed a value, that may still take effect.
     Preempted,
 }
@@ -153,7 +158,7 @@ pub(super) async fn run_round(
         });
     }
     let (mut promises, mut failures) = (Vec::<Cell>::new(), Vec::new());
-    let (mut adopted, mut accept_count, mut preemption_count) = (None, 0, 0);
+    let (mut adopted, mut value, mut accept_count, mut preemption_count) = (None, None, 0, 0);
     // Every request has a timeout, so only a preempted round needs a deadline.
     let mut deadline = Instant::now() + Duration::from_secs(3600);
     while failures.len() + preemption_count < 2
@@ -165,11 +170,14 @@ pub(super) async fn run_round(
                 if promises.len() == 2 {
                     adopted =
                         promises.iter().max_by_key(|cell| cell.accepted).and_then(|cell| cell.value.clone());
-                    let value = derive_value(adopted.as_ref());
+                    value = derive_value(adopted.as_ref());
                     proposal_senders.drain(..).for_each(|sender| drop(sender.send(value.clone())));
                 }
             }
-            Event::Accepted if accept_count == 1 => return Ok(RoundOutcome::Completed { adopted }),
+            Event::Accepted if accept_count == 1 => {
+                let chosen = Cell { promised: ballot, nonce, accepted: ballot, value };
+                return Ok(RoundOutcome::Completed { adopted, chosen });
+            }
             Event::Accepted => accept_count += 1,
             Event::Failed(error) => failures.push(error),
             Event::Preempted => {

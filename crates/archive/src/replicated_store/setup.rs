@@ -1,30 +1,48 @@
-//! Creates a set of buckets, and checks that its markers are still there (Q5).
+//! Creates a set of buckets, or finds the set that three buckets belong to (Q5).
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryStreamExt, future};
+use futures::{TryStreamExt, future};
 use object_store::{Error, ObjectStoreExt, PutMode, UpdateVersion};
 use pindb_executor::{SystemEnvironment, TaskScope};
 
 use super::ReplicatedStore;
 use super::bucket::{Bucket, BucketSet};
-use super::marker::MARKER_PATH;
+use super::marker::{MARKER_PATH, Marker, split_directory};
 use crate::error::{ArchiveError, Result};
 use crate::store::hedging::apply_timeout;
 use crate::{Archive, ArchiveConfig};
 
-const PROBE_INTERVAL: Duration = Duration::from_secs(10);
-
-/// Whether the bucket holds an object other than a marker and the remains of an interrupted capability check.
-async fn has_data(bucket: &Bucket) -> Result<bool> {
+/// The first object of the bucket, apart from a marker and the remains of an interrupted capability check.
+async fn find_data_path(bucket: &Bucket) -> Result<Option<String>> {
     let mut objects = bucket.get_root().list(None).try_filter(|object| {
         future::ready(
             object.location.as_ref() != MARKER_PATH && !object.location.as_ref().starts_with("checks/"),
         )
     });
-    Ok(apply_timeout(objects.try_next()).await.map_err(ArchiveError::attribute_to_bucket)?.is_some())
+    Ok(apply_timeout(objects.try_next()).await?.map(|object| object.location.into()))
+}
+
+/// Returns the bucket's marker, of any set. Fails with `Invalid` if the bucket has another index, or is no part of a set.
+async fn read_own_marker(bucket: &Bucket) -> Result<Option<Marker>> {
+    let problem =
+        match bucket.read_marker().await?.map(|(content, _)| serde_json::from_slice::<Marker>(&content)) {
+            Some(Ok(marker)) if marker.bucket_index == bucket.get_index() => return Ok(Some(marker)),
+            Some(Ok(marker)) => format!("it has the marker of bucket {} of a set", marker.bucket_index),
+            Some(Err(_)) => {
+                "it already holds cluster data in the layout of one bucket, or a damaged marker".into()
+            }
+            None => match find_data_path(bucket)
+                .await
+                .or_else(|error| error.is_damage().then_some(None).ok_or(error))?
+            {
+                Some(path) if split_directory(&path).is_none() => {
+                    format!("it has no marker, but holds the object {path:?}")
+                }
+                _ => return Ok(None),
+            },
+        };
+    Err(ArchiveError::Invalid(format!("bucket {} is not empty: {problem}", bucket.get_index())))
 }
 
 /// Whether the bucket applies a put with `If-Match` to an object that does not exist.
@@ -56,12 +74,14 @@ fn name_bucket(index: usize, error: ArchiveError) -> ArchiveError {
 
 impl ReplicatedStore {
     /// Checks each bucket's capabilities and writes the markers. It needs all three buckets, and can be repeated. Once
-    /// any bucket holds data it writes nothing, so an emptied bucket never gets its marker back.
+    /// any bucket holds data it only requires all three markers, so an emptied bucket never gets its marker back.
     pub async fn initialize_buckets(&self) -> Result<()> {
         let (buckets, _) = self.get_current_set();
         for bucket in buckets.iter() {
-            if has_data(bucket).await.map_err(|error| name_bucket(bucket.get_index(), error))? {
-                return self.check_quorum().await.map_err(|error| match error {
+            let path = find_data_path(bucket).await.map_err(ArchiveError::attribute_to_bucket);
+            if path.map_err(|error| name_bucket(bucket.get_index(), error))?.is_some() {
+                let result = self.run_operation(|buckets, _| Self::require_markers(buckets)).await;
+                return result.map_err(|error| match error {
                     ArchiveError::Invalid(message) => ArchiveError::Invalid(format!(
                         "bucket {} is not empty, and {message}",
                         bucket.get_index()
@@ -82,13 +102,30 @@ impl ReplicatedStore {
         archive.check_object_store().await.map_err(|error| name_bucket(index, error))
     }
 
-    /// The id that most markers have. Without any marker, all three buckets must answer.
-    pub(crate) async fn read_set_id(&self) -> Result<Option<String>> {
-        let results = future::join_all(self.get_current_set().0.iter().map(Bucket::read_set_id)).await;
-        let set_ids: Vec<_> = results.iter().flatten().flatten().cloned().collect();
-        match set_ids.iter().max_by_key(|&set_id| set_ids.iter().filter(|&other| other == set_id).count()) {
-            Some(set_id) => Ok(Some(set_id.clone())),
-            None => results.into_iter().find_map(Result::err).map_or(Ok(None), |error| Err(error.into())),
+    /// The id in the markers. A bucket may be unreachable or emptied, but none may hold anything else than its part of
+    /// that set. Without any marker, all three buckets must answer.
+    pub async fn read_set_id(&self) -> Result<Option<String>> {
+        let (buckets, _) = self.get_current_set();
+        let (mut first_marker, mut failure) = (None::<Marker>, None);
+        for (index, result) in
+            future::join_all(buckets.iter().map(read_own_marker)).await.into_iter().enumerate()
+        {
+            match (result, &first_marker) {
+                (Ok(Some(marker)), Some(first)) if marker.bucket_set_id != first.bucket_set_id => {
+                    return Err(ArchiveError::Invalid(format!(
+                        "bucket {} belongs to the set {:?}, but bucket {index} to the set {:?}; check the names and \
+                         prefixes of all three buckets",
+                        first.bucket_index, first.bucket_set_id, marker.bucket_set_id
+                    )));
+                }
+                (Ok(marker), _) => first_marker = first_marker.or(marker),
+                (Err(error @ ArchiveError::Invalid(_)), _) => return Err(error),
+                (Err(error), _) => failure = Some(error),
+            }
+        }
+        match first_marker {
+            Some(marker) => Ok(Some(marker.bucket_set_id)),
+            None => failure.map_or(Ok(None), Err),
         }
     }
 
@@ -110,56 +147,9 @@ impl ReplicatedStore {
         Ok(())
     }
 
-    /// Succeeds once two buckets have shown their markers. Fails with `Invalid` if two do not belong to the set.
-    pub async fn check_quorum(&self) -> Result<()> {
-        self.run_operation(|buckets, _| Self::check_markers(buckets)).await
-    }
-
-    async fn check_markers(buckets: BucketSet) -> Result<()> {
-        let mut reads = FuturesUnordered::new();
-        for bucket in buckets.iter() {
-            reads.push(bucket.find_marker_problem());
-        }
-        let (mut member_count, mut problems, mut failures) = (0, Vec::new(), Vec::new());
-        while let Some(result) = reads.next().await {
-            match result {
-                Ok(None) if member_count == 1 => return Ok(()),
-                Ok(None) => member_count += 1,
-                Ok(Some(problem)) => problems.push(problem),
-                Err(error) => failures.push(error.to_string()),
-            }
-        }
-        let create_error =
-            if problems.len() >= 2 { ArchiveError::Invalid } else { ArchiveError::Unavailable };
-        Err(create_error(format!(
-            "fewer than two buckets are usable: {}",
-            [problems, failures].concat().join("; ")
-        )))
-    }
-
-    /// Probes each bucket for as long as it runs, and reports a failing one in a metric and in the log.
-    pub async fn monitor_buckets(self) {
-        future::join_all((0..3).map(|index| monitor_bucket(&self, index))).await;
-    }
-}
-
-async fn monitor_bucket(store: &ReplicatedStore, index: usize) {
-    let mut was_failing = false;
-    loop {
-        let probe = store.run_operation(|buckets, _| async move {
-            let (bucket, failed_put) = (buckets.get(index), || "the latest put failed".into());
-            let problem = bucket.find_marker_problem().await?;
-            Ok(problem.or_else(|| bucket.has_failed_put().then(failed_put)))
-        });
-        let problem = probe.await.unwrap_or_else(|error: Error| Some(error.to_string()));
-        metrics::gauge!("pindb_bucket_failing", "bucket" => index.to_string())
-            .set(f64::from(problem.is_some()));
-        match &problem {
-            Some(problem) if !was_failing => tracing::warn!(index, problem, "a bucket is failing"),
-            None if was_failing => tracing::info!(index, "a bucket has recovered"),
-            _ => {}
-        }
-        was_failing = problem.is_some();
-        tokio::time::sleep(PROBE_INTERVAL).await;
+    async fn require_markers(buckets: BucketSet) -> Result<()> {
+        let problems =
+            future::try_join_all(Vec::from_iter(buckets.iter().map(Bucket::find_marker_problem))).await?;
+        problems.into_iter().flatten().next().map_or(Ok(()), |problem| Err(ArchiveError::Invalid(problem)))
     }
 }

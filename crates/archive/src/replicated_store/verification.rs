@@ -2,23 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use bytes::Bytes;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
+use object_store::Result;
 use object_store::path::Path;
-use object_store::{Error, ObjectStoreExt, Result};
 use parking_lot::Mutex;
 use tokio::time::timeout;
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::ReplicatedStore;
 use super::bucket::{Bucket, BucketSet};
+use super::damaged_copies::{Comparison, describe_damaged_cell, download_copy};
 use super::immutable_objects::is_immutable;
 use super::listing::{find_page_end, list_bucket_page};
 use crate::ArchiveError;
-use crate::format::frame::{has_valid_checksum, take_frame};
-use crate::format::paths::{LAYER_DIRECTORY, SEGMENT_DIRECTORY};
-use crate::format::segment::split_segment;
 use crate::store::hedging::REQUEST_TIMEOUT;
 
 const CONCURRENT_OBJECTS: usize = 8;
@@ -32,36 +28,12 @@ pub struct CopyReport {
     pub bucket_errors: BTreeMap<usize, String>,
 }
 
-/// Whether `content` is shown to be damaged without the other copies.
-fn has_invalid_checksum(path: &str, content: &Bytes) -> bool {
-    let mut frames = &content[..];
-    match path.split('/').next() {
-        Some(SEGMENT_DIRECTORY) => split_segment(content, None).is_err(),
-        Some(LAYER_DIRECTORY) => loop {
-            let is_valid = take_frame(&mut frames).is_ok_and(has_valid_checksum);
-            if !is_valid || frames.is_empty() {
-                break !is_valid;
-            }
-        },
-        _ => false,
-    }
-}
-
 async fn limit_wait<T>(bucket: &Bucket, future: impl Future<Output = T>) -> Result<T> {
     let result = timeout(REQUEST_TIMEOUT, future).await;
     result.map_err(|_| bucket.report_error(format_args!("no response within {REQUEST_TIMEOUT:?}"), None))
 }
 
-async fn read_copy(bucket: &Bucket, path: &Path) -> Result<Bytes> {
-    let response = limit_wait(bucket, bucket.get_unconfirmed_objects().get(path)).await??;
-    let (mut chunks, mut content) = (response.into_stream(), Vec::new());
-    while let Some(chunk) = limit_wait(bucket, chunks.next()).await? {
-        content.extend_from_slice(&chunk?);
-    }
-    Ok(content.into())
-}
-
-/// Returns `None` if the object was deleted meanwhile, or if `bucket` has failed in this or an earlier request.
+/// Returns `None` if `bucket` has failed in this or an earlier request.
 async fn send_request<T>(
     report: &Mutex<CopyReport>,
     bucket: &Bucket,
@@ -71,7 +43,7 @@ async fn send_request<T>(
         return None;
     }
     let result = request.await;
-    if let Some(error) = result.as_ref().err().filter(|error| !matches!(error, Error::NotFound { .. })) {
+    if let Some(error) = result.as_ref().err() {
         report.lock().bucket_errors.insert(bucket.get_index(), error.to_string());
     }
     result.ok()
@@ -79,26 +51,16 @@ async fn send_request<T>(
 
 /// Returns the problems of the copies of `path` on `buckets`.
 async fn check_copies(report: &Mutex<CopyReport>, path: Path, buckets: Vec<Bucket>) -> Vec<String> {
-    let (mut problems, mut digests) = (Vec::new(), BTreeMap::new());
-    for bucket in buckets {
-        let Some(content) = send_request(report, &bucket, read_copy(&bucket, &path)).await else { continue };
-        let index = bucket.get_index();
-        if !is_immutable(path.as_ref()) {
-            let problem =
-                format!("{path}: its cell on bucket {index} is damaged or belongs to another bucket");
-            problems.extend((!bucket.is_own_cell(content)).then_some(problem));
-        } else {
-            digests.insert(index, (xxh3_128(&content), has_invalid_checksum(path.as_ref(), &content)));
+    let (mut problems, mut copies) = (Vec::new(), Vec::new());
+    for bucket in &buckets {
+        if is_immutable(path.as_ref()) {
+            copies.extend(send_request(report, bucket, download_copy(bucket, &path)).await.flatten());
+        } else if let Some(None) = send_request(report, bucket, bucket.read_undamaged_cell(&path)).await {
+            problems.push(describe_damaged_cell(bucket, &path));
         }
     }
     // Damage that all copies share matters only if a manifest needs the object, which `verify_contents` decides.
-    if digests.values().min() != digests.values().max() {
-        let damaged = digests.extract_if(.., |_, (_, is_damaged)| *is_damaged);
-        problems.extend(damaged.map(|(index, _)| format!("{path}: its copy on bucket {index} is damaged")));
-        if digests.values().min() != digests.values().max() {
-            problems.push(format!("{path}: its copies on buckets {:?} differ", digests.keys()));
-        }
-    }
+    problems.extend(Comparison::new(&path, copies).repair_copies(&path).await);
     problems
 }
 
@@ -132,7 +94,8 @@ async fn check_buckets(buckets: BucketSet) -> Result<CopyReport> {
 }
 
 impl ReplicatedStore {
-    /// Checks that each cell is intact, and that the copies of each immutable object are equal. The cluster can be running.
+    /// Checks that each cell is intact, and that the copies of each immutable object are equal. It replaces a damaged
+    /// copy of those with an intact one. The cluster can be running.
     pub async fn verify_copies(&self) -> Result<CopyReport, ArchiveError> {
         Ok(self.run_operation(|buckets, _| check_buckets(buckets)).await?)
     }

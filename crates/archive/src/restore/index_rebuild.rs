@@ -50,7 +50,7 @@ impl Archive {
         error: DecodeError,
         add_part: AddPart<T>,
     ) -> Result<(T, ArchiveError)> {
-        let damage = ArchiveError::from_damage(&parts.last().expect("a run has a part").0, &error);
+        let damage = self.report_damage(&parts.last().expect("a run has a part").0, &error);
         if !matches!(error, DecodeError::Malformed(_)) {
             return Err(damage);
         }
@@ -64,7 +64,7 @@ impl Archive {
             read_bytes += blocks.len() as u64;
             let result =
                 self.run_decoder(move || add_part(&mut index, part_index, &blocks).map(|()| index)).await;
-            index = result.map_err(|error| ArchiveError::from_damage(&path, error))?;
+            index = result.map_err(|error| self.report_damage(&path, error))?;
         }
         if read_bytes == block_bytes { Ok((index, damage)) } else { Err(damage) }
     }

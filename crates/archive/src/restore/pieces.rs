@@ -12,6 +12,7 @@ use crate::Archive;
 use crate::disk_cache::DiskAccess;
 use crate::error::{ArchiveError, Result};
 use crate::format::block::{Piece, decode_block, decode_entity_pieces};
+use crate::format::frame::has_valid_checksum;
 use crate::store::read_cache::{ReadMode, Region, Slices};
 
 /// Transferring a gap of this size takes less time than another request.
@@ -157,13 +158,25 @@ impl Archive {
                 return Some((address.clone(), vec![frame]));
             }
             let slices = self.get_cached_range(&address.region, address.start..address.end)?;
-            Some((address.clone(), extract_frame(address, &slices)))
+            (!self.suspect_damaged_block(address, &slices))
+                .then(|| (address.clone(), extract_frame(address, &slices)))
         };
         Some(BlockSet {
             frames: query.blocks.iter().map(get_frame).collect::<Option<_>>()?,
             only_key: Some(query.key.clone()),
             pieces: BTreeMap::new(),
         })
+    }
+
+    /// Returns whether the block is damaged in `slices`, and the next read may get another copy.
+    fn suspect_damaged_block(&self, address: &BlockAddress, slices: &Slices) -> bool {
+        let is_intact = || match &extract_frame(address, slices)[..] {
+            [frame] => has_valid_checksum(frame),
+            parts => has_valid_checksum(&parts.concat()),
+        };
+        self.shared.damage_reports.get().is_some()
+            && !is_intact()
+            && self.suspect_copies(&address.region.path)
     }
 
     /// Returns the frames of those `addresses` that the disk cache has.
@@ -201,7 +214,10 @@ impl Archive {
         let mut reads = stream::iter(groups)
             .map(|group| async move {
                 let range = group[0].start..group[group.len() - 1].end;
-                let slices = self.read_data_range(&group[0].region, range, mode).await?;
+                let mut slices = self.read_data_range(&group[0].region, range.clone(), mode).await?;
+                if group.iter().any(|address| self.suspect_damaged_block(address, &slices)) {
+                    slices = Box::pin(self.read_data_range(&group[0].region, range, mode)).await?;
+                }
                 Ok::<_, ArchiveError>((group, slices))
             })
             .buffer_unordered(CONCURRENT_READS);

@@ -299,8 +299,13 @@ impl Archive {
         offset: u64,
     ) -> Result<(Vec<Section>, Bytes)> {
         let path: Arc<str> = format_segment_path(log_id, segment).into();
-        let suffix = self.read_index_range(&path, offset..segment.object_bytes).await?;
-        let sections = decode_directory(&suffix, Some(SegmentOrigin::new(log_id, segment)));
+        let (range, origin) = (offset..segment.object_bytes, Some(SegmentOrigin::new(log_id, segment)));
+        let mut suffix = self.read_index_range(&path, range.clone()).await?;
+        let mut sections = decode_directory(&suffix, origin);
+        if sections.is_err() && self.suspect_copies(&path) {
+            suffix = Box::pin(self.read_index_range(&path, range)).await?;
+            sections = decode_directory(&suffix, origin);
+        }
         Ok((sections.map_err(|error| ArchiveError::from_damage(path, error))?, suffix))
     }
 

@@ -7,13 +7,14 @@ use pindb_protocol::partition_manifest::{
     LogPosition, Ownership, PartitionChange, PartitionManifest, PartitionRejection,
 };
 use pindb_protocol::{Epoch, LogId, PartitionId};
-use serde::de::DeserializeOwned;
+use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
 
 use super::claim_reservations::ClaimReservation;
 use crate::Archive;
 use crate::error::{ArchiveError, Result, UpdateError};
 use crate::format::paths::{EPOCH_DIRECTORY, format_epoch_path, format_partition_path, parse_epoch_path};
+use crate::replicated_store::MARKER_PATH;
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(super) struct EpochRecord {
@@ -163,7 +164,20 @@ impl Archive {
     /// Like [`Self::raise_epoch_record`], but also fails if the record has a later claim or a reservation that `manifest`
     /// lacks. A rollback can make a manifest name a previous owner again, which must not serve it.
     pub async fn confirm_latest_claim(&self, manifest: &PartitionManifest) -> Result<()> {
-        self.store_epoch_record(manifest, true).await
+        let check_identity = async {
+            // A conversion cannot fence a manifest that does not exist. It transfers one whose creation precedes the fence
+            // of the identity (Q7).
+            if manifest.epoch == Epoch(1)
+                && let Err(error) = self.read_manifest::<IgnoredAny>(MARKER_PATH).await
+                && !error.is_damage()
+            {
+                return Err(error);
+            }
+            Ok(())
+        };
+        let requests = futures::future::join(self.store_epoch_record(manifest, true), check_identity);
+        let (record_result, identity_result) = Box::pin(requests).await;
+        identity_result.and(record_result)
     }
 
     async fn store_epoch_record(&self, manifest: &PartitionManifest, must_be_latest: bool) -> Result<()> {

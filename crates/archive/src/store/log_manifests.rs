@@ -117,6 +117,7 @@ impl Archive {
         }
         // The writer's own last version is a closer bound than the record, and costs no request.
         let local_log = known_log.filter(|log| log.is_local());
+        let is_local = local_log.is_some();
         let bound = local_log.as_ref().map(|log| ProgressRecord::from_manifest(&log.get_manifest()));
         let apply_change = |manifest: &LogManifest| {
             bound.map_or(Ok(()), |bound| bound.check_manifest(manifest, "its writer"))?;
@@ -135,8 +136,13 @@ impl Archive {
         }
         let manifest = result?;
         self.register_log_manifest(&manifest);
-        if !matches!(change, LogChange::ReplaceSegments(_) | LogChange::PruneSegments { .. }) {
-            self.spawn_progress_record_raise(&manifest.body, false);
+        match change {
+            LogChange::ReplaceSegments(_) | LogChange::PruneSegments { .. } => {}
+            // The result lets the writer trim its relays, after which only the record shows a rollback.
+            LogChange::AddSegments(_) if is_local => {
+                Box::pin(self.raise_progress_record(&manifest.body)).await?
+            }
+            _ => self.spawn_progress_record_raise(&manifest.body, false),
         }
         Ok(manifest.body)
     }

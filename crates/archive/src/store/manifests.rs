@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 
 use crate::Archive;
-use crate::error::{ArchiveError, Result, UpdateError};
+use crate::error::{ArchiveError, FENCE_MESSAGE, Result, UpdateError};
 use crate::format::paths::{
     EPOCH_DIRECTORY, LOG_DIRECTORY, PARTITION_DIRECTORY, parse_log_path, parse_partition_path,
 };
@@ -128,11 +128,7 @@ pub(super) fn has_other_format(text: &[u8]) -> bool {
 pub(super) fn parse_envelope(path: &Path, text: &[u8]) -> Result<Envelope> {
     let Header { format_version } = parse_json(path, text)?;
     if format_version != FORMAT_VERSION && is_marker(text) {
-        return Err(ArchiveError::Invalid(
-            "the bucket is one of a cluster's three buckets, or a copy of one, and cannot be used alone; configure all \
-             three with object_store.second, object_store.third and object_store.bucket_set_id"
-                .into(),
-        ));
+        return Err(ArchiveError::Invalid(FENCE_MESSAGE.into()));
     }
     if format_version != FORMAT_VERSION {
         return Err(ArchiveError::Corrupt(format!(

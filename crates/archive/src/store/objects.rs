@@ -1,5 +1,6 @@
 //! Reads, writes, listings and deletions of immutable objects.
 
+use std::fmt::Display;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -15,6 +16,7 @@ use super::listing_check::read_next_object;
 use super::transfers::{MAX_SMALL_BODY_BYTES, Transfer};
 use crate::Archive;
 use crate::error::{ArchiveError, Result};
+use crate::replicated_store::DamageReports;
 
 /// With more bytes in transfer, a duplicate of a large upload would compete with them for bandwidth.
 const MAX_HEDGED_PUT_BYTES: u64 = 8 << 20;
@@ -86,16 +88,32 @@ impl Archive {
         {
             let problem =
                 format!("the object is truncated to {size_bytes} bytes, expected at least {}", range.end);
-            return Err(ArchiveError::from_damage(path, problem));
+            return Err(self.report_damage(path.as_ref(), problem));
         }
         let (content, _) = result?;
         if content.len() as u64 != range.end - range.start {
+            self.suspect_copies(path.as_ref());
             return Err(ArchiveError::Corrupt(format!(
                 "range {range:?} of {path} has {} bytes",
                 content.len()
             )));
         }
         Ok(content)
+    }
+
+    /// Makes later reads of the immutable object at `path` use an intact copy, if one of three buckets has one. Returns
+    /// whether the object store has copies.
+    pub fn suspect_copies(&self, path: &str) -> bool {
+        let Some(reports) = self.shared.damage_reports.get() else { return false };
+        reports.report_damage(path);
+        self.evict_cached_object(path);
+        true
+    }
+
+    /// The error for bytes of the immutable object at `path` that do not decode. A retry reads another copy.
+    pub(crate) fn report_damage(&self, path: &str, problem: impl Display) -> ArchiveError {
+        self.suspect_copies(path);
+        ArchiveError::from_damage(path, problem)
     }
 
     fn read_object_size(&self, path: &Path) -> BoxFuture<'static, Result<u64>> {
@@ -201,6 +219,9 @@ impl Archive {
         let result = apply_timeout(request).await;
         self.shared.throttling.record_read(&result);
         let response = result?;
+        if let Some(reports) = response.extensions.get::<DamageReports>() {
+            self.shared.damage_reports.get_or_init(|| reports.clone());
+        }
         client.get_latency.record_sample(self.get_monotonic_time().saturating_sub(start_time));
         let version =
             UpdateVersion { e_tag: response.meta.e_tag.clone(), version: response.meta.version.clone() };

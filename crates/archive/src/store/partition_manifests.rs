@@ -152,6 +152,18 @@ impl Archive {
         self.collect_leaves(partition, |partition| self.read_partition_manifest(partition)).await
     }
 
+    /// Raises the epoch record of `partition`, and of each descendant that has a manifest of its own.
+    pub(crate) async fn raise_descendant_records(&self, partition: PartitionId) -> Result<()> {
+        let raise_record = |partition| async move {
+            let manifest = self.read_partition_manifest(partition).await?;
+            if let Some(manifest) = &manifest {
+                self.raise_epoch_record(manifest).await?;
+            }
+            Ok(manifest)
+        };
+        self.collect_leaves(partition, raise_record).await.map(drop)
+    }
+
     async fn collect_leaves<F: Future<Output = Result<Option<PartitionManifest>>>>(
         &self,
         partition: PartitionId,

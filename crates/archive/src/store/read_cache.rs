@@ -171,6 +171,13 @@ impl Archive {
         }
     }
 
+    pub(super) fn evict_cached_object(&self, path: &str) {
+        let cache = self.shared.read_cache.0.lock();
+        let regions = Vec::from_iter(cache.reads.keys().filter(|region| *region.path == *path).cloned());
+        drop(cache);
+        regions.iter().for_each(|region| self.remove_shared_read(region));
+    }
+
     fn remove_shared_read(&self, region: &Region) {
         let mut cache = self.shared.read_cache.0.lock();
         if let Some(read) = cache.reads.remove(region) {

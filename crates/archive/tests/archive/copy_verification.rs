@@ -41,6 +41,9 @@ async fn damage_to_any_copy_on_any_bucket_is_reported() {
                         "{problem}"
                     );
                     damaged_paths += path;
+                    let stored = bucket.get(&object.location).await.unwrap().bytes().await.unwrap();
+                    let is_immutable = path.starts_with("segments/") || path.starts_with("layers/");
+                    assert_eq!(stored == original, is_immutable, "the repair of {path}");
                 }
             }
             bucket.put(&object.location, original.into()).await.unwrap();

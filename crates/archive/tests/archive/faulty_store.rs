@@ -47,6 +47,9 @@ pub struct StoreState {
     pub ignores_if_none_match: bool,
     pub ignores_if_match: bool,
     pub ignores_ranges: bool,
+    pub denies_deletes: bool,
+    /// Puts of paths with this prefix are refused.
+    pub refused_put_prefix: Option<&'static str>,
     /// The part of `put_count` that went to progress records.
     pub progress_record_put_count: u64,
     pub get_count: u64,
@@ -133,6 +136,9 @@ impl fmt::Display for FaultyStore {
 impl ObjectStore for FaultyStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, mut options: PutOptions) -> Result<PutResult> {
         self.wait_if_silent().await;
+        if self.state.lock().refused_put_prefix.is_some_and(|prefix| path.as_ref().starts_with(prefix)) {
+            return Err(create_error());
+        }
         let bandwidth = self.state.lock().bytes_per_second;
         if let Some(bytes_per_second) = bandwidth {
             for _ in 0..payload.content_length().div_ceil(PACKET_BYTES) {
@@ -227,6 +233,11 @@ impl ObjectStore for FaultyStore {
     }
 
     fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        if self.state.lock().denies_deletes {
+            return paths
+                .map(|_| Err(Error::Generic { store: "faulty", source: "AccessDenied".into() }))
+                .boxed();
+        }
         let latency = self.sample_latency();
         let delay_path = move |path| async move {
             tokio::time::sleep(latency).await;

@@ -1,6 +1,7 @@
 //! Tests of the archive through its public interface. All but those in `s3` run in virtual time.
 
 mod bucket_contention;
+mod bucket_faults;
 mod changes;
 mod concurrent_reads;
 mod copies;

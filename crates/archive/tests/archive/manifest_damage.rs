@@ -290,8 +290,44 @@ async fn a_rollback_is_detected_only_once_the_record_has_been_raised() {
         store.objects.put(&path, earlier_version.into()).await.unwrap();
         let error = cluster.create_archive().list_entities(ROOT_PARTITION).await.unwrap_err();
         assert!(error.to_string().contains("the manifest is an earlier version"), "{error}");
-        // A node that dies before it raises the record leaves this state.
+        // A restore of both objects is a state that the bucket really had.
         store.objects.put(&record_path, earlier_record.into()).await.unwrap();
         assert_eq!(cluster.create_archive().list_entities(ROOT_PARTITION).await.unwrap(), []);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_log_is_pruned_only_once_the_epoch_record_has_the_checkpoint() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    let path = format!("partitions/{ROOT_PARTITION}").into();
+    let earlier_version = store.read_object(&path).await;
+    store.state.lock().refused_put_prefix = Some("epochs/0");
+    host.append_commit(&mut model, &create_key(0), 1);
+    host.archive_tail().await;
+    sleep_seconds(60).await;
+    let manifest = host.archive.read_partition_manifest(ROOT_PARTITION).await.unwrap().unwrap();
+    assert_eq!(manifest.checkpoint.layers.len(), 1);
+    let (log_id, current_version) = (host.log_id, store.read_object(&path).await);
+    drop(host);
+
+    store.objects.put(&path, earlier_version.into()).await.unwrap();
+    assert_eq!(cluster.create_archive().list_entities(ROOT_PARTITION).await.unwrap().len(), 1);
+    store.objects.put(&path, current_version.into()).await.unwrap();
+    assert_eq!(cluster.create_archive().read_log_manifest(log_id).await.unwrap().unwrap().segments.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_counts_for_its_writer_only_once_the_progress_record_has_it() {
+    let store = FaultyStore::new(1);
+    let cluster = TestCluster::new(store.clone(), create_eager_config(1000), 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    sleep_seconds(1).await;
+    store.state.lock().refused_put_prefix = Some("epochs/logs/");
+    host.append_commit(&mut model, &create_key(0), 1);
+    let mut archiving = std::pin::pin!(host.archive_tail());
+    timeout(Duration::from_secs(30), &mut archiving).await.unwrap_err();
+    store.state.lock().refused_put_prefix = None;
+    archiving.await;
 }

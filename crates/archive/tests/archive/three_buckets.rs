@@ -10,15 +10,15 @@ use object_store::{Error, ObjectStore, ObjectStoreExt, PutMode};
 use pindb_archive::{Archive, ArchiveConfig, ArchiveError, ReplicatedStore, TransferReport};
 use pindb_executor::{SeededEnvironment, TaskScope};
 
-type Buckets = [Arc<dyn ObjectStore>; 3];
+pub type Buckets = [Arc<dyn ObjectStore>; 3];
 
 const PATHS: [&str; 2] = ["partitions/a", "segments/a"];
 
-fn create_bucket() -> Arc<dyn ObjectStore> {
+pub fn create_bucket() -> Arc<dyn ObjectStore> {
     Arc::new(InMemory::new())
 }
 
-fn open_store(buckets: &Buckets, set_id: &str) -> ReplicatedStore {
+pub fn open_store(buckets: &Buckets, set_id: &str) -> ReplicatedStore {
     ReplicatedStore::new(buckets.clone(), set_id, Arc::new(SeededEnvironment::new(rand::random())))
 }
 
@@ -29,21 +29,21 @@ async fn create_buckets(set_id: &str) -> Buckets {
 }
 
 /// The same buckets, except that `bucket` is at `index`.
-fn replace_bucket(buckets: &Buckets, index: usize, bucket: Arc<dyn ObjectStore>) -> Buckets {
+pub fn replace_bucket(buckets: &Buckets, index: usize, bucket: Arc<dyn ObjectStore>) -> Buckets {
     let mut buckets = buckets.clone();
     buckets[index] = bucket;
     buckets
 }
 
-async fn read_text(store: &dyn ObjectStore, path: &str) -> object_store::Result<String> {
+pub async fn read_text(store: &dyn ObjectStore, path: &str) -> object_store::Result<String> {
     Ok(String::from_utf8(store.get(&path.into()).await?.bytes().await?.into()).unwrap())
 }
 
-async fn list_paths(store: &dyn ObjectStore) -> object_store::Result<Vec<String>> {
+pub async fn list_paths(store: &dyn ObjectStore) -> object_store::Result<Vec<String>> {
     store.list(None).map_ok(|object| object.location.into()).try_collect().await
 }
 
-async fn wipe_bucket(bucket: &dyn ObjectStore) {
+pub async fn wipe_bucket(bucket: &dyn ObjectStore) {
     for path in list_paths(bucket).await.unwrap() {
         bucket.delete(&path.into()).await.unwrap();
     }
@@ -83,7 +83,8 @@ async fn a_bucket_that_is_emptied_under_a_running_process_hides_no_object() {
         assert_eq!(read_text(&stores[2], path).await.unwrap(), "set");
 
         // The emptied bucket never gets its marker back.
-        stores[0].initialize_buckets().await.unwrap();
+        let error = stores[0].initialize_buckets().await.unwrap_err();
+        assert!(error.to_string().contains("bucket 0 has no marker"), "{error}");
         assert!(!list_paths(&*buckets[0]).await.unwrap().contains(&"identity".into()));
     }
 }
@@ -129,9 +130,9 @@ async fn a_wrong_bucket_is_excluded_and_two_are_refused() {
     for wrong_bucket in [create_bucket(), foreign_buckets[0].clone(), buckets[2].clone()] {
         let buckets = replace_bucket(&buckets, 0, wrong_bucket);
         let store = open_store(&buckets, "set");
-        store.check_quorum().await.unwrap();
+        store.check_buckets().await.unwrap();
         let store_without_quorum = open_store(&replace_bucket(&buckets, 1, create_bucket()), "set");
-        assert!(matches!(store_without_quorum.check_quorum().await, Err(ArchiveError::Invalid(_))));
+        assert!(matches!(store_without_quorum.check_buckets().await, Err(ArchiveError::Invalid(_))));
         assert!(list_paths(&store_without_quorum).await.is_err());
         for path in PATHS {
             assert_eq!(read_text(&store, path).await.unwrap(), "set");

@@ -139,6 +139,7 @@ impl Layer {
                 | Mutation::OmitPromiseNonce
                 | Mutation::ReuseEmptiedBucket
                 | Mutation::RepairFromOtherBuckets
+                | Mutation::ResendOverPromise
         );
         if ballot == 0 || !is_monotonic {
             return;

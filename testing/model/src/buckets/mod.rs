@@ -1,4 +1,5 @@
-//! Explicit-state checks of three buckets: one manifest (Q1 to Q3, Q5, Q6), and a failover on top of it.
+//! Explicit-state checks of three buckets: one manifest (Q1 to Q3, Q5, Q6, Q8), a failover on top of it, and a
+//! conversion (Q7).
 //!
 //! These models have a search of their own, since they need fingerprints that ignore symmetries.
 
@@ -7,11 +8,13 @@
     reason = "an index is an actor or a bucket, and selects from several arrays"
 )]
 
+mod conversion;
 mod failover;
 mod layer;
 mod register;
 mod search;
 
+use conversion::ConversionModel;
 use failover::{FailoverModel, OwnerPut};
 use layer::Layer;
 use register::{Change, RegisterModel};
@@ -49,6 +52,14 @@ pub(crate) enum Mutation {
     KeepBallots,
     IgnoreLaterBallots,
     IgnoreLaterMarkers,
+    // Q7
+    SkipFences,
+    TrustUnconfirmedResponse,
+    TrustFirstClaim,
+    OverwriteInSet,
+    PublishBeforeTransfer,
+    // Q8
+    ResendOverPromise,
     // R5 and R7
     SkipJointQuorum,
     TrustRestartedRelays,
@@ -57,6 +68,7 @@ pub(crate) enum Mutation {
 enum Check {
     Register(RegisterModel),
     Failover(FailoverModel),
+    Conversion(ConversionModel),
 }
 
 fn build_register_check(
@@ -65,7 +77,12 @@ fn build_register_check(
     attempt_count: u8,
     has_atomic_promises: bool,
 ) -> Check {
-    Check::Register(RegisterModel { layer: Layer { mutation, has_atomic_promises }, attempt_count, change })
+    Check::Register(RegisterModel {
+        layer: Layer { mutation, has_atomic_promises },
+        attempt_count,
+        change,
+        has_catch_up: false,
+    })
 }
 
 fn list_checks() -> Vec<(String, Check)> {
@@ -81,6 +98,36 @@ fn list_checks() -> Vec<(String, Check)> {
         ("register/replace-in-place-3-attempts-atomic-promises", Change::ReplaceBucketInPlace, 3, true),
     ] {
         checks.push((name.into(), build_register_check(None, change, attempt_count, has_atomic_promises)));
+    }
+    for (name, mutation, change, attempt_count, has_atomic_promises) in [
+        ("register/catch-up-2-attempts", None, Change::None, 2, false),
+        ("register/catch-up-3-attempts-atomic-promises", None, Change::None, 3, true),
+        (
+            "register/catch-up-replace-in-place-2-attempts-atomic-promises",
+            None,
+            Change::ReplaceBucketInPlace,
+            2,
+            true,
+        ),
+        ("mutation/register/ResendOverPromise", ResendOverPromise, Change::None, 3, true),
+    ] {
+        let layer = Layer { mutation, has_atomic_promises };
+        checks.push((
+            name.into(),
+            Check::Register(RegisterModel { layer, attempt_count, change, has_catch_up: true }),
+        ));
+    }
+    checks.push((
+        "conversion/3-writers-2-commands".into(),
+        Check::Conversion(ConversionModel { mutation: None }),
+    ));
+    for mutation in
+        [SkipFences, TrustUnconfirmedResponse, TrustFirstClaim, OverwriteInSet, PublishBeforeTransfer]
+    {
+        checks.push((
+            format!("mutation/conversion/{mutation:?}"),
+            Check::Conversion(ConversionModel { mutation }),
+        ));
     }
     let base = FailoverModel {
         layer: Layer { mutation: None, has_atomic_promises: true },
@@ -169,6 +216,7 @@ pub fn run_check(name: &str) -> Result<String, String> {
         match list_checks().into_iter().find(|check| check.0 == name).ok_or("there is no such check")?.1 {
             Check::Register(model) => search_states(&model),
             Check::Failover(model) => search_states(&model),
+            Check::Conversion(model) => search_states(&model),
         };
     let has_mutation = name.starts_with("mutation/");
     let (has_passed, report) = match outcome {

@@ -76,20 +76,37 @@ impl Archive {
         self.read_record(&format_record_path(log_id)).await
     }
 
-    /// Neither a failover nor a move waits for the record. `is_new_log` saves the read of a record that cannot exist yet.
+    /// A damaged record is no error here: it fails every reader of the log, so it hides no rollback.
+    pub(super) async fn raise_progress_record(&self, manifest: &LogManifest) -> Result<()> {
+        if !self.writes_version_records() {
+            return Ok(());
+        }
+        let (log_id, raised) = (manifest.log_id, ProgressRecord::from_manifest(manifest));
+        match self.store_record(&format_record_path(log_id), raised, |current| Ok(raised.max(*current))).await
+        {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(%log_id, %error, "cannot raise a progress record");
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    /// No failover waits for the record. `is_new_log` saves the read of a record that cannot exist yet.
     pub(super) fn spawn_progress_record_raise(&self, manifest: &LogManifest, is_new_log: bool) {
         if !self.writes_version_records() {
             return;
         }
-        let (archive, log_id, raised) =
-            (self.to_background(), manifest.log_id, ProgressRecord::from_manifest(manifest));
+        let (archive, manifest) = (self.to_background(), manifest.clone());
         self.shared.tasks.spawn(async move {
-            let raise_record = |current: &ProgressRecord| Ok(raised.max(*current));
-            let path = format_record_path(log_id);
+            let log_id = manifest.log_id;
             let result = if is_new_log {
-                archive.create_manifest(&path, raised).await.map(drop)
+                archive
+                    .create_manifest(&format_record_path(log_id), ProgressRecord::from_manifest(&manifest))
+                    .await
+                    .map(drop)
             } else {
-                archive.store_record(&path, raised, raise_record).await
+                archive.raise_progress_record(&manifest).await
             };
             if let Err(error) = result {
                 tracing::warn!(%log_id, %error, "cannot raise a progress record");
