@@ -61,7 +61,11 @@ function formatClonedFields(clone: string): string {
 }
 
 /** Returns a copy of `exception` without the fields that cannot be cloned or do not fit into `budget`. */
-function selectFields(exception: object, budget: { length: number }, ancestors: object[] = []): object {
+export function selectFields(
+  exception: object,
+  budget = { length: MAX_FIELDS_LENGTH },
+  ancestors: object[] = [],
+): object {
   const isError = exception instanceof Error;
   const copy = isError ? copyErrorWithoutFields(exception) : {};
   for (const [key, field] of isError ? listErrorFields(exception) : Object.entries(exception)) {
@@ -92,7 +96,7 @@ export function formatException(thrown: unknown): string {
   try {
     const exception = typeof thrown === "object" && thrown !== null ? thrown : new Error(String(thrown));
     const wholeClone = trySerialize(exception);
-    const clone = wholeClone ?? serializeValue(selectFields(exception, { length: MAX_FIELDS_LENGTH }));
+    const clone = wholeClone ?? serializeValue(selectFields(exception));
     if (clone.length > 2 * MAX_FIELDS_LENGTH) return "{}";
     const fields = (wholeClone && formatFlatFields(exception)) ?? formatClonedFields(clone);
     return `{"fields":${fields},"clone":${JSON.stringify(clone)}}`;

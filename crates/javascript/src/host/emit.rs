@@ -5,6 +5,7 @@ use rquickjs::Result;
 use super::HostObject;
 use super::json::format_json;
 use super::scope::with_raw_turn;
+use super::steps::check_attempt_can_write;
 use super::writes::count_writes;
 use crate::raw::{Call, OwnedValue, RawResult};
 
@@ -18,6 +19,7 @@ fn create_emit_event<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
 
 fn emit_event<'a>(call: &Call<'a, 1>) -> RawResult<OwnedValue<'a>> {
     let [general_encoder] = call.captures;
+    check_attempt_can_write(call.context)?;
     let json = format_json(call.get_argument(0), general_encoder)?;
     with_raw_turn(call.context, |turn| turn.emit_unchecked_event(str::from_utf8(&json)?))?;
     count_writes(1);

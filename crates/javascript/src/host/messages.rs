@@ -10,6 +10,7 @@ use rquickjs::{Result, qjs};
 use super::HostObject;
 use super::json::format_json;
 use super::scope::with_raw_turn;
+use super::steps::check_attempt_can_write;
 use super::writes::count_writes;
 use crate::raw::{Call, Kind, OwnedValue, RawResult, RawValue, ValueList};
 
@@ -73,6 +74,7 @@ fn encode_arguments(parameters: RawValue<'_>) -> RawResult<Option<Vec<u8>>> {
 
 /// Returns false, and sends nothing, if the arguments need a clone.
 fn send_message<'a>(call: &Call<'a>) -> RawResult<OwnedValue<'a>> {
+    check_attempt_can_write(call.context)?;
     let Some(json) = encode_arguments(call.get_argument(3))? else {
         return Ok(call.context.create_boolean(false));
     };

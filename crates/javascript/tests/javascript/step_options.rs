@@ -115,3 +115,99 @@ async fn an_inspection_shows_the_pending_step_with_its_attempts_and_last_error()
     tokio::join!(call_method(&host, "a", "run"), inspect_and_repair).0.unwrap();
     assert_eq!(describe_calls().await, []);
 }
+
+#[tokio::test]
+async fn no_attempt_starts_after_the_call_has_ended() {
+    // The call ends during the retry delay, or during the attempt.
+    for wait in ["", "await scheduler.wait(1);"] {
+        let host = start_durable_class(&format!(
+            "async run() {{
+              const pay = async () => {{ this.append('attempt'); {wait} throw new Error('busy'); }};
+              const step = this.ctx.step('pay', pay, {{ maxAttempts: 3, retryDelayMs: 1 }});
+              this.ctx.waitUntil(step.catch(() => this.append('rejected')));
+              for (let index = 0; index < 20; index++) await null;
+            }}"
+        ));
+        call_method(&host, "a", "run").await.unwrap();
+        assert_eq!(wait_for_log(&host, 2).await, ["attempt", "rejected"], "{wait}");
+    }
+}
+
+#[tokio::test]
+async fn an_abandoned_attempt_can_read_but_not_write() {
+    const WRITES: &str = "[
+        () => this.append('late'),
+        () => this.ctx.storage.kv.put('key', 1),
+        () => this.ctx.storage.setAlarm(Date.now() + 1e9),
+        () => this.ctx.storage.deleteAll(),
+        () => this.ctx.eraseResults(),
+        () => this.ctx.emit('late'),
+        () => this.ctx.send(this.env.Test.getByName('a'), 'append', ['late']),
+    ]";
+    for (failure, options, expected) in [
+        ("await lateWork", "maxAttempts: 2, timeoutMs: 5", "paid"),
+        ("await lateWork", "timeoutMs: 5", "TimeoutError"),
+        ("throw new Error('busy')", "maxAttempts: 2", "paid"),
+    ] {
+        for kind in InstanceKind::ALL {
+            let host = kind.start_host(&format!(
+                "static durableMethods = ['run']; alarm() {{}}
+                async run() {{
+                  const {{ promise: finished, resolve }} = Promise.withResolvers();
+                  let lateWork;
+                  const pay = async () => {{
+                    if (lateWork) return 'paid';
+                    lateWork = finished.then(() => (this.readLog(), Promise.allSettled({WRITES}.map(async (write) => write()))));
+                    {failure};
+                  }};
+                  const result = await this.ctx.getCall().step('pay', pay, {{ retryDelayMs: 1, {options} }}).catch((error) => error.name);
+                  resolve();
+                  const messages = (await lateWork).map(({{ reason }}) => reason?.message);
+                  this.append(result);
+                  return messages;
+                }}"
+            ));
+            for message in call_method(&host, "a", "run").await.unwrap().as_array().unwrap() {
+                assert_contains(&message.to_string(), "has timed out or is retried");
+            }
+            assert_eq!(read_log(&host).await, json!([expected]), "{kind:?}: {options}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_nested_step_of_a_timed_out_attempt_runs_only_for_a_retry() {
+    for (max_attempts, expected) in [(1, json!([])), (2, json!(["paid"]))] {
+        let host = start_durable_class(&format!(
+            "async run() {{
+              const {{ promise: finished, resolve }} = Promise.withResolvers();
+              let payment;
+              const book = () => payment ? 1 : (payment = finished.then(() => this.ctx.step('pay', () => this.append('paid'))));
+              await this.ctx.step('book', book, {{ maxAttempts: {max_attempts}, retryDelayMs: 1, timeoutMs: 5 }}).catch(String);
+              resolve();
+              await payment.catch(String);
+            }}"
+        ));
+        call_method(&host, "a", "run").await.unwrap();
+        assert_eq!(read_log(&host).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn an_exception_keeps_its_cloneable_fields_beside_an_uncloneable_one() {
+    for error in [
+        "Object.assign(new Error('declined'), fields, { response: new Response() })",
+        "Object.assign(new Error('declined', { cause() {} }), fields)",
+        "Object.defineProperty(Object.assign(new Error(), { status: 402, retry() {} }), 'code', { value: 'declined' })",
+        "Object.assign(new Error('declined'), fields, { retryable() {} })",
+        "{ ...fields, retry() {} }",
+    ] {
+        let host = start_durable_class(&format!(
+            "run() {{
+              const fields = {{ status: 402, code: 'declined' }};
+              return this.ctx.step('pay', () => {{ throw {error}; }}).catch((error) => [error.status, error.code]);
+            }}"
+        ));
+        assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!([402, "declined"]), "{error}");
+    }
+}

@@ -91,19 +91,28 @@ impl ActiveTurn<'_> {
 
     /// See [`crate::Turn::report_failed_attempt`].
     pub fn record_failed_attempt(&mut self, call_id: CallId, name: &str, error: &str, is_retried: bool) {
-        let Some(run) = self.activity.find_run(Some(call_id)) else { return };
+        let slot = self.store.slot;
+        slot.get_host().metrics.failed_step_attempts.increment(1);
+        let Some(run) = self.activity.find_run(Some(call_id)) else {
+            return tracing::warn!(
+                target: "pindb::application",
+                class = slot.key.class(),
+                name = slot.key.name(),
+                "an attempt of step {name:?} failed after its call had ended: {}",
+                truncate_error(error)
+            );
+        };
         if let Some(step) = run.step_spans.get_mut(name) {
             (step.failed_attempt_count, step.has_failed) =
                 (step.failed_attempt_count.saturating_add(1), !is_retried);
         }
-        let (slot, error) = (self.store.slot, truncate_error(error));
+        let error = truncate_error(error);
         let progress = self.store.stored.durable_progress.0.entry(run.id).or_default();
         let mut attempt = 1;
         if let Some(step) = progress.pending_steps.iter_mut().find(|step| step.name == name) {
             attempt = step.failed_attempt_count.saturating_add(1);
             (step.failed_attempt_count, step.last_error) = (attempt, Some(error.clone()));
         }
-        slot.get_host().metrics.failed_step_attempts.increment(1);
         let next_action = if is_retried { "it will be retried" } else { "this is its result" };
         tracing::warn!(
             target: "pindb::application",
