@@ -30,6 +30,26 @@ LOCAL_CONTEXT_SOURCE = SOURCE.replace("FIELD", "value = 4; receive() {}").replac
     'return RECEIVER.step("read", () => this.value);',
     'const { ctx, env } = this; ctx.send(env.Ledger.getByName("b"), "receive", []); erase(ctx); return this.value;',
 ) + "function erase(ctx) { ctx.eraseResults(); }"
+# The result is 6 if two calls have the same `ctx` at once, and 5 if each has its own instance.
+ESCAPE_SOURCE = """
+import { Entity } from "pindb:runtime";
+
+const running = new Set();
+const enter = (state) => { const result = running.has(state) ? 6 : 5; running.add(state); return result; };
+const leave = (state) => running.delete(state);
+
+export class Ledger extends Entity {
+  static migrations = ["CREATE TABLE entries (value); CREATE TABLE timers (value, due_time_ms)"];
+  probe() { return enter(this.ctx); }
+  async run() {
+    enter(this.ctx);
+    await scheduler.wait(1);
+    try { return await this.env.Ledger.getByName(this.ctx.id.name).probe(); } finally { leave(this.ctx); }
+  }
+}
+
+export class Seat extends Entity {}
+"""
 
 
 def deploy_source(cluster: Cluster, binary: Path, source: str, *options: str) -> str:
@@ -66,10 +86,12 @@ def check_deployments(cluster: Cluster, previous: Path, current: Path) -> None:
     check_deploy(cluster, current, PLAIN_STEP_SOURCE, "Ledger uses ctx.step", 4)
     cluster.run_command(current, "rollback")
     check_results(cluster, 3)
+    check_deploy(cluster, current, ESCAPE_SOURCE, "is live", 5)
     for node in cluster.nodes[1:]:
         cluster.restart_node(node, current)
     wait_until(lambda: cluster.read_protocol_versions() == {CURRENT_VERSION}, "the new protocol version")
-    check_results(cluster, 3)
+    check_results(cluster, 5)
+    check_deploy(cluster, previous, ESCAPE_SOURCE, "because it passes ctx to", 6)
     output = check_deploy(cluster, current, DECORATOR_SOURCE, "The calls of Ledger share an instance", 2)
     require_condition("of Seat" not in output, f"expected Seat to be stateless, got {output}")
 

@@ -81,7 +81,7 @@ fn evaluate_program(mut program: Program, bundle: &Bundle) -> Result<JavaScriptA
     program.modules.keeps_source_text = false;
     let descriptions: Vec<ClassDescription> = serde_json::from_str(&descriptions_json)?;
     let Classification { per_call_classes, mut shared_classes } =
-        classify_classes(&descriptions, &program.modules);
+        classify_classes(&descriptions, &program.modules, bundle.format_version)?;
     program.per_call_classes = per_call_classes;
     let start_time = Instant::now();
     let (isolate, classes_json) = Isolate::create(&program)?;

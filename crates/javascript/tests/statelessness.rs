@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use pindb_javascript::{JavaScriptConfig, bundle_application, bundle_example, load_application};
+use pindb_javascript::{Bundle, JavaScriptConfig, bundle_application, bundle_example, load_application};
 use pindb_runtime::testing::TestHost;
 use pindb_runtime::{Application, ClassDefinition};
 use rand::rngs::StdRng;
@@ -13,8 +13,12 @@ use serde_json::json;
 const IMPORTS: &str =
     r#"import { Entity } from "pindb:runtime"; import { DurableObject } from "cloudflare:workers";"#;
 
-/// The first of `files` is the main module. `IMPORTS` is added to the first line of each ES module.
 fn try_load_application(files: &[(&str, &str)]) -> Result<Arc<dyn Application>, String> {
+    try_load_version(files, Bundle::FORMAT_VERSION)
+}
+
+/// The first of `files` is the main module. `IMPORTS` is added to the first line of each ES module.
+fn try_load_version(files: &[(&str, &str)], format_version: u32) -> Result<Arc<dyn Application>, String> {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("pindb.toml"), format!("main = {:?}", files[0].0)).unwrap();
     for (name, text) in files {
@@ -22,7 +26,8 @@ fn try_load_application(files: &[(&str, &str)]) -> Result<Arc<dyn Application>, 
         std::fs::write(directory.path().join(name), format!("{imports}{text}")).unwrap();
     }
     let bundle = bundle_application(directory.path()).map_err(|error| error.to_string())?;
-    load_application(&bundle, &JavaScriptConfig::default()).map_err(|error| error.to_string())
+    load_application(&Bundle { format_version, ..bundle }, &JavaScriptConfig::default())
+        .map_err(|error| error.to_string())
 }
 
 #[track_caller]
@@ -53,14 +58,18 @@ fn stateless_members_get_an_instance_per_call() {
         "storage = this.ctx.storage; sql = this.storage.sql; name = this.ctx.id.name; flights = this.env.Flight;",
         "#sql; constructor(state, env) { super(state, env); this.#sql = state.storage.sql; this.env = env; }",
         "constructor() { super(...arguments); this.kv = this.ctx.storage.kv; }",
-        "get sql() { return this.ctx.storage.sql; } get #kv() { return this.ctx.storage.kv; } run() { this.sql.exec(this.#kv); }",
+        "get sql() { return this.ctx.storage.sql; } get #kv() { return this.ctx.storage.kv; } run() { this.sql.exec(this.#kv.get('a')); }",
         "async *#list() {} static { this.count = 0; } static add() { this.count++; } run() { return [1].map(() => this.#list()); }",
-        "run() { const { ctx, env } = this; return [ctx.id, env]; }",
+        "run() { const { ctx, env } = this; return [ctx.id.name, env]; }",
         "get(a) {} run() { [1].map(this.get.bind(this)); this.get.call(this, 1); this.get?.(); this.get`text`; }",
         "run() { return { count: 0, add() { this.count++; }, read: function () { return this; } }; }",
         "accept() {} run() { this.accept(); } [Symbol.iterator]() { this.run(); }",
         "fetch() { this.ctx.acceptWebSocket(new WebSocketPair()[1]); }",
-        "run() { return createDatabase(this.ctx.storage); }",
+        "run() { return help(this.env, this.env.Flight, this.ctx.exports, this.ctx.getCall(), this.ctx.id.name); }",
+        "run() { const { id } = this.ctx; return [`${id}`, String(id), 'a' + id, cache[id], id.equals(id), typeof id]; }",
+        "run() { const { env: { Test }, ctx: { storage: { sql } } } = this; Test.get(this.ctx.id); return sql.exec.bind(sql); }",
+        "run(name) { return this.ctx.storage[name]() + this.ctx?.storage?.sql.databaseSize; }",
+        "static instancePerCall = true; run() { return createDatabase(this.ctx.storage); }",
         "static instancePerCall = true; cache = new Map();",
         "run(state) { const { ctx } = this; state.name = ctx.id.name; }",
     ] {
@@ -155,6 +164,74 @@ async fn lock_that_a_helper_keeps_under_ctx_excludes_other_calls() {
     }
 }
 
+/// Members that pass a handle to other code, and its path.
+const ESCAPES: [(&str, &str); 17] = [
+    ("run() { return withLock(this.ctx); }", "ctx"),
+    ("run() { return createDatabase(this.ctx.storage); }", "ctx.storage"),
+    ("run() { return tails.get(this.ctx.id); }", "ctx.id"),
+    ("run() { const { ctx } = this; tails.delete(ctx); }", "ctx"),
+    ("run() { const lock = () => help(kv); const { storage: { kv } } = this.ctx; }", "ctx.storage.kv"),
+    ("#sql = this.ctx.storage.sql; run() { const sql = this.#sql; new Lock({ sql }); }", "ctx.storage.sql"),
+    (
+        "run() { help(this.#sql); } get #sql() { return this.a.sql; } get a() { return this.ctx.storage; }",
+        "ctx.storage.sql",
+    ),
+    ("run() { help(this.getContext()); } getContext() { return this.ctx; }", "ctx"),
+    ("run() { let state; state = this.ctx; }", "ctx"),
+    ("run(state = this.ctx) {}", "ctx"),
+    ("run() { help(other ?? this.ctx?.id); }", "ctx.id"),
+    ("run() { help`${this.ctx}`; }", "ctx"),
+    ("run() { help({ ...this.ctx }); }", "ctx"),
+    ("run() { const { id, ...others } = this.ctx; }", "ctx.id"),
+    ("run(name) { help(this.ctx[name]); }", "ctx.id"),
+    ("run() { help(this.ctx.valueOf()); }", "ctx"),
+    ("run() { const lock = () => (id.tail = 1); const id = this.ctx.id; }", "ctx.id"),
+];
+
+#[test]
+fn handle_that_other_code_can_receive_shares_an_instance() {
+    for (members, path) in ESCAPES {
+        let reason = load_test_class(&[("index.js", &format_class(members))]).sharing_reason;
+        let is_expected = |reason: &String| {
+            reason.starts_with(&format!("it passes {path} to")) || reason.contains("attach data")
+        };
+        assert!(reason.as_ref().is_some_and(is_expected), "{members}: {reason:?}");
+    }
+}
+
+#[test]
+fn durable_class_that_passes_a_handle_must_declare_its_instances() {
+    let load_class = |declaration: &str, format_version| {
+        let class = format_class(&format!("static durableMethods = ['run']; {declaration} {}", ESCAPES[0].0));
+        let application = try_load_version(&[("index.js", &class)], format_version)?;
+        Ok::<_, String>(application.list_classes()[0].sharing_reason.is_some())
+    };
+    let error = load_class("", 3).unwrap_err();
+    assert!(error.contains("passes ctx to") && error.contains("static instancePerCall = true"), "{error}");
+    assert_eq!(load_class("static instancePerCall = true;", 3), Ok(false));
+    assert_eq!(load_class("static instancePerCall = false;", 3), Ok(true));
+    // A running deployment keeps its instances.
+    assert_eq!(load_class("", 2), Ok(false));
+}
+
+#[test]
+fn step_of_a_helper_that_renames_ctx_is_located() {
+    for (helper, is_located) in [
+        ("function pay(state) { state.step('a', f); }", true),
+        ("class Payments { pay() { this.state.step('a', f); } }", true),
+        ("function pay(call) { call.step('a', f); }", false),
+        (
+            "function pay(state) { const run = state.getCall(); run.step('a', f); state.getCall().step('b', f); }",
+            false,
+        ),
+        ("function pay(machine) { machine.step(1); }", false),
+    ] {
+        let class = format_class("static durableMethods = ['run']; cache = {}; run() { pay(this.ctx); }");
+        let location = load_test_class(&[("index.js", &format!("{class} {helper}"))]).plain_step_location;
+        assert_eq!(location.is_some(), is_located, "{helper}");
+    }
+}
+
 #[test]
 fn typescript_handles_are_stateless_under_each_field_option() {
     for options in [r#""target": "esnext""#, r#""useDefineForClassFields": false"#, r#""target": "es2020""#] {
@@ -180,7 +257,7 @@ fn inherited_and_assigned_members_count() {
         r#"import { Base } from "./base.js"; export class Test extends Base { run() { super.help(); } }"#;
     for (base, expected) in [
         (
-            "export class Base extends Entity { #sql = this.ctx.storage.sql; help() { this.run(this.#sql); } }",
+            "export class Base extends Entity { #sql = this.ctx.storage.sql; help() { this.run(this.#sql.exec('')); } }",
             None,
         ),
         ("export class Base extends Entity { cache = {}; help() {} }", Some("field cache (base.js:1:")),
@@ -189,7 +266,10 @@ fn inherited_and_assigned_members_count() {
             "const mix = (B) => class extends B { help() { this.a = 1; } }; export const Base = mix(Entity);",
             Some("property a"),
         ),
-        ("export class Base extends Entity {} Base.prototype.help = function () { return this.ctx; };", None),
+        (
+            "export class Base extends Entity {} Base.prototype.help = function () { return this.ctx.id.name; };",
+            None,
+        ),
         ("export class Base extends Entity {} Base.prototype.help = () => 1;", None),
         (
             "export class Base extends Entity {} Object.assign(Base.prototype, { help() { this.a = 1; } });",
@@ -235,7 +315,7 @@ fn inherited_and_assigned_members_count() {
 fn base_class_in_a_commonjs_module_is_analyzed() {
     let subclass = r#"import { Base } from "./base.cjs"; export class Test extends Base {}"#;
     for (members, expected) in
-        [("help() { this.ctx; }", None), ("help() { this.a = 1; }", Some("property a"))]
+        [("help() { this.ctx.emit(1); }", None), ("help() { this.a = 1; }", Some("property a"))]
     {
         let base = format!("exports.Base = class extends require('pindb:runtime').Entity {{ {members} }};");
         assert_reason(&[("index.js", subclass), ("base.cjs", &base)], expected);
@@ -288,7 +368,8 @@ fn declaration_that_is_not_a_boolean_is_refused() {
 
 #[test]
 fn example_has_no_shared_class() {
-    let application = load_application(&bundle_example().unwrap(), &JavaScriptConfig::default()).unwrap();
+    let bundle = Bundle { format_version: Bundle::FORMAT_VERSION, ..bundle_example().unwrap() };
+    let application = load_application(&bundle, &JavaScriptConfig::default()).unwrap();
     let reasons: Vec<_> = application.list_classes().iter().map(|class| &class.sharing_reason).collect();
     assert_eq!(reasons, [&None; 6]);
 }
@@ -296,7 +377,11 @@ fn example_has_no_shared_class() {
 /// Returns an expression, and whether its value counts the calls on the instance.
 fn generate_expression(random: &mut impl Rng) -> (String, bool) {
     const STATELESS: [&str; 3] = ["this.ctx.id.name", "this.getSelf.length", "typeof this.env"];
-    const STATEFUL: [&str; 9] = [
+    const STATEFUL: [&str; 13] = [
+        "count(this.ctx)",
+        "count([this.ctx.id][0])",
+        "count(this.ctx.storage.valueOf())",
+        "(() => { const { sql } = this.ctx.storage; return count(sql); })()",
         "this.count = (this.count ?? 0) + 1",
         "this['co' + 'unt'] = (this['co' + 'unt'] ?? 0) + 1",
         "count(this)",

@@ -4,8 +4,11 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use pindb_javascript::Bundle;
+use pindb_protocol::ProtocolVersion;
 use pindb_runtime::{Application, CallError, ErrorCode, validate_migrations};
 use serde::Serialize;
+use serde_json::value::{RawValue, to_raw_value};
 
 use super::bundles::{delete_expired_bundles, hash_bundle, put_bundle};
 use super::compatibility::{check_partial_deployment, hash_classes};
@@ -48,8 +51,8 @@ fn check_steps(application: &dyn Application) -> Result<(), CallError> {
         if let (Some(reason), Some(location)) = (&class.sharing_reason, &class.plain_step_location) {
             return Err(reject_request(format!(
                 "{location}: {} uses ctx.step, but its calls share an instance, because {reason}. Either begin \
-                 the durable method with `const call = this.ctx.getCall()` and use `call.step`, or declare \
-                 `static instancePerCall = true` in a class that extends Entity",
+                 the durable method with `const call = this.ctx.getCall()` and use `call.step`, also in helpers, or \
+                 declare `static instancePerCall = true` in a class that extends Entity",
                 class.name
             )));
         }
@@ -57,7 +60,31 @@ fn check_steps(application: &dyn Application) -> Result<(), CallError> {
     Ok(())
 }
 
+/// Gives an uploaded bundle the latest `format_version` that every node supports, so that they agree on its classes'
+/// instances. An invalid bundle is left for its load to refuse.
+fn set_format_version(bundle_json: Bytes, cluster_version: ProtocolVersion) -> Bytes {
+    let rewrite_bundle = || {
+        let mut fields: BTreeMap<String, &RawValue> = serde_json::from_slice(&bundle_json).ok()?;
+        let uploaded_version: u32 = serde_json::from_str(fields.get("format_version")?.get()).ok()?;
+        if !(1..=Bundle::FORMAT_VERSION).contains(&uploaded_version) {
+            return None;
+        }
+        let version = match cluster_version >= ProtocolVersion::V5 {
+            true => Bundle::FORMAT_VERSION,
+            false => Bundle::UPLOAD_FORMAT_VERSION,
+        };
+        let version_json = to_raw_value(&version).ok()?;
+        fields.insert("format_version".into(), &version_json);
+        serde_json::to_vec(&fields).ok()
+    };
+    rewrite_bundle().map_or(bundle_json, Bytes::from)
+}
+
 impl Deployments {
+    pub(super) fn prepare_upload(&self, bundle_json: Bytes) -> Bytes {
+        set_format_version(bundle_json, self.context.network.accepted_peers().get_cluster_version())
+    }
+
     /// Validates a bundle by loading it, then makes it the current deployment.
     pub(crate) async fn create_deployment(
         &self,
@@ -107,7 +134,7 @@ impl Deployments {
     ) -> Result<(Bytes, Option<u64>), CallError> {
         let partial = manifest.get_partial_deployment();
         let target = match source {
-            BundleSource::Upload(bundle_json) => return Ok((bundle_json.clone(), None)),
+            BundleSource::Upload(bundle_json) => return Ok((self.prepare_upload(bundle_json.clone()), None)),
             BundleSource::Rollback(id) if id.is_some() || partial.is_none() => {
                 Some(select_rollback_target(&manifest.deployments, *id)?)
             }
@@ -136,9 +163,8 @@ impl Deployments {
         }
         let bundle_hash = hash_bundle(&bundle_json);
         let application = self.load_bundle(bundle_json, manifest).await?;
-        // Code that has been deployed before can always be deployed again.
-        let is_new = !manifest.deployments.iter().any(|deployment| deployment.bundle_hash == bundle_hash);
-        if is_new {
+        // A partial deployment can always be promoted or aborted.
+        if !manifest.list_running_deployments().any(|deployment| deployment.bundle_hash == bundle_hash) {
             check_steps(&*application)?;
         }
         if let Some(percent) = options.percent {

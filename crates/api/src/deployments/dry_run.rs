@@ -20,7 +20,7 @@ impl Deployments {
     ) -> Result<(BTreeMap<String, MigrationTrial>, Vec<String>), CallError> {
         let options = DeploymentOptions { is_dry_run: true, ..options };
         let manifest = self.read_manifest().await?;
-        let application = self.validate_bundle(&manifest, bundle_json, options).await?;
+        let application = self.validate_bundle(&manifest, self.prepare_upload(bundle_json), options).await?;
         let history =
             self.check_compatibility(node, &manifest, &hash_classes(&*application), options).await?;
         let trials = application.list_classes().iter().map(|class| {

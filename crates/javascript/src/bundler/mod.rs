@@ -155,7 +155,7 @@ pub fn bundle_application_with_inputs(
         interop::apply_node_interop(&mut modules, &importer);
     }
     Ok(Bundle {
-        format_version: Bundle::FORMAT_VERSION,
+        format_version: Bundle::UPLOAD_FORMAT_VERSION,
         main,
         modules,
         bindings: manifest.bindings,

@@ -35,6 +35,7 @@ pub(super) struct CallSites<'m> {
     modules: &'m ModuleTable,
     accept_calls: OnceCell<Vec<CallSite<'m>>>,
     plain_steps: OnceCell<Vec<CallSite<'m>>>,
+    unbound_steps: OnceCell<Vec<CallSite<'m>>>,
     attachments: OnceCell<Vec<CallSite<'m>>>,
 }
 
@@ -44,6 +45,7 @@ impl<'m> CallSites<'m> {
             modules,
             accept_calls: OnceCell::new(),
             plain_steps: OnceCell::new(),
+            unbound_steps: OnceCell::new(),
             attachments: OnceCell::new(),
         }
     }
@@ -54,6 +56,12 @@ impl<'m> CallSites<'m> {
 
     pub fn list_plain_steps(&self) -> &[CallSite<'m>] {
         self.plain_steps.get_or_init(|| self.find_sites(SiteKind::Step))
+    }
+
+    /// The calls of `step` with a callback, outside packages, on a variable or property that may be `ctx`: it is not named
+    /// `call`, and its module assigns no result of `getCall()` to that name.
+    pub fn list_unbound_steps(&self) -> &[CallSite<'m>] {
+        self.unbound_steps.get_or_init(|| self.find_sites(SiteKind::UnboundStep))
     }
 
     /// The code outside packages that can keep state under `ctx`: a weak collection, or an assignment to a property.
@@ -68,6 +76,7 @@ impl<'m> CallSites<'m> {
             let may_have_site = match kind {
                 SiteKind::Accept => source.contains("accept"),
                 SiteKind::Step => source.contains("step"),
+                SiteKind::UnboundStep => !is_package(module) && source.contains("step"),
                 SiteKind::Attachment => {
                     !is_package(module) && (source.contains("Weak") || source.contains("ctx"))
                 }
@@ -82,7 +91,11 @@ impl<'m> CallSites<'m> {
                 Err(_) => {}
             }
             for (receiver, offset, enclosing_spans) in finder.sites {
-                if receiver.is_none_or(|name| finder.context_names.contains(&name)) {
+                let may_be_context = |name: String| match kind {
+                    SiteKind::UnboundStep => !finder.call_names.contains(&name),
+                    _ => finder.context_names.contains(&name),
+                };
+                if receiver.is_none_or(may_be_context) {
                     let location = self.modules.map_offset(module, offset as usize);
                     let enclosing_texts =
                         enclosing_spans.iter().map(|span| span.source_text(source)).collect();
@@ -98,6 +111,7 @@ impl<'m> CallSites<'m> {
 enum SiteKind {
     Accept,
     Step,
+    UnboundStep,
     Attachment,
 }
 
@@ -105,9 +119,11 @@ struct SiteFinder {
     kind: SiteKind,
     /// `ctx`, and the variables and fields of the module that are assigned from it.
     context_names: HashSet<String>,
+    /// `call`, and the variables of the module that are initialized with `getCall()`.
+    call_names: HashSet<String>,
     /// `None` stands for a static member.
     enclosing_spans: Vec<Option<Span>>,
-    /// The receiver's name if it must be one of `context_names`, the offset, and the enclosing definitions.
+    /// The receiver's name if the site depends on it, the offset, and the enclosing definitions.
     sites: Vec<(Option<String>, u32, Vec<Span>)>,
 }
 
@@ -116,6 +132,7 @@ impl SiteFinder {
         Self {
             kind,
             context_names: ["ctx".to_owned()].into(),
+            call_names: ["call".to_owned()].into(),
             enclosing_spans: Vec::new(),
             sites: Vec::new(),
         }
@@ -162,6 +179,27 @@ impl SiteFinder {
                 if member.expression.is_specific_string_literal("step") =>
             {
                 self.add_member_site(&member.object, member.span);
+            }
+            _ => {}
+        }
+    }
+
+    fn find_unbound_step(&mut self, node: AstKind<'_>) {
+        match node {
+            AstKind::CallExpression(call) if call.arguments.len() >= 2 => {
+                if let Some(callee) = as_member(&call.callee)
+                    && callee.static_property_name() == Some("step")
+                {
+                    self.add_member_site(callee.object(), callee.span());
+                }
+            }
+            AstKind::VariableDeclarator(declarator) => {
+                if let Some(Expression::CallExpression(call)) = &declarator.init
+                    && get_last_name(&call.callee).is_some_and(|name| name == "getCall")
+                {
+                    self.call_names
+                        .extend(declarator.id.get_binding_identifier().map(|id| id.name.to_string()));
+                }
             }
             _ => {}
         }
@@ -247,6 +285,7 @@ impl<'a> Visit<'a> for SiteFinder {
         self.enclosing_spans.extend(get_definition_span(node));
         match self.kind {
             SiteKind::Accept => return self.find_accept_call(node),
+            SiteKind::UnboundStep => return self.find_unbound_step(node),
             SiteKind::Step => self.find_step(node),
             SiteKind::Attachment => self.find_attachment(node),
         }

@@ -9,6 +9,7 @@ use oxc::ast::ast::{
 use oxc::ast_visit::Visit;
 use oxc::span::{GetSpan, Span};
 
+use super::handle_usage::{Aliases, HandleUsage};
 use super::this_usage::{
     Member, Members, Parameters, ThisUsage, UsageResult, get_member_name, resolve_handle,
 };
@@ -24,11 +25,14 @@ pub(super) struct ChainAnalysis {
     pub reason: Option<String>,
     /// Whether code outside the class can get its `ctx`.
     pub passes_context: bool,
+    /// The first place in a method where other code can receive `ctx` or one of its objects, as a reason.
+    pub escape: Option<String>,
 }
 
 pub(super) fn analyze_chain(chain: &[ChainLink], modules: &ModuleTable) -> ChainAnalysis {
     let allocator = Allocator::default();
-    let mut analyzer = Analyzer { modules, result: ChainAnalysis::default(), members: Members::new() };
+    let (result, members, getters) = Default::default();
+    let mut analyzer = Analyzer { modules, result, members, getters, has_new_getter: true };
     // `inherited_members[index]` is what `super` refers to in `chain[index]`.
     let mut inherited_members = Vec::new();
     for link in chain {
@@ -51,16 +55,20 @@ pub(super) fn analyze_chain(chain: &[ChainLink], modules: &ModuleTable) -> Chain
         private_members
             .push(analyzer.members.extract_if(|name, _| name.starts_with('#')).collect::<Members>());
     }
-    for (index, link) in chain.iter().enumerate() {
-        let mut checked_texts = Vec::new();
-        if let Some((source, class)) = &classes[index] {
-            analyzer.members.extend(private_members[index].clone());
-            checked_texts = analyzer.check_methods(source, class, &inherited_members[index]);
-            analyzer.members.retain(|name, _| !name.starts_with('#'));
-        }
-        for member in &link.members {
-            for source in member.functions.iter().filter(|source| !checked_texts.contains(&&*source.text)) {
-                analyzer.check_assigned_function(&allocator, &member.name, source);
+    // A method can use a getter that is declared after it.
+    while std::mem::take(&mut analyzer.has_new_getter) {
+        for (index, link) in chain.iter().enumerate() {
+            let mut checked_texts = Vec::new();
+            if let Some((source, class)) = &classes[index] {
+                analyzer.members.extend(private_members[index].clone());
+                checked_texts = analyzer.check_methods(source, class, &inherited_members[index]);
+                analyzer.members.retain(|name, _| !name.starts_with('#'));
+            }
+            for member in &link.members {
+                for source in member.functions.iter().filter(|source| !checked_texts.contains(&&*source.text))
+                {
+                    analyzer.check_assigned_function(&allocator, &member.name, source);
+                }
             }
         }
     }
@@ -72,6 +80,8 @@ struct Analyzer<'m> {
     result: ChainAnalysis,
     /// What `this.name` can refer to. It has the private names of one class at a time.
     members: Members,
+    getters: Aliases,
+    has_new_getter: bool,
 }
 
 impl Analyzer<'_> {
@@ -84,6 +94,23 @@ impl Analyzer<'_> {
         self.result.passes_context |= usage.passes_context;
         if let Some((reason, span)) = usage.violation {
             self.add_reason(&reason, source, span.start - prefix_length as u32);
+        }
+    }
+
+    fn check_handles(
+        &mut self,
+        function: &Function<'_>,
+        getter_name: Option<&str>,
+        source: &FunctionSource,
+        prefix_length: usize,
+    ) {
+        let usage = HandleUsage::new(&self.members, &mut self.getters).check_function(function, getter_name);
+        self.has_new_getter |= usage.has_new_getter;
+        if let Some((path, span)) = usage.escape {
+            self.result.escape.get_or_insert_with(|| {
+                let reason = format!("it passes {path} to code that can keep state under it");
+                source.locate_reason(&reason, span.start as usize - prefix_length, self.modules)
+            });
         }
     }
 
@@ -216,6 +243,9 @@ impl Analyzer<'_> {
                 let usage =
                     ThisUsage::new(&self.members, Some(inherited_members)).check_function(&method.value);
                 self.add_usage(usage, source, 0);
+                let getter_name =
+                    get_key_name(&method.key).filter(|_| method.kind == MethodDefinitionKind::Get);
+                self.check_handles(&method.value, getter_name.as_deref(), source, 0);
                 texts.push(method.span.source_text(&source.text));
             }
         }
@@ -231,11 +261,13 @@ impl Analyzer<'_> {
             && let Some(property) = object.properties.first().and_then(|property| property.as_property())
             && let Expression::FunctionExpression(function) = &property.value
         {
-            return self.add_usage(usage.check_function(function), source, METHOD_PREFIX.len());
+            self.add_usage(usage.check_function(function), source, METHOD_PREFIX.len());
+            return self.check_handles(function, None, source, METHOD_PREFIX.len());
         }
         match source.parse_expression(allocator, "", "") {
             Some(Expression::FunctionExpression(function)) => {
                 self.add_usage(usage.check_function(&function), source, 0);
+                self.check_handles(&function, None, source, 0);
             }
             // It does not receive the instance.
             Some(Expression::ArrowFunctionExpression(_)) => {}

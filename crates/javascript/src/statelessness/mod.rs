@@ -1,10 +1,12 @@
 //! Decides which entity classes get an instance per call. See docs/transactions.md#instances.
 //!
 //! The input is the evaluated application: the source text of each function on a class's prototype chain. Imports,
-//! mixins and decorators therefore need no analysis, and a bundle needs no annotation.
+//! mixins and decorators therefore need no analysis. A deployment must keep its instances across upgrades, so a change of
+//! the rules applies only from a new `Bundle::format_version`.
 
 mod call_sites;
 mod declarations;
+mod handle_usage;
 mod this_usage;
 
 use std::collections::BTreeMap;
@@ -13,6 +15,7 @@ use oxc::allocator::Allocator;
 use oxc::ast::ast::Expression;
 use oxc::parser::{ParseOptions, Parser};
 use oxc::span::SourceType;
+use pindb_runtime::EntityError;
 use serde::Deserialize;
 
 use self::call_sites::{CallSite, CallSites};
@@ -80,8 +83,16 @@ pub(crate) struct Classification {
     pub shared_classes: BTreeMap<String, Sharing>,
 }
 
-/// It must run on the parser's stack.
-pub(crate) fn classify_classes(classes: &[ClassDescription], modules: &ModuleTable) -> Classification {
+/// The first `Bundle::format_version` in which it counts that other code can receive a handle.
+const ESCAPE_FORMAT_VERSION: u32 = 3;
+
+/// It must run on the parser's stack. Fails if a class has to declare `instancePerCall`.
+pub(crate) fn classify_classes(
+    classes: &[ClassDescription],
+    modules: &ModuleTable,
+    format_version: u32,
+) -> Result<Classification, EntityError> {
+    let checks_escapes = format_version >= ESCAPE_FORMAT_VERSION;
     let (call_sites, mut classification) = (CallSites::new(modules), Classification::default());
     let is_in_an_entity_class = |site: &CallSite<'_>| classes.iter().any(|class| class.contains_site(site));
     for class in classes {
@@ -106,7 +117,18 @@ pub(crate) fn classify_classes(classes: &[ClassDescription], modules: &ModuleTab
             Some(false) => Some("it declares instancePerCall = false".to_owned()),
             None => analysis.reason.or_else(find_accept_call).or_else(find_attachment),
         };
-        let Some(reason) = reason else {
+        let escape = analysis
+            .escape
+            .filter(|_| checks_escapes && reason.is_none() && class.declared_setting.is_none());
+        // Sharing would silently expose its steps to other calls' code and rollbacks.
+        if let Some(escape) = escape.as_ref().filter(|_| class.has_durable_methods) {
+            return Err(EntityError::new(format!(
+                "{} has durable methods, and {escape}. Declare `static instancePerCall = true` if that code keeps no \
+                 lock or cache under it, and otherwise `static instancePerCall = false`",
+                class.name
+            )));
+        }
+        let Some(reason) = reason.or(escape) else {
             classification.per_call_classes.insert(class.name.clone(), is_stateless);
             continue;
         };
@@ -115,10 +137,16 @@ pub(crate) fn classify_classes(classes: &[ClassDescription], modules: &ModuleTab
             class.contains_site(site)
                 || (analysis.passes_context && !site.is_in_package() && !is_in_an_entity_class(site))
         });
-        let plain_step_location = plain_step.map(|site| site.location.clone());
+        // A function that receives `ctx` can give it any name.
+        let find_unbound_step = || {
+            let is_checked = checks_escapes && class.has_durable_methods && analysis.passes_context;
+            let steps = if is_checked { call_sites.list_unbound_steps() } else { &[] };
+            steps.iter().find(|site| class.contains_site(site) || !is_in_an_entity_class(site))
+        };
+        let plain_step_location = plain_step.or_else(find_unbound_step).map(|site| site.location.clone());
         classification.shared_classes.insert(class.name.clone(), Sharing { reason, plain_step_location });
     }
-    classification
+    Ok(classification)
 }
 
 impl ClassDescription {
