@@ -74,10 +74,15 @@ pub fn load_application(
 }
 
 fn evaluate_program(mut program: Program, bundle: &Bundle) -> Result<JavaScriptApplication, EntityError> {
-    Isolate::define_facades(&program)?;
+    // Nodes of 0.5.0 must be able to load each earlier version that this one accepts.
+    let facade_error = Isolate::define_facades(&program, bundle.format_version >= 3)?;
+    // A module that has thrown lacks the names that a static import needs.
+    let select_cause = |error: EntityError| {
+        facade_error.filter(|_| error.message.contains("Could not find export")).unwrap_or(error)
+    };
     // The first isolate compiles the modules. The second loads their bytecode, as every later one will.
     program.modules.keeps_source_text = true;
-    let descriptions_json = Isolate::create(&program)?.0.describe_classes()?;
+    let descriptions_json = Isolate::create(&program).map_err(select_cause)?.0.describe_classes()?;
     program.modules.keeps_source_text = false;
     let descriptions: Vec<ClassDescription> = serde_json::from_str(&descriptions_json)?;
     let Classification { per_call_classes, mut shared_classes } =

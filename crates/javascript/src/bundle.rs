@@ -35,7 +35,7 @@ fn deserialize_variables<'de, D: Deserializer<'de>>(
 
 impl Bundle {
     /// All versions have the same fields. Nodes of 0.4.0, which lack a part of the API, refuse version 2. Version 3 selects
-    /// stricter rules for stateless classes, and nodes of 0.5.0 refuse it.
+    /// stricter rules for stateless classes and lets an unused CommonJS module throw, and nodes of 0.5.0 refuse it.
     pub const FORMAT_VERSION: u32 = 3;
     /// The version that the bundler writes. The node that receives it raises it, once all nodes support [`Self::FORMAT_VERSION`].
     pub const UPLOAD_FORMAT_VERSION: u32 = 2;

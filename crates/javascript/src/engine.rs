@@ -137,7 +137,10 @@ fn describe_error(ctx: &Ctx<'_>, error: rquickjs::Error) -> EntityError {
         CaughtError::Error(rquickjs::Error::WouldBlock) => "a top-level `await` never finishes".to_owned(),
         CaughtError::Error(error) => error.to_string(),
         CaughtError::Exception(exception) => {
-            exception.stack().unwrap_or_else(|| convert_to_text(exception.as_value()))
+            // The stack's first line lacks a message that was assigned after the error's creation.
+            let stack = exception.stack().unwrap_or_default();
+            let frames = stack.find("\n    at ").map_or("", |index| &stack[index..]);
+            convert_to_text(exception.as_value()) + frames
         }
         CaughtError::Value(value) => convert_to_text(&value),
     })

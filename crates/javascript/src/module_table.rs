@@ -105,21 +105,35 @@ impl ModuleTable {
             || self.get_source(name).is_some_and(|source| check_compilation(name, source).is_ok())
     }
 
-    pub fn define_facade(&self, name: &str, export_names: &[String]) {
+    /// With `ignores_getter_errors`, an export whose getter throws is `undefined`, as in Node.js.
+    pub fn define_facade(&self, name: &str, export_names: &[String], ignores_getter_errors: bool) {
         let mut source = format!(
             "import {{ getDefaultExport, requireModule }} from \"{EXACT_NAME_PREFIX}{COMMONJS_MODULE}\";\n\
              const exports = requireModule({});\n\
              export default getDefaultExport(exports);\n",
             Value::from(name)
         );
+        let handler = if ignores_getter_errors { "catch {}" } else { "finally {}" };
         for (index, export_name) in export_names.iter().enumerate() {
             let literal = Value::from(export_name.as_str());
             writeln!(
                 source,
-                "const value{index} = exports[{literal}]; export {{ value{index} as {literal} }};"
+                "let value{index}; try {{ value{index} = exports[{literal}]; }} {handler} export {{ value{index} as {literal} }};"
             )
             .expect("writing to a string succeeds");
         }
+        self.entries[&format!("{FACADE_PREFIX}{name}")].source.get_or_init(|| source);
+    }
+
+    /// Makes each import of `name` throw, unless it has a facade. Its exports are unknown, so it must not succeed later.
+    pub fn define_failing_facade(&self, name: &str) {
+        let source = format!(
+            "import {{ requireModule }} from \"{EXACT_NAME_PREFIX}{COMMONJS_MODULE}\";\n\
+             requireModule({0});\n\
+             throw new Error({0} + ' cannot be imported, because it threw when the application was loaded');\n\
+             export default undefined;\n",
+            Value::from(name)
+        );
         self.entries[&format!("{FACADE_PREFIX}{name}")].source.get_or_init(|| source);
     }
 

@@ -10,6 +10,7 @@ mod literal_keys;
 mod manifest;
 mod moved_initializers;
 mod namespaces;
+mod raw_templates;
 mod transpile;
 mod tsconfig;
 mod unsupported_syntax;
@@ -78,6 +79,11 @@ pub fn bundle_application_with_inputs(
     let import_resolver = Resolver::new(build_resolve_options("import", &["browser", "module", "main"]));
     let require_resolver =
         import_resolver.clone_with_options(build_resolve_options("require", &["browser", "main"]));
+    // The compiler's output may lie beside the application's TypeScript, and be older.
+    let source_resolver = import_resolver.clone_with_options(ResolveOptions {
+        extensions: [".ts", ".js", ".mts", ".mjs", ".cjs", ".json"].map(str::to_owned).into(),
+        ..import_resolver.options().clone()
+    });
 
     let main = format_module_name(&root, &main_path);
     let mut modules = BTreeMap::new();
@@ -99,8 +105,11 @@ pub fn bundle_application_with_inputs(
             node_importers.push(name.clone());
         }
         for import in imports {
-            let resolver =
-                if import.kind == ImportKind::Require { &require_resolver } else { &import_resolver };
+            let resolver = match import.kind {
+                ImportKind::Require => &require_resolver,
+                _ if import.specifier.starts_with('.') && !name.contains("node_modules/") => &source_resolver,
+                _ => &import_resolver,
+            };
             let is_builtin = find_public_builtin(&import.specifier).is_some();
             // The application may have installed a package under the name of a Node.js module. A package means the module.
             if is_builtin && (import.specifier.contains(':') || name.contains("node_modules/")) {

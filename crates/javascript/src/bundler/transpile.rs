@@ -5,7 +5,6 @@ use std::path::Path;
 
 use oxc::allocator::Allocator;
 use oxc::ast_visit::Visit;
-use oxc::codegen::{Codegen, CodegenOptions};
 use oxc::diagnostics::Diagnostics;
 use oxc::parser::{ParseOptions, Parser, ParserReturn};
 use oxc::semantic::SemanticBuilder;
@@ -20,6 +19,7 @@ use super::initializers::{add_placeholders, remove_placeholders};
 use super::literal_keys::compute_literal_keys;
 use super::moved_initializers::check_moved_initializers;
 use super::namespaces::qualify_members;
+use super::raw_templates::print_program;
 use super::tsconfig::CompilerOptions;
 use super::unsupported_syntax::{DecoratorMode, check_syntax};
 use super::{BundleError, DECORATORS_SPECIFIER};
@@ -239,13 +239,8 @@ fn transform_module(
     move_assignments_after_super(&allocator, &mut program);
     sort_member_decorations(&mut program);
 
-    let options = CodegenOptions { source_map_path: Some(name.into()), ..CodegenOptions::default() };
-    let generated = Codegen::new().with_options(options).build(&program);
-    let source_map = generated.map.map(|mut source_map| {
-        source_map.set_source_contents(Vec::new());
-        source_map.to_json_string()
-    });
-    Ok(BundleModule { source: generated.code, source_map, ..BundleModule::default() })
+    let (source, source_map) = print_program(&allocator, name, &mut program);
+    Ok(BundleModule { source, source_map, ..BundleModule::default() })
 }
 
 pub(crate) fn parse_script<'a>(

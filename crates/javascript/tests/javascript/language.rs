@@ -174,3 +174,30 @@ async fn a_time_zone_without_a_name_in_v8_is_formatted_as_its_offset() {
     let expected = json!(["GMT+06:00", "GMT-03:00", "GMT-03:00", "Chile Standard Time", "GMT+1", "BST"]);
     assert_eq!(evaluate_body(body).await, expected);
 }
+
+#[tokio::test]
+async fn spread_copies_the_characters_of_a_string() {
+    let body = "const { 0: _, ...rest } = 'ab';
+        return [{ ...'ab' }, rest, { ...null, ...1, ...true, ...'' }, Object.keys({ ...('x' + 'y'.repeat(600)) }).length];";
+    assert_eq!(evaluate_body(body).await, json!([{"0": "a", "1": "b"}, {"1": "b"}, {}, 601]));
+}
+
+#[tokio::test]
+async fn closure_in_a_parameter_list_shares_the_parameters_with_the_body() {
+    for (function, expected) in [
+        ("(a, get = () => a) => { a++; return [a, get()]; }", [2, 2]),
+        ("(a, set = (b) => (a = b)) => [set(5), a]", [5, 5]),
+        ("(a, get = () => a) => [(() => (a += 2))(), get()]", [3, 3]),
+        ("(_, { a = 1, get = () => a } = {}) => { [a] = [4]; return [a, get()]; }", [4, 4]),
+        ("(_, get = () => rest[0], ...rest) => { rest = [7]; return [rest[0], get()]; }", [7, 7]),
+        ("async function (a, get = () => a) { await 0; a = 2; return [arguments[0], get()]; }", [1, 2]),
+        ("function* (a, get = () => a) { yield ++a; yield get(); }", [2, 2]),
+        ("(a, get = () => a) => { { let a = 3; a++; } a++; return [a, get()]; }", [2, 2]),
+        ("(a, get = () => a) => { a++; var a; return [a, get()]; }", [2, 1]),
+        ("(a, get = () => a) => { function a() { return 9; } return [a(), get()]; }", [9, 1]),
+        ("(_, { a = 1 } = {}, get = () => a) => { var a; a++; return [a, get()]; }", [2, 1]),
+    ] {
+        let body = format!("return [...await ({function})(1)];");
+        assert_eq!(evaluate_body(&body).await, json!(expected), "{function}");
+    }
+}

@@ -1,7 +1,7 @@
 //! Bundling, module formats, stack traces and the validation of applications.
 
 use pindb_javascript::{
-    JavaScriptConfig, bundle_application, bundle_example, create_application, load_application,
+    Bundle, JavaScriptConfig, bundle_application, bundle_example, create_application, load_application,
     load_development_secrets,
 };
 use pindb_runtime::testing::TestHost;
@@ -338,4 +338,60 @@ fn chain_of_250_commonjs_modules_loads() {
     files.push(("250.cjs".into(), String::new()));
     let files: Vec<_> = files.iter().map(|(name, source)| (name.as_str(), source.as_str())).collect();
     load_files(&files, &Default::default()).unwrap();
+}
+
+#[tokio::test]
+async fn typescript_keeps_the_raw_text_of_a_tagged_template() {
+    let members =
+        r"run() { return [String.raw`</script>${String.raw`</SCRIPT`}<\/script>`, '\ue000</script>']; }";
+    let host = start_files(&[("index.ts", &format_main_module("", members))]);
+    let expected = json!([r"</script></SCRIPT<\/script>", "\u{e000}</script>"]);
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), expected);
+}
+
+#[tokio::test]
+async fn only_the_application_prefers_typescript_to_the_javascript_beside_it() {
+    let prelude =
+        "import file from './fares'; import directory from './seats'; import library from 'library';";
+    let (javascript, typescript) = ("export default 'js';", "export default 'ts';");
+    let host = start_files(&[
+        ("index.ts", &format_main_module(prelude, "run() { return [file, directory, library]; }")),
+        ("fares.js", javascript),
+        ("fares.ts", typescript),
+        ("seats/index.js", javascript),
+        ("seats/index.ts", typescript),
+        ("node_modules/library/index.js", "export { default } from './value';"),
+        ("node_modules/library/index.ts", typescript),
+        ("node_modules/library/value.js", javascript),
+        ("node_modules/library/value.ts", typescript),
+    ]);
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!(["ts", "ts", "js"]));
+}
+
+#[tokio::test]
+async fn a_commonjs_module_throws_only_when_it_is_used() {
+    let load_package = |format_version, main_name: &str, main_source: &str| {
+        let main = format_main_module("import { select } from 'stores';", "run() { return select(); }");
+        let bundle = bundle_files(&[
+            ("index.js", &main),
+            ("node_modules/stores/package.json", &format!(r#"{{"main": "{main_name}"}}"#)),
+            (&format!("node_modules/stores/{main_name}"), main_source),
+            ("node_modules/stores/file.cjs", "require('fs'); exports.select = () => 'file';"),
+        ]);
+        load_application(&Bundle { format_version, ..bundle.unwrap() }, &JavaScriptConfig::default())
+    };
+    for (name, source) in [
+        ("main.mjs", "export const select = () => import('./file.cjs').catch(() => 'memory');"),
+        ("main.cjs", "exports.select = () => import('./file.cjs').catch(() => 'memory');"),
+        (
+            "main.cjs",
+            "module.exports = { select: () => 'memory', get file() { return require('./file.cjs'); } };",
+        ),
+    ] {
+        let host = TestHost::start(load_package(3, name, source).unwrap());
+        assert_eq!(call_method(&host, "a", "run").await.unwrap(), "memory", "{source}");
+        assert!(load_package(2, name, source).is_err(), "a node of 0.5.0 cannot load {source}");
+    }
+    let error = load_package(3, "main.mjs", "export { select } from './file.cjs';").map(drop).unwrap_err();
+    assert_contains(&error.to_string(), "cannot find the module \"fs\"");
 }

@@ -15,6 +15,10 @@ pub const DURABLE_OBJECT_IMPORT: &str = r#"import { DurableObject as Entity } fr
 
 /// Loads `files`, the first of which is the main module. The bundle passes through JSON, as in a deployment.
 pub fn load_files(files: &[(&str, &str)], config: &JavaScriptConfig) -> Result<Arc<dyn Application>, String> {
+    load_application(&bundle_files(files)?, config).map_err(|error| error.to_string())
+}
+
+pub fn bundle_files(files: &[(&str, &str)]) -> Result<pindb_javascript::Bundle, String> {
     let directory = tempfile::tempdir().unwrap();
     std::fs::write(directory.path().join("pindb.toml"), format!("main = {:?}", files[0].0)).unwrap();
     for (name, contents) in files {
@@ -23,8 +27,7 @@ pub fn load_files(files: &[(&str, &str)], config: &JavaScriptConfig) -> Result<A
         std::fs::write(path, contents).unwrap();
     }
     let bundle = bundle_application(directory.path()).map_err(|error| error.to_string())?;
-    let bundle = serde_json::from_value(json!(bundle)).unwrap();
-    load_application(&bundle, config).map_err(|error| error.to_string())
+    Ok(serde_json::from_value(json!(bundle)).unwrap())
 }
 
 /// Returns a main module with `prelude` on line 1, and a class `Test` with `members` and a table `log (value)`.
