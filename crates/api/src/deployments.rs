@@ -34,6 +34,7 @@ mod manifest;
 mod migration_history;
 mod rollback;
 mod secret_changes;
+mod upgrade_check;
 
 pub struct Deployments {
     context: NodeContext,
@@ -163,18 +164,27 @@ impl Deployments {
         bundle_json: Bytes,
         manifest: &DeploymentManifest,
     ) -> Result<Arc<dyn Application>, CallError> {
-        let decrypt_secret = |(name, encrypted): (&String, &String)| {
-            self.security.decrypt_secret(name, encrypted).map(|value| (name.clone(), value.into()))
-        };
-        let secrets: Vec<_> = manifest.secrets.iter().map(decrypt_secret).collect::<Result<_, _>>()?;
-        let config = self.javascript_config.clone();
-        let load = move || {
-            let mut bundle: Bundle = serde_json::from_slice(&bundle_json)
-                .map_err(|error| reject_request(format!("invalid bundle: {error}")))?;
-            bundle.variables.extend(secrets);
-            load_application(&bundle, &config)
-                .map_err(|error| CallError::not_applied(ErrorCode::ApplicationError, error.to_string()))
-        };
+        let load = prepare_load(bundle_json, manifest, &self.security, self.javascript_config.clone())?;
         self.context.tasks.run_blocking(load).await
     }
+}
+
+/// Returns a blocking function that loads the bundle with the secrets of `manifest`.
+fn prepare_load(
+    bundle_json: Bytes,
+    manifest: &DeploymentManifest,
+    security: &SecurityConfig,
+    config: JavaScriptConfig,
+) -> Result<impl FnOnce() -> Result<Arc<dyn Application>, CallError> + use<>, CallError> {
+    let decrypt_secret = |(name, encrypted): (&String, &String)| {
+        security.decrypt_secret(name, encrypted).map(|value| (name.clone(), value.into()))
+    };
+    let secrets: Vec<_> = manifest.secrets.iter().map(decrypt_secret).collect::<Result<_, _>>()?;
+    Ok(move || {
+        let mut bundle: Bundle = serde_json::from_slice(&bundle_json)
+            .map_err(|error| reject_request(format!("invalid bundle: {error}")))?;
+        bundle.variables.extend(secrets);
+        load_application(&bundle, &config)
+            .map_err(|error| CallError::not_applied(ErrorCode::ApplicationError, error.to_string()))
+    })
 }

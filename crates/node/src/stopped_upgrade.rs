@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
+use pindb_api::Deployments;
 use pindb_archive::Archive;
 use pindb_protocol::ProtocolVersion;
 use tokio::time::Instant;
@@ -15,8 +16,8 @@ use crate::identity::{BucketIdentity, read_identity, update_identity};
 const SILENCE_DURATION: Duration = Duration::from_secs(5);
 const PROBE_INTERVAL: Duration = Duration::from_millis(250);
 
-/// Raises the bucket's version to [`ProtocolVersion::MINIMUM`], or fails if its cluster is still running. An earlier
-/// process that the probe misses is refused and superseded, like any that is below the cluster's version.
+/// Raises the bucket's version to [`ProtocolVersion::MINIMUM`], or fails if its cluster is still running or its code is unsafe.
+/// An earlier process that the probe misses is refused and superseded, like any that is below the cluster's version.
 pub(crate) async fn raise_to_minimum_version(probe: &BucketProbe<'_>) -> anyhow::Result<BucketIdentity> {
     let end_time = Instant::now() + SILENCE_DURATION;
     while Instant::now() < end_time {
@@ -37,6 +38,10 @@ pub(crate) async fn raise_to_minimum_version(probe: &BucketProbe<'_>) -> anyhow:
         );
         tokio::time::sleep(PROBE_INTERVAL).await;
     }
+    Deployments::check_upgrade(probe.archive, probe.security).await.context(
+        "the deployed code has not passed the check that precedes an upgrade, so the earlier release can still start. \
+         To correct the code, upgrade to pindb 0.5.0 and deploy there",
+    )?;
     store_minimum_version(probe.archive).await
 }
 

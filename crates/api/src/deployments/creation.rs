@@ -46,7 +46,7 @@ pub(crate) struct DeploymentOptions {
 }
 
 /// On a shared instance, one call's code can run another's callback, whose plain `ctx.step` would join the wrong call.
-fn check_steps(application: &dyn Application) -> Result<(), CallError> {
+pub(super) fn check_steps(application: &dyn Application) -> Result<(), CallError> {
     for class in application.list_classes() {
         if let (Some(reason), Some(location)) = (&class.sharing_reason, &class.plain_step_location) {
             return Err(reject_request(format!(

@@ -174,3 +174,27 @@ async fn both_stored_paths_are_read_and_a_new_upload_replaces_a_damaged_one() {
     }
     assert_eq!(parse_deployment_id("application/bundles/notes-1"), None);
 }
+
+#[tokio::test]
+async fn an_upgrade_is_refused_while_the_running_code_has_a_plain_step_on_a_shared_instance() {
+    let archive = open_archive(&Arc::new(InMemory::new()), ThrottleConfig::default());
+    let check_upgrade = async || crate::Deployments::check_upgrade(&archive, &Default::default()).await;
+    check_upgrade().await.unwrap();
+    for (member, is_refused) in
+        [("queue = [];", true), ("", false), ("queue = [];", true), ("syntax error", false)]
+    {
+        let source = format!(
+            "import {{ Entity }} from 'pindb:runtime';
+             export class Shop extends Entity {{ static durableMethods = ['pay']; {member} pay() {{ this.ctx.step('pay', () => 1); }} }}"
+        );
+        let bundle =
+            serde_json::json!({"format_version": 1, "main": "a.js", "modules": {"a.js": {"source": source}}});
+        deploy_bundle(&archive, bundle.to_string().into(), false).await;
+        let error = check_upgrade().await.err();
+        assert_eq!(
+            error.map(|error| error.message.contains("Shop uses ctx.step")),
+            is_refused.then_some(true),
+            "{member}"
+        );
+    }
+}
