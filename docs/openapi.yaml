@@ -1673,7 +1673,7 @@ components:
       type: object
       required: [format_version, main, modules]
       properties:
-        format_version: { type: integer, description: "1 or 2" }
+        format_version: { type: integer, description: "1 to 3. The cluster stores the latest that all its nodes support." }
         main: { type: string }
         modules:
           type: object

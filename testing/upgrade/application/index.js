@@ -17,6 +17,7 @@ function scheduleNextAlarm(context) {
 
 export class Ledger extends Entity {
   static migrations = ["CREATE TABLE entries (value); CREATE TABLE timers (value, due_time_ms)"];
+  static instancePerCall = true;
   static durableMethods = ["appendInSteps", "appendAfterRelease"];
 
   appendValue(value) {
