@@ -106,12 +106,16 @@ pub async fn read_registered_process(
         .unwrap_or_default())
 }
 
-/// Replaces a stopped node's registration by that of a removed node, if it is missing or unreadable.
+/// Replaces a stopped node's registration by that of a removed node, if it is unreadable. A deleted one stays an error,
+/// like an earlier version, since another program is changing the bucket.
 pub(crate) async fn replace_damaged_registration(
     membership: &Membership,
     archive: &Archive,
     node_id: &NodeId,
 ) -> Result<(), ArchiveError> {
+    if let Err(ArchiveError::NotFound(_)) = archive.get_object(&format_registration_path(node_id)).await {
+        return Ok(());
+    }
     let reads = stream::iter(archive.list_paths(LOG_DIRECTORY).await?)
         .map(|path| async move { archive.read_manifest::<LogManifest>(&path).await });
     let log_ids = reads.buffered(MAX_CONCURRENT_READS).try_filter_map(|log| {
