@@ -23,6 +23,7 @@ fn try_load_version(files: &[(&str, &str)], format_version: u32) -> Result<Arc<d
     std::fs::write(directory.path().join("pindb.toml"), format!("main = {:?}", files[0].0)).unwrap();
     for (name, text) in files {
         let imports = if name.ends_with(".js") || name.ends_with(".ts") { IMPORTS } else { "" };
+        std::fs::create_dir_all(directory.path().join(name).parent().unwrap()).unwrap();
         std::fs::write(directory.path().join(name), format!("{imports}{text}")).unwrap();
     }
     let bundle = bundle_application(directory.path()).map_err(|error| error.to_string())?;
@@ -230,6 +231,23 @@ fn step_of_a_helper_that_renames_ctx_is_located() {
         let location = load_test_class(&[("index.js", &format!("{class} {helper}"))]).plain_step_location;
         assert_eq!(location.is_some(), is_located, "{helper}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the package's step is not located")]
+fn plain_step_of_a_package_is_located() {
+    let class = format_class("static durableMethods = ['run']; cache = {}; run() { pay(this.ctx); }");
+    let main = format!("import {{ pay }} from 'payments'; {class}");
+    let package = ("node_modules/payments/index.js", "export function pay(ctx) { ctx.step('a', f); }");
+    let location = load_test_class(&[("index.js", &main), package]).plain_step_location;
+    assert!(location.is_some(), "the package's step is not located");
+}
+
+#[test]
+#[should_panic(expected = "but the reason is None")]
+fn method_that_is_replaced_after_loading_counts() {
+    let members = "help() {} run() { Test.prototype.help = function () { this.count = 1; }; this.help(); }";
+    assert_reason(&[("index.js", &format_class(members))], Some("count"));
 }
 
 #[test]

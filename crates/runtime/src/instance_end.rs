@@ -189,7 +189,11 @@ impl EntityState {
             _ = self.store_failure(slot, fingerprint, error);
         }
         if is_suspended {
-            self.get_stored().durable_progress.record_interruption(&call, error);
+            let progress = &mut self.get_stored().durable_progress;
+            progress.record_interruption(&call, error);
+            if error.message == ROLLBACK_RESET_MESSAGE {
+                progress.record_rollback(&call);
+            }
             slot.partition.alarms.schedule_no_later_than(&slot.key, RESUME_MARKER);
         }
         match call.kind {

@@ -201,3 +201,10 @@ async fn closure_in_a_parameter_list_shares_the_parameters_with_the_body() {
         assert_eq!(evaluate_body(&body).await, json!(expected), "{function}");
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the closure has its own copy")]
+async fn closure_in_a_parameter_list_shares_the_parameters_beside_a_direct_eval() {
+    let body = "return ((a, get = () => a) => { eval('a++'); return get(); })(1);";
+    assert_eq!(evaluate_body(body).await, 2, "the closure has its own copy");
+}

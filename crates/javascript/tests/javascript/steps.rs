@@ -133,6 +133,29 @@ async fn plain_step_runs_on_a_shared_instance() {
     }
 }
 
+/// Such code runs only if version 0.4.0 or earlier has deployed it.
+#[tokio::test]
+#[should_panic(expected = "a finished step has run again")]
+async fn queued_plain_step_does_not_run_again() {
+    let host = start_class(&format!(
+        "{MEMBERS} reset() {{ this.ctx.abort(); }}
+         async pay(id) {{
+           const isResumed = this.readLog().includes('resumed');
+           const pay = () => this.ctx.step(id, () => this.append(id));
+           await (isResumed ? pay() : this.enqueue(pay));
+           await this.pause();
+         }}"
+    ));
+    tokio::join!(biased; join_all(ORDER_IDS.map(|id| pay_order(&host, id))), async {
+        call_method(&host, "a", "open").await.unwrap();
+        wait_for_log(&host, ORDER_IDS.len()).await;
+        host.call_method("Test", "a", "append", json!(["resumed"])).await.unwrap();
+        call_method(&host, "a", "reset").await.unwrap_err();
+        host.call_method("Test", "a", "append", json!(["go"])).await.unwrap();
+    });
+    assert_eq!(wait_for_log(&host, 0).await.len(), ORDER_IDS.len() + 2, "a finished step has run again");
+}
+
 /// Expressions that run `write()` once in a step. Some are rejected.
 const STEPS: [&str; 11] = [
     "step('a', write)",
@@ -230,25 +253,27 @@ async fn steps_commit_without_waiting_for_the_relays() {
     result.unwrap();
 }
 
-/// Another call is rolled back 10 times, each time while the step's callback waits.
+/// Another call is rolled back three times, each time while the step's callback waits. Its third call waits for the step.
 #[tokio::test]
-async fn rollbacks_of_other_calls_restart_the_steps_of_a_shared_instance_only() {
+async fn rollbacks_of_other_calls_restart_the_steps_of_a_shared_instance_only_twice() {
     for kind in InstanceKind::ENTITIES {
         let members = format_payment(
-            "await step('a', async () => { write(); while (!this.readLog().includes('go')) await scheduler.wait(1); })",
-        ) + "fail() { this.append('lost'); throw new Error(); }";
+            "await step('a', async () => { write(); while (!globalThis.isReleased) await scheduler.wait(1); })",
+        ) + "fail() { this.append('lost'); throw new Error(); } release() { globalThis.isReleased = true; }";
         let config = pindb_runtime::HostConfig { alarm_retry_delay_ms: 1, ..Default::default() };
         let host = kind.start_host_with_config(&members, config);
         let count_runs = |rollback_count: usize| if kind.is_shared() { rollback_count + 1 } else { 1 };
         let (result, ()) = tokio::join!(biased; pay_order(&host, "a"), async {
-            for rollback_count in 0..10 {
+            for rollback_count in 0..2 {
                 wait_for_log(&host, count_runs(rollback_count)).await;
                 call_method(&host, "a", "fail").await.unwrap_err();
             }
-            wait_for_log(&host, count_runs(10)).await;
-            host.call_method("Test", "a", "append", json!(["go"])).await.unwrap();
+            wait_for_log(&host, count_runs(2)).await;
+            let (failure, release) =
+                tokio::join!(biased; call_method(&host, "a", "fail"), call_read_only(&host, "a", "release"));
+            assert_eq!((failure.unwrap_err().code, release), (ErrorCode::ApplicationError, Ok(Value::Null)));
         });
         result.unwrap();
-        assert_eq!(wait_for_log(&host, 0).await.len(), count_runs(10) + 1, "{kind:?}");
+        assert_eq!(wait_for_log(&host, 0).await.len(), count_runs(2), "{kind:?}");
     }
 }

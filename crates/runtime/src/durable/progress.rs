@@ -42,6 +42,8 @@ pub struct DurableCallDescription {
 struct CallProgress {
     pending_steps: Vec<StepDescription>,
     last_error: Option<String>,
+    /// The runs that a rollback has ended since the call last stored a step.
+    rollback_count: u32,
 }
 
 /// By call id. It outlives the entity's instances.
@@ -60,9 +62,22 @@ impl DurableProgress {
         }
     }
 
+    /// Follows a rollback that has ended the instance of `call`.
+    pub fn record_rollback(&mut self, call: &PendingCall) {
+        if let Some(run) = &call.durable_run {
+            let progress = self.0.entry(run.id).or_default();
+            progress.rollback_count = progress.rollback_count.saturating_add(1);
+        }
+    }
+
+    pub(super) fn get_rollback_count(&self, id: i64) -> u32 {
+        self.0.get(&id).map_or(0, |progress| progress.rollback_count)
+    }
+
     pub(super) fn finish_step(&mut self, id: i64, name: &str) {
         if let Some(progress) = self.0.get_mut(&id) {
             progress.pending_steps.retain(|step| step.name != name);
+            progress.rollback_count = 0;
         }
     }
 
