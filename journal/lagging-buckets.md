@@ -12,6 +12,7 @@ The first design of three buckets used whichever two answered first. A test roun
 | **Listings and absent reads of immutable objects** | Chosen. The path decides, and a failover needs neither. The change feed and restores of history pay the slowest bucket's latency. |
 
 The wait ends after 5 s, within the archive's own timeout of 10 s. A bucket whose latest request has timed out gets no wait, or a hanging one would cost 5 s for each page.
+A small backup to three buckets, of which one adds up to 0.3 s to each request, took 8.3 s against 5.0 s with 0.5.0, in one run each on a loaded machine.
 
 ## Catching up
 
