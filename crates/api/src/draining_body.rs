@@ -48,8 +48,9 @@ impl<B: ClientBody> Body for DrainingBody<B> {
     ) -> Poll<Option<Result<Frame<Bytes>, B::Error>>> {
         self.is_withheld = false;
         let Some(inner) = &mut self.inner else { return Poll::Ready(None) };
-        let frame = ready!(Pin::new(inner).poll_frame(context));
-        if !matches!(frame, Some(Ok(_))) {
+        let frame = ready!(Pin::new(&mut *inner).poll_frame(context));
+        // hyper's HTTP/1 server reports no end after the last frame if the response is already complete.
+        if !matches!(&frame, Some(Ok(frame)) if frame.is_data()) || inner.is_end_stream() {
             self.inner = None;
         }
         Poll::Ready(frame)

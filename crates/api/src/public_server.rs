@@ -27,8 +27,13 @@ mod resettable_socket;
 mod revocable_body;
 
 const MAX_CONCURRENT_STREAMS: u32 = 128;
-/// The unread request bodies of one HTTP/2 connection, and the unsent data of one of its responses.
-const HTTP2_WINDOW_BYTES: u32 = 256 << 10;
+/// The unread request body of one HTTP/2 stream.
+const STREAM_WINDOW_BYTES: u32 = 128 << 10;
+/// The streams of a connection share this. The h2 crate also derives from it how many unread DATA frames below 256 bytes
+/// a connection may have, which is about 16,000.
+const CONNECTION_WINDOW_BYTES: u32 = 64 * STREAM_WINDOW_BYTES;
+/// The unsent data of one HTTP/2 response.
+const MAX_SEND_BUFFER_BYTES: usize = 256 << 10;
 
 pub(crate) struct PublicServer {
     node: Arc<Node>,
@@ -143,9 +148,9 @@ impl PublicServer {
             .enable_connect_protocol()
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
             .max_header_list_size(MAX_HEADER_BYTES as u32)
-            .initial_connection_window_size(HTTP2_WINDOW_BYTES)
-            .initial_stream_window_size(HTTP2_WINDOW_BYTES)
-            .max_send_buf_size(HTTP2_WINDOW_BYTES as usize);
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .max_send_buf_size(MAX_SEND_BUFFER_BYTES);
         let mut session = pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
         let idle_timeout = Duration::from_millis(self.node.http_config.idle_timeout_ms);
         let shutdown = self.node.connection_limits.shutdown.child_token();

@@ -9,13 +9,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::BoxFuture;
-use pindb_protocol::{EntityKey, NodeId, NodeInstance, decode_versioned, encode_versioned};
-use pindb_runtime::{BodyError, BodyStream, CallError, StreamRouter, WebSocketConnection};
+use pindb_protocol::{EntityKey, NodeId, NodeInstance, ProtocolVersion, decode_versioned, encode_versioned};
+use pindb_runtime::{BodyError, BodyStream, CallError, StreamRouter, WebSocketConnection, create_body_pipe};
 use pindb_transport::{Responder, Service};
 use serde::{Deserialize, Serialize};
 
 use self::exports::Exports;
-use self::imports::import_stream;
+use self::imports::{Renewal, import_stream};
 use self::web_sockets::{OpenRequest, answer_open_request, open_web_socket};
 use crate::node::Node;
 
@@ -28,6 +28,8 @@ mod web_sockets;
 const MESSAGE_VERSION: u8 = 1;
 /// A read of an idle stream is answered with an empty batch after this long, which shows that both nodes are alive.
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
+/// A watch that is dropped within this time reads nothing from the other node.
+const WATCH_DELAY: Duration = Duration::from_millis(20);
 /// A body's chunks are split to this size, so that each fits into a message.
 const MAX_CHUNK_BYTES: usize = 256 << 10;
 
@@ -42,6 +44,10 @@ enum Message {
         stream_id: u64,
     },
     OpenWebSocket(OpenRequest),
+    /// Extends the lease of a stream whose reader is still consuming a batch. It requires `ProtocolVersion::V5`.
+    Renew {
+        stream_id: u64,
+    },
 }
 
 impl Message {
@@ -100,9 +106,33 @@ impl StreamRouter for Streams {
     fn import_body(&self, handle: &str) -> BodyStream {
         let (stream_id, node_id) = handle.split_once('@').unwrap_or_default();
         match stream_id.parse() {
-            Ok(stream_id) => import_stream(self.exports.clone(), NodeId::from(node_id), stream_id),
+            Ok(stream_id) => {
+                import_stream(self.exports.clone(), NodeId::from(node_id), stream_id, Renewal::WhileRead)
+            }
             Err(_) => futures::stream::iter([Err(BodyError::new("the body's handle is invalid"))]).boxed(),
         }
+    }
+
+    fn watch_body_end(&self, handle: &str) -> BodyStream {
+        let (sink, stream) = create_body_pipe();
+        let (router, handle) = (Self { node: Weak::new(), exports: self.exports.clone() }, handle.to_owned());
+        self.exports.context.tasks.select_call_scope().spawn(async move {
+            let read_end = async {
+                tokio::time::sleep(WATCH_DELAY).await;
+                router.import_body(&handle).next().await
+            };
+            tokio::select! {
+                () = sink.wait_until_closed() => {}
+                item = read_end => if item.is_none() {
+                    _ = sink.write(Bytes::from_static(&[0])).await;
+                },
+            }
+        });
+        stream
+    }
+
+    fn get_cluster_version(&self) -> ProtocolVersion {
+        self.exports.context.network.accepted_peers().get_cluster_version()
     }
 
     fn open_web_socket(

@@ -17,7 +17,7 @@ use axum::extract::ws::close_code;
 use bytes::buf::Chain;
 use bytes::{Buf, Bytes};
 use pindb_flow_control::{MemoryBudget, MemoryCharge};
-use pindb_runtime::{CallError, WebSocketMessage};
+use pindb_runtime::{CallError, WebSocketConnection, WebSocketMessage};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc;
 use tungstenite::protocol::frame::coding::{CloseCode, Control, Data, OpCode};
@@ -33,10 +33,8 @@ mod event_queue;
 pub(crate) const PING_INTERVAL: Duration = Duration::from_secs(45);
 /// A client is disconnected after this long without progress in reading its output or in sending a large message.
 pub(crate) const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-/// How long a forwarding node's shutdown waits for replies. It is half of the default `cluster.shutdown_timeout_ms`, so
-/// that the client gets a close frame before the process exits.
-pub(crate) const DRAIN_TIMEOUT: Duration = Duration::from_secs(10);
-pub(crate) const SHUTDOWN_REASON: &str = "the node is shutting down";
+pub(crate) const DRAIN_TIMEOUT: Duration = WebSocketConnection::DRAIN_TIMEOUT;
+pub(crate) const SHUTDOWN_REASON: &str = WebSocketConnection::SHUTDOWN_REASON;
 const MAX_MESSAGE_BYTES: usize = 32 << 20;
 /// A message of up to this size is part of its connection's memory, and is read even if the request share is full.
 const MAX_UNCHARGED_BYTES: usize = 16 << 10;
@@ -56,6 +54,10 @@ pub(crate) struct Closure {
 impl Closure {
     pub fn new(code: u16, reason: impl ToString) -> Self {
         Self { code, reason: reason.to_string() }
+    }
+
+    pub fn is_shutdown(&self) -> bool {
+        self.code == pindb_runtime::RECONNECT_CLOSE_CODE && self.reason == SHUTDOWN_REASON
     }
 }
 
@@ -291,10 +293,6 @@ pub(crate) struct FrameWriter<W> {
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     pub fn new(stream: W) -> Self {
         Self { stream, frames: VecDeque::new() }
-    }
-
-    pub fn is_sending(&self) -> bool {
-        !self.frames.is_empty()
     }
 
     pub fn queue_frame(&mut self, frame: Frame) {

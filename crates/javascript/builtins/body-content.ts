@@ -9,6 +9,22 @@ import type { ReadableStream } from "./web/streams.ts";
 
 type Bytes = Uint8Array<ArrayBuffer>;
 
+export interface SendCallbacks {
+  /** Receives a failure of the application's stream. */
+  onError: (error: unknown) => void;
+  /** Runs if the receiver cancels the application's stream. */
+  onCancel?: () => void;
+}
+
+/** Returns a source that fails once `signal` aborts, wherever it is read. */
+function bindToSignal(source: BodySource, signal: AbortSignal): BodySource {
+  const [sink, boundSource, operationId] = bodyHost.createAbortableSource(source);
+  const abort = (): void => bodyHost.endPipe(sink);
+  signal.addEventListener("abort", abort);
+  void waitForOperation(operationId).then(() => signal.removeEventListener("abort", abort));
+  return boundSource;
+}
+
 export class Content {
   /** What has not been read. It is `undefined` during a read, and if the application has provided `#stream`. */
   #data: HostBody;
@@ -16,6 +32,7 @@ export class Content {
   #isTaken = false;
   /** Set once the signal of `setAbortSignal` has aborted. */
   #failure: { reason: unknown } | undefined;
+  #signal: AbortSignal | undefined;
   #removeAbortListener: (() => void) | undefined;
   #pendingRead: { cancel: () => void; reject: (reason: unknown) => void } | undefined;
   /** The length of a streamed body, if it is known. */
@@ -60,7 +77,15 @@ export class Content {
       this.cancel();
     };
     signal.addEventListener("abort", abort);
+    this.#signal = signal;
     this.#removeAbortListener = () => signal.removeEventListener("abort", abort);
+  }
+
+  /** Undoes `setAbortSignal(signal)`. */
+  removeAbortSignal(signal: AbortSignal): void {
+    if (this.#signal !== signal) return;
+    this.#removeAbortListener?.();
+    this.#signal = undefined;
   }
 
   /** Marks the body as used. Returns its data, or else the application's stream. */
@@ -77,8 +102,11 @@ export class Content {
   transfer(): Content {
     const data = this.#take();
     this.#removeAbortListener?.();
-    if (data !== undefined) return new Content(data, undefined, this.length);
-    return new Content(undefined, loadModule("web/body-streams").proxyStream(this.stream), this.length);
+    if (data === undefined)
+      return new Content(undefined, loadModule("web/body-streams").proxyStream(this.stream), this.length);
+    const content = new Content(data, undefined, this.length);
+    if (this.#signal) content.setAbortSignal(this.#signal);
+    return content;
   }
 
   /** Returns the body's replacement, and its copy. */
@@ -89,11 +117,12 @@ export class Content {
     return [new Content(undefined, first, length), new Content(undefined, second, length)];
   }
 
-  /** Returns the body for the host. `onError` receives a failure of the application's stream. */
-  send(onError: (error: unknown) => void): HostBody {
+  /** Returns the body for the host. */
+  send(callbacks: SendCallbacks): HostBody {
     const data = this.#take();
     this.#removeAbortListener?.();
-    return data ?? loadModule("web/body-pump").startPump(this.stream, onError);
+    if (data === undefined) return loadModule("web/body-pump").startPump(this.stream, this.length, callbacks);
+    return this.#signal && !(data instanceof Uint8Array) ? bindToSignal(data, this.#signal) : data;
   }
 
   readAll(): Bytes | Promise<Bytes> {

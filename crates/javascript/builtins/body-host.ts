@@ -22,6 +22,11 @@ export const bodyHost = host.loadExtension("body") as {
   startWholeRead(source: BodySource): number;
   /** The operation completes when the source is closed. If it is cancelled, or the instance ends, the source fails. */
   openPipe(): [sink: BodySink, source: BodySource, operationId: number];
+  endPipe(sink: BodySink): void;
+  /** Ending the sink fails the new source. The operation completes when that source is closed. */
+  createAbortableSource(source: BodySource): [sink: BodySink, source: BodySource, operationId: number];
+  /** Discards the next chunk if it has arrived, and returns whether it has. It does not consume the handle. */
+  takeReadyChunk(source: BodySource): boolean;
   /** The result is whether the source is still open. */
   startWrite(sink: BodySink, chunk: Uint8Array, isLast: boolean): number;
 };

@@ -180,6 +180,8 @@ export let callListeners: (
   handleError?: (error: unknown) => void,
 ) => unknown[];
 
+let hasListeners: (target: EventTarget, type: string) => boolean;
+
 export function reportError(error: unknown): void {
   host.log("error", `uncaught exception: ${describeError(error)}`);
 }
@@ -228,6 +230,7 @@ export class EventTarget {
       }
       return results;
     };
+    hasListeners = (target, type) => Boolean(target.#listeners.get(type)?.size);
     requireArguments(this, { addEventListener: 2, removeEventListener: 2 });
   }
 
@@ -285,6 +288,9 @@ const CONSTRUCTION_KEY = Symbol("constructionKey");
 
 let abortSignal: (signal: AbortSignal, reason: unknown) => void;
 
+/** Whether an abort would reach a listener, or a result of `any`. */
+export let isSignalObserved: (signal: AbortSignal) => boolean;
+
 export class AbortSignal extends EventTarget {
   #reason: unknown;
   /** The results of `any` that this signal aborts. */
@@ -301,6 +307,7 @@ export class AbortSignal extends EventTarget {
       }
       for (const signal of signals) callListeners(signal, new Event("abort"), true);
     };
+    isSignalObserved = (signal) => hasListeners(signal, "abort") || signal.#dependents.size > 0;
     defineEventHandlers(this, ["abort"]);
   }
 

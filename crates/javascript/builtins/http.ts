@@ -1,7 +1,7 @@
 // `Request` and `Response`.
 
-import { Content } from "./body-content.ts";
-import { encodeText, type HostBody } from "./body-host.ts";
+import { Content, type SendCallbacks } from "./body-content.ts";
+import { type BodySource, encodeText, type HostBody } from "./body-host.ts";
 import { Body, copyContent, extractContent, getContent } from "./body.ts";
 import type { AbortSignal } from "./events.ts";
 import { createReceivedHeaders, listHeaderPairs } from "./headers.ts";
@@ -23,7 +23,7 @@ export interface RequestOptions {
   headers?: PairsSource;
   body?: unknown;
   redirect?: string;
-  signal?: AbortSignal | null;
+  signal?: AbortSignal | LazySignal | null;
   cache?: string;
   integrity?: string;
   cf?: object;
@@ -57,8 +57,17 @@ export type PackedResponse = PackedMessage & {
 /** Marks the options that the host has provided. They are not validated, and their `headers` is not copied. */
 const RECEIVED = Symbol("received");
 
-/** Returns the request's signal without creating one. */
-let peekSignal: (request: Request) => AbortSignal | null | undefined;
+/** A received request's signal, which costs nothing until it is used. `getSignal` always returns the same one. */
+export class LazySignal {
+  readonly getSignal: () => AbortSignal;
+
+  constructor(getSignal: () => AbortSignal) {
+    this.getSignal = getSignal;
+  }
+}
+
+/** Returns the request's signal, unless it has none that can abort. */
+export let peekSignal: (request: Request) => AbortSignal | null | undefined;
 
 function requireOneOf(name: string, value: string, allowedValues: string[]): string {
   if (!allowedValues.includes(value))
@@ -72,10 +81,11 @@ export class Request extends Body {
   readonly #redirect: string;
   readonly #cache: string | undefined;
   readonly #cf: object | undefined;
-  #signal: AbortSignal | null | undefined;
+  #signal: AbortSignal | LazySignal | null | undefined;
 
   static {
-    peekSignal = (request) => request.#signal;
+    peekSignal = (request) =>
+      request.#signal instanceof LazySignal ? request.#signal.getSignal() : request.#signal;
   }
 
   constructor(input: Request | URL | string, options?: RequestOptions) {
@@ -93,7 +103,8 @@ export class Request extends Body {
     } = convertToOptions(options);
     super(body, headers, isReceived);
     if (integrity) rejectFeature("the option integrity");
-    if (signal !== undefined && signal !== null && !(signal instanceof loadModule("events").AbortSignal))
+    const hasSignal = signal !== undefined && signal !== null;
+    if (hasSignal && !(signal instanceof LazySignal || signal instanceof loadModule("events").AbortSignal))
       throw new TypeError("signal must be an AbortSignal");
     this.#url = isReceived ? (input as string) : (original?.url ?? new URL(input).href);
     this.#method = requireOneOf("method", `${method}`.toUpperCase(), METHODS);
@@ -102,7 +113,10 @@ export class Request extends Body {
       cache === undefined ? undefined : requireOneOf("cache", `${cache}`, ["no-store", "no-cache"]);
     this.#cf = cf;
     this.#signal = signal;
-    if (getContent(this) && ["GET", "HEAD"].includes(this.#method))
+    if (isReceived || !getContent(this) || !["GET", "HEAD"].includes(this.#method)) return;
+    // Only a copy of a received request keeps such a body.
+    const source = options instanceof Request ? options : original;
+    if (source?.method !== this.#method || !getContent(source))
       throw new TypeError(`a ${this.#method} request cannot have a body`);
   }
 
@@ -127,7 +141,7 @@ export class Request extends Body {
   }
 
   get signal(): AbortSignal {
-    return (this.#signal ??= new (loadModule("events").AbortController)().signal);
+    return peekSignal(this) ?? (this.#signal = new (loadModule("events").AbortController)().signal);
   }
 
   clone(): Request {
@@ -243,13 +257,13 @@ function reportUncaughtError(error: unknown): void {
   void Promise.reject(error);
 }
 
-function packMessage(message: Request | Response, onError: (error: unknown) => void): PackedMessage {
+function packMessage(message: Request | Response, callbacks: SendCallbacks): PackedMessage {
   const headers = listHeaderPairs(message.headers);
   // The host copies the headers outside the isolate's heap.
   if (headers.reduce((length, pair) => length + pair[0].length + pair[1].length, 0) > MAX_HEADERS_LENGTH)
     throw new TypeError(`the headers of a message have at most ${MAX_HEADERS_LENGTH} characters`);
   const content = getContent(message);
-  const packed: PackedMessage = { url: message.url, headers, body: content?.send(onError) };
+  const packed: PackedMessage = { url: message.url, headers, body: content?.send(callbacks) };
   if (content?.length !== undefined) packed.length = content.length;
   return packed;
 }
@@ -276,10 +290,10 @@ export function packRequest(
   onError: (error: unknown) => void = () => undefined,
 ): PackedRequest {
   peekSignal(request)?.throwIfAborted();
-  return Object.assign(packMessage(request, onError), { method: request.method, cf: request.cf });
+  return Object.assign(packMessage(request, { onError }), { method: request.method, cf: request.cf });
 }
 
-export function unpackRequest(packed: unknown, signal?: AbortSignal): Request {
+export function unpackRequest(packed: unknown, signal?: AbortSignal | LazySignal): Request {
   const message = packed as PackedRequest;
   const { method, cf } = message;
   const options = Object.assign(createReceivedOptions(message), { method, cf, signal, redirect: "manual" });
@@ -295,11 +309,12 @@ export function requireResponse(value: unknown): Response {
   return value;
 }
 
-export function packResponse(value: unknown): PackedResponse {
+/** `onCancel` runs if the receiver cancels the body's stream. */
+export function packResponse(value: unknown, onCancel?: () => void): PackedResponse {
   const response = requireResponse(value);
   if (response.webSocket) throw new TypeError("a WebSocket cannot be returned to another entity");
   const { status, statusText } = response;
-  const message = packMessage(response, reportUncaughtError);
+  const message = packMessage(response, { onError: reportUncaughtError, onCancel });
   return Object.assign(message, { status, statusText: statusText || host.getStatusText(status) });
 }
 
@@ -317,11 +332,13 @@ export function unpackResponse(packed: unknown, request: Request): Response {
   return response;
 }
 
-/** Returns a handler's `result` with a body that is not streamed, and at once if that needs no wait. */
+/** Buffers the body of a handshake's `result`, if that is streamed and a node of the cluster cannot import it. */
 export function bufferResponse(result: unknown): unknown {
   if (result instanceof Promise) return result.then(bufferResponse);
   if (!(result instanceof Response) || !isStreamed(result)) return result;
-  return result.bytes().then((bytes) => new Response(bytes, result));
+  const { bufferBody, stubBodyHost } = loadModule("stub-fetch");
+  if (stubBodyHost.canExportRefusals()) return result;
+  return bufferBody(packResponse(result).body as BodySource).then((bytes) => new Response(bytes, result));
 }
 
 export function isStreamed(message: Body): boolean {

@@ -2,15 +2,21 @@
 // handle with which the other end reads it.
 
 import { Content } from "./body-content.ts";
+import { bodyHost, type BodySink, type BodySource } from "./body-host.ts";
+import { getContent } from "./body.ts";
+import type { AbortController, AbortSignal } from "./events.ts";
 import { host, loadModule } from "./host.ts";
 import {
+  LazySignal,
   type PackedMessage,
   packRequest,
   packResponse,
+  peekSignal,
   raceWithSignal,
   REDIRECT_STATUSES,
   type Request,
-  Response,
+  requireResponse,
+  type Response,
   unpackRequest,
   unpackResponse,
 } from "./http.ts";
@@ -28,13 +34,23 @@ interface StubBodyHost {
   /** False on a host without a stream router. */
   canExportBodies(): boolean;
   exportBody(body: PackedMessage["body"]): string;
-  importBody(handle: string): PackedMessage["body"];
+  importBody(handle: string): BodySource;
+  /** Whether the answer to a handshake may have a `body_handle`. */
+  canExportRefusals(): boolean;
+  /** Returns a source of which a whole read takes only a part of the heap. */
+  limitBufferedBody(source: BodySource): BodySource;
+  /** Ending the sink aborts the signal. */
+  exportAbortSignal(): [sink: BodySink, handle: string];
+  /** The source yields a chunk when the signal aborts. */
+  watchAbortSignal(handle: string): BodySource;
 }
 
 interface StubMessage extends PackedMessage {
   bodyHandle?: string;
   /** In a request, whether the response may have a `bodyHandle`. */
   acceptsHandle?: boolean;
+  /** In a request, the caller's signal until the response. */
+  signalHandle?: string;
 }
 
 /** What an entity answers to a WebSocket's handshake. */
@@ -42,45 +58,156 @@ interface Handshake {
   status: number;
   headers: string[][];
   base64_body: string;
+  /** Replaces `base64_body` if the body is streamed. */
+  body_handle?: string;
 }
 
-const bodyHost = host.loadExtension("stub-bodies") as StubBodyHost;
+export const stubBodyHost = host.loadExtension("stub-bodies") as StubBodyHost;
+
+export async function bufferBody(source: BodySource): Promise<Uint8Array<ArrayBuffer>> {
+  return new Content(stubBodyHost.limitBufferedBody(source)).readAll();
+}
 
 function exportMessage(message: StubMessage, acceptsHandle = false): StubMessage | Promise<StubMessage> {
   const { body } = message;
   if (body === undefined || body instanceof Uint8Array) return message;
-  if (acceptsHandle) return { ...message, body: undefined, bodyHandle: bodyHost.exportBody(body) };
-  return new Response(new Content(body))
-    .arrayBuffer()
-    .then((bytes) => ({ ...message, body: new Uint8Array(bytes) }));
+  if (acceptsHandle) return { ...message, body: undefined, bodyHandle: stubBodyHost.exportBody(body) };
+  return bufferBody(body).then((bytes) => ({ ...message, body: bytes }));
 }
 
 function importMessage(message: StubMessage): PackedMessage {
   const { bodyHandle } = message;
-  return bodyHandle === undefined ? message : { ...message, body: bodyHost.importBody(bodyHandle) };
+  return bodyHandle === undefined ? message : { ...message, body: stubBodyHost.importBody(bodyHandle) };
 }
 
 /** The exporter keeps a streamed body until its reader has finished or cancelled it. */
-function cancelBody(message: unknown): void {
-  new Content(importMessage(message as StubMessage).body).cancel();
+function cancelExport(handle: string | undefined): void {
+  if (handle !== undefined) bodyHost.closeSource(stubBodyHost.importBody(handle));
+}
+
+/** Rejects as soon as the request's signal aborts, and then cancels the body whose handle `getHandle` returns. */
+async function waitForReply<T>(
+  reply: Promise<T>,
+  request: Request,
+  getHandle: (result: T) => string | undefined,
+): Promise<T> {
+  const signal = peekSignal(request);
+  try {
+    return await (signal ? raceWithSignal(reply, signal) : reply);
+  } catch (error) {
+    // After a disconnect, the Worker's request would otherwise end before the reply arrives.
+    addBackgroundWork(reply.then(getHandle, () => undefined).then(cancelExport));
+    throw error;
+  }
+}
+
+/** Sends `message` with a handle through which `signal` reaches the entity until the reply. */
+function sendWithSignal(
+  message: StubMessage,
+  signal: AbortSignal,
+  send: (message: unknown) => Promise<unknown>,
+): Promise<unknown> {
+  const [sink, signalHandle] = stubBodyHost.exportAbortSignal();
+  const abort = (): void => bodyHost.endPipe(sink);
+  signal.addEventListener("abort", abort);
+  return send({ ...message, signalHandle }).finally(() => {
+    signal.removeEventListener("abort", abort);
+    cancelExport(signalHandle);
+  });
+}
+
+/** The signal of an entity's request. It starts an operation only once the application uses it. */
+class CallerSignal {
+  #controller: AbortController | undefined;
+  #isAborted = false;
+  #source: BodySource | undefined;
+  #watch: Content | undefined;
+
+  getSignal(): AbortSignal {
+    if (this.#controller === undefined) {
+      this.#controller = new (loadModule("events").AbortController)();
+      if (this.#isAborted) this.abort();
+      this.#readWatch();
+    }
+    return this.#controller.signal;
+  }
+
+  abort(): void {
+    this.#isAborted = true;
+    this.#controller?.abort(new DOMException("The client has disconnected", "AbortError"));
+  }
+
+  startWatch(handle: string): void {
+    this.#source = stubBodyHost.watchAbortSignal(handle);
+    this.#watch = new Content(this.#source);
+    if (this.#controller) this.#readWatch();
+  }
+
+  stopWatch(): void {
+    this.#isAborted ||= this.#source !== undefined && bodyHost.takeReadyChunk(this.#source);
+    this.#watch?.cancel();
+    this.#source = this.#watch = undefined;
+  }
+
+  /** A forwarded body needs no signal, since its receiver cancels it without the instance. */
+  packResponse(value: unknown): PackedMessage {
+    if (this.#controller) getContent(requireResponse(value))?.removeAbortSignal(this.#controller.signal);
+    return packResponse(value, () => this.abort());
+  }
+
+  #readWatch(): void {
+    if (this.#source === undefined) return;
+    if (bodyHost.takeReadyChunk(this.#source)) return this.abort();
+    this.#watch?.readChunk().then(
+      ([chunk]) => chunk && this.abort(),
+      () => undefined,
+    );
+  }
+}
+
+/** As in HTTP, the body alone determines `Content-Length`. */
+function setContentLength(message: PackedMessage): PackedMessage {
+  const { body } = message;
+  if (body === undefined) return message;
+  const length = body instanceof Uint8Array ? body.length : message.length;
+  const headers = message.headers.filter(([name]) => name !== "content-length");
+  if (length !== undefined) headers.push(["content-length", `${length}`]);
+  return { ...message, headers };
 }
 
 /** Runs an entity's `fetch` handler for a stub, and returns the call's result. */
 export function serveStubFetch(packed: unknown, invokeHandler: (request: Request) => unknown): unknown {
-  const message = packed as StubMessage;
-  const result = invokeHandler(unpackRequest(importMessage(message))) as PromiseLike<unknown> | undefined;
+  const [message, signal] = [packed as StubMessage, new CallerSignal()];
+  const request = unpackRequest(
+    setContentLength(importMessage(message)),
+    new LazySignal(() => signal.getSignal()),
+  );
+  const result = invokeHandler(request) as PromiseLike<unknown> | undefined;
   const exportResponse = (response: unknown): unknown =>
-    exportMessage(packResponse(response), message.acceptsHandle);
-  return typeof result?.then === "function" ? result.then(exportResponse) : exportResponse(result);
+    exportMessage(signal.packResponse(response), message.acceptsHandle);
+  if (typeof result?.then !== "function") return exportResponse(result);
+  if (message.signalHandle !== undefined) signal.startWatch(message.signalHandle);
+  return result.then(
+    (response) => {
+      signal.stopWatch();
+      return exportResponse(response);
+    },
+    (error: unknown) => {
+      signal.stopWatch();
+      throw error;
+    },
+  );
 }
 
 async function openWebSocket(className: string, name: string, request: Request): Promise<Response> {
   const { url, headers } = packRequest(request);
   const operationId = loadModule("worker").workerHost.openEntitySocket(className, name, url, headers);
-  const json = await raceWithSignal(waitForOperation<string>(operationId), request.signal);
-  const handshake = JSON.parse(json) as Handshake;
+  const reply = waitForOperation<string>(operationId).then((json) => JSON.parse(json) as Handshake);
+  const handshake = await waitForReply(reply, request, (result) => result.body_handle);
   const webSocket = handshake.status === 101 ? loadModule("web-socket").createSocket({ operationId }) : null;
-  const body = webSocket ? undefined : Uint8Array.fromBase64(handshake.base64_body);
+  let body: PackedMessage["body"];
+  if (handshake.body_handle !== undefined) body = stubBodyHost.importBody(handshake.body_handle);
+  else if (!webSocket) body = Uint8Array.fromBase64(handshake.base64_body);
   return unpackResponse({ ...handshake, url, body, webSocket }, request);
 }
 
@@ -97,18 +224,14 @@ export async function fetchFromEntity(
   const { entityClass } = getSession();
   if (entityClass.name === WORKER_CLASS && request.headers.get("upgrade")?.toLowerCase() === "websocket")
     return openWebSocket(className, name, request);
-  const acceptsHandle = !isRepeatable && bodyHost.canExportBodies();
+  const acceptsHandle = !isRepeatable && stubBodyHost.canExportBodies();
   const message = exportMessage({ ...packRequest(request), acceptsHandle }, acceptsHandle);
+  const signal = acceptsHandle ? peekSignal(request) : undefined;
   // Without an await, the call keeps its position among the caller's other calls.
-  const reply = message instanceof Promise ? message.then(send) : send(message);
-  let result: StubMessage;
-  try {
-    result = (await raceWithSignal(reply, request.signal)) as StubMessage;
-  } catch (error) {
-    // After a disconnect, the Worker's request would otherwise end before the reply arrives.
-    addBackgroundWork(reply.then(cancelBody, () => undefined));
-    throw error;
-  }
+  let reply: Promise<unknown>;
+  if (message instanceof Promise) reply = message.then(send);
+  else reply = signal ? sendWithSignal(message, signal, send) : send(message);
+  const result = await waitForReply(reply as Promise<StubMessage>, request, ({ bodyHandle }) => bodyHandle);
   const response = unpackResponse({ ...importMessage(result), url: request.url }, request);
   if (
     request.redirect === "follow" &&

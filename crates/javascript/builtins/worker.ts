@@ -1,12 +1,14 @@
 // The default export, which runs as a class whose instance serves one request or cron tick. See docs/worker.md.
 
 import type { HostBody } from "./body-host.ts";
+import { getContent } from "./body.ts";
 import { env, findWorkerHandler, namespaces } from "./classes.ts";
-import { AbortController } from "./events.ts";
+import { AbortController, isSignalObserved } from "./events.ts";
 import { host, loadModule } from "./host.ts";
 import { METHODS, packResponse, requireResponse, Response, unpackRequest } from "./http.ts";
 import { WORKER_CLASS } from "./namespace.ts";
 import { addBackgroundWork, type EntityClass } from "./session.ts";
+import { setInterval } from "./timers.ts";
 import { defineTag } from "./web-idl.ts";
 
 declare module "./host.ts" {
@@ -69,8 +71,16 @@ class WorkerInstance {
   async fetch(method: string, url: string, headers: string[][]): Promise<void> {
     if (!METHODS.includes(method)) return sendResponse(new Response("Not Implemented", { status: 501 }));
     const [body, length] = workerHost.takeRequestBody();
-    const request = unpackRequest({ method, url, headers, body, length }, this.#abortController.signal);
-    sendResponse(requireResponse(await invokeHandler("fetch", request)));
+    const { signal } = this.#abortController;
+    const request = unpackRequest({ method, url, headers, body, length }, signal);
+    const response = requireResponse(await invokeHandler("fetch", request));
+    // A disconnect cancels the response's body without the instance.
+    getContent(response)?.removeAbortSignal(signal);
+    sendResponse(response);
+  }
+
+  waitForAbort(): void {
+    if (isSignalObserved(this.#abortController.signal)) setInterval(() => undefined, Infinity);
   }
 
   abort(): void {

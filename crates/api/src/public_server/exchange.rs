@@ -10,7 +10,7 @@ use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode, Version, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
 use hyper::body::{Body as _, Incoming};
 use hyper::ext::{Protocol, ReasonPhrase};
@@ -90,8 +90,14 @@ struct Upgrade {
 }
 
 /// The response to a request that the Worker has not answered. It says no more than its status.
-fn create_error_response(status: StatusCode) -> Response {
-    let mut response = (status, status.canonical_reason().unwrap_or_default()).into_response();
+fn create_error_response(status: StatusCode, is_head: bool) -> Response {
+    let text = status.canonical_reason().unwrap_or_default();
+    let mut response = (status, text).into_response();
+    // hyper omits the body only in HTTP/1.
+    if is_head {
+        response.headers_mut().insert(header::CONTENT_LENGTH, text.len().into());
+        *response.body_mut() = Body::empty();
+    }
     if matches!(status, StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) {
         response.headers_mut().insert(header::RETRY_AFTER, HeaderValue::from(1));
     }
@@ -114,10 +120,11 @@ impl PublicServer {
     ) -> Response {
         client.request_count.send_modify(|count| *count += 1);
         let request = DrainingBody::wrap_request(request);
+        let is_head = request.method() == Method::HEAD;
         let response = self
             .run_worker(request, ActiveRequest { client, stream_share: None })
             .await
-            .unwrap_or_else(create_error_response);
+            .unwrap_or_else(|status| create_error_response(status, is_head));
         let class = ["1xx", "2xx", "3xx", "4xx", "5xx"][usize::from(response.status().as_u16() / 100) - 1];
         metrics::counter!("pindb_worker_responses_total", "status" => class).increment(1);
         response
@@ -143,7 +150,7 @@ impl PublicServer {
         };
         let is_too_large = Arc::new(AtomicBool::new(false));
         let body = match parts.method {
-            Method::GET | Method::HEAD => MessageBody::Empty,
+            _ if properties.upgrade.is_some() => MessageBody::Empty,
             Method::CONNECT => return Err(StatusCode::NOT_IMPLEMENTED),
             _ => self.convert_request_body(body, is_too_large.clone()).await?,
         };
@@ -250,8 +257,7 @@ impl PublicServer {
             response.extensions_mut().insert(reason);
         }
         for (name, value) in headers {
-            let describes_omitted_body =
-                is_head && name == "content-length" && matches!(body, MessageBody::Empty);
+            let describes_omitted_body = is_head && name == "content-length" && value.parse::<u64>().is_ok();
             if CONNECTION_HEADERS.contains(&name.as_str()) && !describes_omitted_body {
                 continue;
             }
@@ -264,17 +270,22 @@ impl PublicServer {
         match body {
             MessageBody::Empty => {}
             MessageBody::Bytes(bytes) if is_head => {
-                response.headers_mut().insert(header::CONTENT_LENGTH, bytes.len().into());
+                response.headers_mut().entry(header::CONTENT_LENGTH).or_insert(bytes.len().into());
             }
             MessageBody::Bytes(bytes) => {
                 *response.body_mut() = Body::from(self.charge_output(bytes, active_request)?)
             }
             MessageBody::Stream(chunks, length) => {
-                response.headers_mut().extend(length.map(|length| (header::CONTENT_LENGTH, length.into())));
+                if let Some(length) = length {
+                    response.headers_mut().entry(header::CONTENT_LENGTH).or_insert(length.into());
+                }
                 if version == Version::HTTP_10 && length.is_none() {
                     active_request.client.has_unframed_response.store(true, Ordering::Relaxed);
                 }
                 if !is_head {
+                    // An error discards what hyper has buffered, so it must first flush the head and the earlier chunks.
+                    let chunks =
+                        chunks.or_else(|error| tokio::task::yield_now().map(|()| Err::<Bytes, _>(error)));
                     *response.body_mut() = Body::from_stream(chunks.map_ok(move |chunk| {
                         _ = &body_guard;
                         active_request.track_output(chunk)

@@ -57,6 +57,8 @@ pub(super) struct HandshakeResponse {
     pub status: StatusCode,
     pub headers: HeaderMap,
     pub body: Vec<u8>,
+    /// Replaces `body` if that is streamed. See [`pindb_runtime::StreamRouter::import_body`].
+    pub body_handle: Option<String>,
 }
 
 impl HandshakeResponse {
@@ -67,6 +69,7 @@ impl HandshakeResponse {
             status: u16,
             headers: Vec<(String, String)>,
             base64_body: String,
+            body_handle: Option<String>,
         }
         let convert = |fields: Fields| {
             let mut headers = HeaderMap::new();
@@ -77,9 +80,15 @@ impl HandshakeResponse {
                 }
             }
             let body = BASE64_STANDARD.decode(fields.base64_body)?;
-            anyhow::Ok(Self { status: fields.status.try_into()?, headers, body })
+            anyhow::Ok(Self {
+                status: fields.status.try_into()?,
+                headers,
+                body,
+                body_handle: fields.body_handle,
+            })
         };
-        let acceptance = Fields { status: 101, headers: Vec::new(), base64_body: String::new() };
+        let acceptance =
+            Fields { status: 101, headers: Vec::new(), base64_body: String::new(), body_handle: None };
         convert(serde_json::from_slice(json).unwrap_or(acceptance)).map_err(|error| {
             CallError::unknown(
                 ErrorCode::ApplicationError,

@@ -2,7 +2,6 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
@@ -23,7 +22,7 @@ use pindb_runtime::{
 };
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use tungstenite::protocol::frame::Frame;
 
 use super::error::{ApiError, ApiResult};
@@ -38,8 +37,6 @@ use crate::web_socket_codec::{
 };
 
 const MAX_UNANSWERED_PINGS: usize = 16;
-/// How long the reply to a client's close frame waits for the entity's close handler.
-const CLOSE_HANDLER_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new().route("/v1/entities/{class}/{name}/websocket", get(open_web_socket))
@@ -60,11 +57,16 @@ async fn open_web_socket(
     let key = headers[header::SEC_WEBSOCKET_KEY].clone();
     let permit = node.connection_limits.admit_web_socket()?;
     let (url, headers) = describe_request(&node.url, &uri, headers);
-    let (input, mut output) = get_runtime(&node, &target)?.open_web_socket(&target.key, url, headers).await?;
+    let runtime = get_runtime(&node, &target)?;
+    let (input, mut output) = runtime.open_web_socket(&target.key, url, headers).await?;
     let handshake = HandshakeResponse::parse(&std::mem::take(&mut output.open_result))?;
     if handshake.status != StatusCode::SWITCHING_PROTOCOLS {
         let marker = [(APPLICATION_RESPONSE_HEADER, "true")];
-        return Ok((handshake.status, handshake.headers, marker, Body::from(handshake.body)).into_response());
+        let body = match handshake.body_handle.zip(runtime.get_stream_router()) {
+            Some((handle, router)) => Body::from_stream(router.import_body(&handle)),
+            None => Body::from(handshake.body),
+        };
+        return Ok((handshake.status, handshake.headers, marker, body).into_response());
     }
     spawn_web_socket(
         node,
@@ -123,47 +125,46 @@ async fn exchange_messages(
     let mut events =
         MessageReader::new(read_half, connection, output.memory.clone(), ping_sender).into_queue();
     let (mut writer, mut last_event) = (FrameWriter::new(write_half), LastEvent::Message);
+    let mut interruption = pin!(interruption);
     let (mut closure, is_from_entity) = tokio::select! {
         closure = send_frames(&mut writer, &mut output, &mut pings) => (closure, true),
         closure = receive_messages(&mut events, &*input, is_public, &mut last_event) => (closure, false),
-        closure = interruption => (closure, false),
+        closure = &mut interruption => (closure, false),
     };
     let is_abnormal = closure.code == close_code::ABNORMAL;
-    let must_send_backlog = !is_from_entity && last_event != LastEvent::Close && !is_abnormal;
-    if must_send_backlog {
-        output.close();
-    }
+    let must_send_backlog = !is_from_entity && !is_abnormal;
     // An entity that closes a socket receives the client's reply. Dropping the input reports that there was none.
     let mut input = Some(input);
     if let Some(input) =
         input.take_if(|_| !is_from_entity || is_abnormal || last_event == LastEvent::ForwarderShutdown)
     {
-        input.close(closure.code, closure.reason.clone());
+        let (is_remote, code, reason) = (input.is_remote(), closure.code, closure.reason.clone());
+        if last_event == LastEvent::Close {
+            input.close(code, reason);
+            let reply = tokio::select! {
+                reply = send_frames(&mut writer, &mut output, &mut pings) => Some(reply),
+                () = sleep(WebSocketConnection::CLOSE_HANDLER_TIMEOUT), if !is_remote => None,
+                reply = interruption => Some(reply),
+            };
+            // The client's frame is echoed unless the entity's close handler closes the socket.
+            closure =
+                reply.filter(|reply| is_remote || reply.code != RECONNECT_CLOSE_CODE).unwrap_or(closure);
+        } else if is_public && must_send_backlog && closure.is_shutdown() {
+            let close_input = async {
+                input.wait_for_replies(DRAIN_TIMEOUT).await;
+                input.close(code, reason);
+            };
+            let send_replies = timeout(DRAIN_TIMEOUT, send_frames(&mut writer, &mut output, &mut pings));
+            _ = tokio::join!(close_input, send_replies);
+        } else {
+            output.close();
+            input.close(code, reason);
+        }
     }
+    output.close();
     pings.close();
     while let Ok(payload) = pings.try_recv() {
         writer.queue_frame(Frame::pong(payload));
-    }
-    let mut reply_charge = output.memory.charge_bytes(0);
-    if last_event == LastEvent::Close && !writer.is_sending() {
-        let mut frames = Vec::new();
-        let receive_reply = async {
-            loop {
-                let frame = match output.receive_frame().await {
-                    WebSocketFrame::Message(message) => create_message_frame(message),
-                    WebSocketFrame::Close { code, reason } => return Closure { code, reason },
-                };
-                reply_charge.add_bytes(frame.len());
-                frames.push(frame);
-            }
-        };
-        // The client's frame is echoed unless the entity's close handler closes the socket.
-        if let Ok(reply) = timeout(CLOSE_HANDLER_TIMEOUT, receive_reply).await
-            && reply.code != RECONNECT_CLOSE_CODE
-        {
-            frames.into_iter().for_each(|frame| writer.queue_frame(frame));
-            closure = reply;
-        }
     }
     let send_close = async {
         // The messages of committed turns precede the close frame.
@@ -242,7 +243,7 @@ async fn receive_messages(
             match events.receive_event().await.expect("a close frame or a failure precedes the end") {
                 ClientEvent::Message(message, charge) => (message, charge),
                 ClientEvent::Close(closure) => {
-                    if closure.code == RECONNECT_CLOSE_CODE && closure.reason == SHUTDOWN_REASON {
+                    if closure.is_shutdown() {
                         *last_event = LastEvent::ForwarderShutdown;
                         input.wait_for_replies(DRAIN_TIMEOUT).await;
                     } else {

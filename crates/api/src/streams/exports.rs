@@ -13,21 +13,27 @@ use pindb_transport::{NodeContext, Responder};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
+use super::imports::RENEWAL_INTERVAL;
 use super::{Batch, MESSAGE_VERSION, Message, POLL_TIMEOUT};
 
-/// A stream is dropped once its reader has not asked for a batch for this long.
-pub(super) const LEASE_DURATION: Duration = Duration::from_secs(120);
+/// A stream is dropped once its reader has neither asked for a batch nor renewed the lease for this long. A reader may
+/// pause for two minutes, and reports the end of that pause up to `RENEWAL_INTERVAL` later.
+pub(super) const LEASE_DURATION: Duration = Duration::from_secs(120).saturating_add(RENEWAL_INTERVAL);
 /// A stream is read ahead up to this size, which is what one round trip can carry.
 pub(super) const MAX_BATCH_BYTES: usize = 1 << 20;
 /// The memory of a chunk besides its data.
 const CHUNK_OVERHEAD_BYTES: usize = 64;
 
-type Read = (u64, Responder);
+enum ReaderRequest {
+    /// With the batch's index.
+    Read(u64, Responder),
+    Renew,
+}
 
 pub(super) struct Exports {
     pub context: NodeContext,
     memory: Arc<MemoryBudget>,
-    streams: Mutex<HashMap<u64, mpsc::UnboundedSender<Read>>>,
+    streams: Mutex<HashMap<u64, mpsc::UnboundedSender<ReaderRequest>>>,
 }
 
 fn reject_read(responder: Responder) {
@@ -49,8 +55,10 @@ impl Exports {
         self.context.tasks.select_call_scope().spawn(async move {
             exports.answer_reads(stream, &mut reads).await;
             exports.cancel_stream(stream_id);
-            while let Some((_, responder)) = reads.recv().await {
-                reject_read(responder);
+            while let Some(request) = reads.recv().await {
+                if let ReaderRequest::Read(_, responder) = request {
+                    reject_read(responder);
+                }
             }
         });
         stream_id
@@ -65,16 +73,21 @@ impl Exports {
             (Message::Read { stream_id, batch_index }, Some(responder)) => {
                 let streams = self.streams.lock();
                 match streams.get(&stream_id) {
-                    Some(reads) => drop(reads.send((batch_index, responder))),
+                    Some(reads) => drop(reads.send(ReaderRequest::Read(batch_index, responder))),
                     None => reject_read(responder),
                 }
             }
             (Message::Cancel { stream_id }, _) => self.cancel_stream(stream_id),
+            (Message::Renew { stream_id }, _) => {
+                if let Some(reads) = self.streams.lock().get(&stream_id) {
+                    _ = reads.send(ReaderRequest::Renew);
+                }
+            }
             _ => {}
         }
     }
 
-    async fn answer_reads(&self, mut stream: BodyStream, reads: &mut mpsc::UnboundedReceiver<Read>) {
+    async fn answer_reads(&self, mut stream: BodyStream, reads: &mut mpsc::UnboundedReceiver<ReaderRequest>) {
         for next_index in 0.. {
             let (mut batch, mut charge) = (Batch::default(), self.memory.charge_bytes(0));
             let (mut responder, mut deadline) = (None, Instant::now() + LEASE_DURATION);
@@ -89,10 +102,12 @@ impl Exports {
                 tokio::select! {
                     biased;
                     read = reads.recv() => match read {
-                        Some((index, reader)) if index == next_index && responder.is_none() => {
+                        Some(ReaderRequest::Read(index, reader)) if index == next_index && responder.is_none() => {
                             (responder, deadline) = (Some(reader), Instant::now() + POLL_TIMEOUT);
                         }
-                        Some((_, reader)) => reject_read(reader),
+                        Some(ReaderRequest::Read(_, reader)) => reject_read(reader),
+                        Some(ReaderRequest::Renew) if responder.is_none() => deadline = Instant::now() + LEASE_DURATION,
+                        Some(ReaderRequest::Renew) => {}
                         None => return responder.into_iter().for_each(reject_read),
                     },
                     item = stream.next(), if has_space && batch.end.is_none() => match item {

@@ -1,18 +1,30 @@
 //! Reads a stream that a node has exported. That may be this node.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
-use pindb_protocol::{NodeId, decode_versioned};
+use pindb_protocol::{NodeId, ProtocolVersion, decode_versioned};
 use pindb_runtime::{BodyError, BodyStream};
 use pindb_transport::{Lane, RequestError, Service};
 use tokio::sync::oneshot;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::exports::Exports;
 use super::{Batch, MESSAGE_VERSION, Message, POLL_TIMEOUT};
 
 const READ_TIMEOUT: Duration = POLL_TIMEOUT.saturating_mul(2);
+pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
+
+/// When a reader renews its lease between two batches.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Renewal {
+    /// After each interval in which a chunk was read. JavaScript keeps an unread body until a garbage collection.
+    WhileRead,
+    UntilDropped,
+}
 
 /// Dropping it before the stream's end cancels the stream.
 struct Reader {
@@ -21,6 +33,18 @@ struct Reader {
     stream_id: u64,
     batch_index: u64,
     has_ended: bool,
+    renewal: Renewal,
+    /// False during the read of a batch, which holds the lease itself.
+    needs_renewal: Arc<AtomicBool>,
+    renewal_task: Option<AbortOnDropHandle<Option<()>>>,
+}
+
+fn send_message(exports: &Exports, node_id: &NodeId, message: Message) {
+    if *node_id == exports.context.instance.node_id {
+        exports.handle_message(message, None);
+    } else {
+        exports.context.network.send(node_id, Service::Streams, Lane::Streams, message.encode());
+    }
 }
 
 impl Reader {
@@ -28,7 +52,28 @@ impl Reader {
         self.node_id == self.exports.context.instance.node_id
     }
 
+    fn start_renewals(&mut self) {
+        if self.renewal_task.is_some() {
+            return;
+        }
+        let (exports, node_id, needs_renewal) =
+            (self.exports.clone(), self.node_id.clone(), self.needs_renewal.clone());
+        let (stream_id, is_repeated) = (self.stream_id, self.renewal == Renewal::UntilDropped);
+        let task = self.exports.context.tasks.select_call_scope().spawn(async move {
+            loop {
+                tokio::time::sleep(RENEWAL_INTERVAL).await;
+                if needs_renewal.fetch_and(is_repeated, Relaxed)
+                    && exports.context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V5
+                {
+                    send_message(&exports, &node_id, Message::Renew { stream_id });
+                }
+            }
+        });
+        self.renewal_task = Some(AbortOnDropHandle::new(task));
+    }
+
     async fn read_batch(&mut self) -> Result<Batch, String> {
+        self.needs_renewal.store(false, Relaxed);
         let message = Message::Read { stream_id: self.stream_id, batch_index: self.batch_index };
         let reply = if self.is_local() {
             let (sender, receiver) = oneshot::channel();
@@ -43,26 +88,41 @@ impl Reader {
         let reply = reply.map_err(|error| format!("the stream's source was lost: {error}"))?;
         let batch: Batch = decode_versioned(MESSAGE_VERSION, &reply).map_err(|error| error.to_string())?;
         (self.batch_index, self.has_ended) = (self.batch_index + 1, batch.end.is_some());
+        if !self.has_ended {
+            self.start_renewals();
+        }
         Ok(batch)
     }
 }
 
 impl Drop for Reader {
     fn drop(&mut self) {
-        if self.has_ended {
-            return;
-        }
-        if self.is_local() {
-            self.exports.cancel_stream(self.stream_id);
-        } else {
-            let payload = Message::Cancel { stream_id: self.stream_id }.encode();
-            self.exports.context.network.send(&self.node_id, Service::Streams, Lane::Streams, payload);
+        if !self.has_ended {
+            send_message(&self.exports, &self.node_id, Message::Cancel { stream_id: self.stream_id });
         }
     }
 }
 
-pub(super) fn import_stream(exports: Arc<Exports>, node_id: NodeId, stream_id: u64) -> BodyStream {
-    let reader = Reader { exports, node_id, stream_id, batch_index: 0, has_ended: false };
+pub(super) fn import_stream(
+    exports: Arc<Exports>,
+    node_id: NodeId,
+    stream_id: u64,
+    renewal: Renewal,
+) -> BodyStream {
+    let needs_renewal = Arc::new(AtomicBool::new(true));
+    let mut reader = Reader {
+        exports,
+        node_id,
+        stream_id,
+        batch_index: 0,
+        has_ended: false,
+        renewal,
+        needs_renewal: needs_renewal.clone(),
+        renewal_task: None,
+    };
+    if renewal == Renewal::UntilDropped {
+        reader.start_renewals();
+    }
     let read_items = |reader: Option<Reader>| async move {
         let mut reader = reader?;
         let batch = reader.read_batch().await;
@@ -72,5 +132,6 @@ pub(super) fn import_stream(exports: Arc<Exports>, node_id: NodeId, stream_id: u
         let failure = end.and_then(Result::err).map(|message| Err(BodyError::new(message)));
         Some((futures::stream::iter(chunks.into_iter().map(Ok).chain(failure)), next_reader))
     };
-    futures::stream::unfold(Some(reader), read_items).flatten().boxed()
+    let chunks = futures::stream::unfold(Some(reader), read_items).flatten();
+    chunks.inspect(move |_| needs_renewal.store(true, Relaxed)).boxed()
 }

@@ -3,6 +3,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
+use futures::FutureExt;
 use pindb_executor::{SeededEnvironment, TaskScope};
 use pindb_flow_control::MemoryBudget;
 use pindb_protocol::BootId;
@@ -25,6 +26,7 @@ fn start_nodes(network: &Arc<MemoryNetwork>, memory: &Arc<MemoryBudget>) -> [Str
         let peers = AcceptedPeers::new(instance.boot_id, tasks.clone(), |_| async {
             Ok(pindb_protocol::ProtocolVersion::CURRENT)
         });
+        peers.raise_cluster_version(ProtocolVersion::CURRENT);
         let network = network.connect(instance.clone(), format_address(node_id), peers, &tasks);
         NODE_IDS.iter().for_each(|peer| network.set_address(&(*peer).into(), format_address(peer)));
         let environment = Arc::new(SeededEnvironment::new(1));
@@ -111,6 +113,26 @@ async fn source_waits_for_its_reader_and_is_dropped_without_one() {
         assert_eq!(Arc::strong_count(&produced_bytes), 1);
         if let Some(stream) = stream {
             assert!(!read_stream(stream).await.1);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reader_that_needs_longer_than_the_lease_for_a_batch_gets_every_chunk() {
+    for (renewal, chunk_delay) in
+        [(Renewal::WhileRead, Duration::from_secs(119)), (Renewal::UntilDropped, 3 * LEASE_DURATION)]
+    {
+        for reader_index in 0..2 {
+            let memory = MemoryBudget::new(1 << 30);
+            let nodes = start_nodes(&MemoryNetwork::new(), &memory);
+            let source = futures::stream::repeat(Ok(Bytes::from(vec![0; MAX_BATCH_BYTES / 4]))).take(10);
+            let stream_id = nodes[0].exports.export_stream(source.boxed());
+            let stream =
+                import_stream(nodes[reader_index].exports.clone(), NODE_IDS[0].into(), stream_id, renewal);
+            let stream = stream.then(move |chunk| sleep(chunk_delay).map(|()| chunk)).boxed();
+            let (bytes, is_complete) = read_stream(stream).await;
+            assert_eq!((bytes.len(), is_complete), (10 * MAX_BATCH_BYTES / 4, true));
+            assert_eq!(memory.get_used_bytes(), 0);
         }
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
 
 use super::exports::Exports;
-use super::imports::import_stream;
+use super::imports::{Renewal, import_stream};
 use super::{MESSAGE_VERSION, Message};
 use crate::call_router::{REPLY_GRACE_PERIOD, convert_request_error, create_not_owner_error};
 use crate::node::Node;
@@ -54,6 +54,10 @@ impl WebSocketReceiver for FrameSender {
         })
     }
 
+    fn is_remote(&self) -> bool {
+        true
+    }
+
     fn close(self: Box<Self>, code: u16, reason: String) {
         _ = self.closure.send(WebSocketFrame::Close { code, reason });
     }
@@ -70,10 +74,12 @@ fn export_frames(exports: &Arc<Exports>) -> (Box<FrameSender>, u64) {
     (Box::new(FrameSender { messages, closure }), stream_id)
 }
 
-/// A stream that ends without a close frame gets one with `failure_code`.
+/// A stream that ends without a close frame, or whose sender reports a broken connection, gets one with `failure_code`.
 fn decode_frames(node: &Node, chunks: BodyStream, failure_code: u16) -> WebSocketOutput {
-    let frames = chunks.scan((), |(), chunk| {
-        std::future::ready(chunk.ok().and_then(|chunk| decode_versioned(MESSAGE_VERSION, &chunk).ok()))
+    let frames = chunks.scan((), move |(), chunk| {
+        let frame = chunk.ok().and_then(|chunk| decode_versioned(MESSAGE_VERSION, &chunk).ok());
+        let is_broken = |frame: &_| matches!(frame, WebSocketFrame::Close { code: close_code::ABNORMAL, .. });
+        std::future::ready(frame.filter(|frame| failure_code == close_code::ABNORMAL || !is_broken(frame)))
     });
     let reason = if failure_code == close_code::ABNORMAL {
         ""
@@ -151,7 +157,9 @@ async fn open_remote_socket(
     let reply = reply.map_err(|error| convert_request_error(ErrorCode::NoOwner, owner, error))?;
     let (open_result, stream_id) = decode_versioned::<OpenReply>(MESSAGE_VERSION, &reply)
         .map_err(|error| CallError::unknown(ErrorCode::Internal, error.to_string()))??;
-    let chunks = import_stream(exports.clone(), owner.clone(), stream_id).take_until(failure).boxed();
+    let chunks = import_stream(exports.clone(), owner.clone(), stream_id, Renewal::UntilDropped)
+        .take_until(failure)
+        .boxed();
     let mut output = decode_frames(node, chunks, RECONNECT_CLOSE_CODE);
     output.open_result = open_result;
     Ok(output)
@@ -172,7 +180,7 @@ pub(super) async fn answer_open_request(
     let (input, own_stream_id) = export_frames(&exports);
     let open_result = std::mem::take(&mut entity.output.open_result);
     responder(encode_versioned(MESSAGE_VERSION, &OpenReply::Ok((open_result, own_stream_id))));
-    let chunks = import_stream(exports, sender, stream_id);
+    let chunks = import_stream(exports, sender, stream_id, Renewal::UntilDropped);
     let client = WebSocketConnection { input, output: decode_frames(&node, chunks, close_code::ABNORMAL) };
     tokio::select! {
         () = entity.bridge_with(client) => {}

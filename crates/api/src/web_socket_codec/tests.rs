@@ -108,7 +108,7 @@ async fn send_timeout_applies_only_to_a_client_that_makes_no_progress() {
         let (connection, mut writer) = (stream.connection.clone(), FrameWriter::new(stream));
         writer.queue_frame(create_message_frame(WebSocketMessage::Binary(vec![0; 50 * CHUNK_BYTES].into())));
         connection.run_until_stalled(STALL_TIMEOUT, async { writer.flush_frames().await.unwrap() }).await;
-        assert_eq!(!writer.is_sending(), is_sent);
+        assert_eq!(writer.frames.is_empty(), is_sent);
     }
 }
 

@@ -76,9 +76,9 @@ export class Blob {
   }
 
   stream(): ReadableStream {
-    const { closeByteStream, ReadableStream } = loadModule("web/streams");
+    const { closeByteStream, ReadableStream, streamLengths } = loadModule("web/streams");
     let rest = this.#bytes;
-    return new ReadableStream({
+    const stream = new ReadableStream({
       type: "bytes",
       pull(controller) {
         if (rest.length === 0) return closeByteStream(controller);
@@ -86,6 +86,8 @@ export class Blob {
         rest = rest.subarray(STREAM_CHUNK_BYTES);
       },
     });
+    streamLengths.set(stream, rest.length);
+    return stream;
   }
 }
 

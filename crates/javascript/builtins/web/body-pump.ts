@@ -1,8 +1,10 @@
 // Sends the application's `ReadableStream` out of the isolate. Each write passes the output gate, as a part of the
 // transaction in which it starts. The receiver sees an end only if every write has succeeded.
 
+import type { SendCallbacks } from "../body-content.ts";
 import { bodyHost, type BodySource, concatenateBytes } from "../body-host.ts";
-import { createCanceller, waitForOperation } from "../session.ts";
+import { WORKER_CLASS } from "../namespace.ts";
+import { addBackgroundWork, createCanceller, getSession, waitForOperation } from "../session.ts";
 import { copyChunk } from "./body-streams.ts";
 import type { ReadableStream } from "./streams.ts";
 
@@ -11,8 +13,15 @@ const MAX_QUEUED_BYTES = 256 << 10;
 /** What a chunk counts toward that, beyond its bytes. It stops a stream of empty chunks too. */
 const CHUNK_OVERHEAD_BYTES = 16;
 
-/** `onError` receives the first failure of `stream` or of a write, in the turn in which it occurs. */
-export function startPump(stream: ReadableStream, onError: (error: unknown) => void): BodySource {
+/**
+ * `onError` receives the first failure of `stream` or of a write, in the turn in which it occurs. A body with a `length`
+ * is complete with its last byte, since HTTP reads no further, and the receiver then no longer cancels `stream`.
+ */
+export function startPump(
+  stream: ReadableStream,
+  length: number | undefined,
+  { onError, onCancel }: SendCallbacks,
+): BodySource {
   const [sink, source, pipeOperationId] = bodyHost.openPipe();
   const reader = stream.getReader();
   const cancelPipe = createCanceller(pipeOperationId);
@@ -20,6 +29,7 @@ export function startPump(stream: ReadableStream, onError: (error: unknown) => v
   let queuedBytes = 0;
   /** `failed` still sends the queue. */
   let state: "reading" | "complete" | "failed" | "closed" = "reading";
+  let remainingBytes = length;
   let isWriting = false;
   let resumeReading: (() => void) | undefined;
 
@@ -63,8 +73,17 @@ export function startPump(stream: ReadableStream, onError: (error: unknown) => v
     }
   }
 
+  /** Lets the source run to its end. The Worker's request would otherwise end with its response. */
+  function finishFixedLength(): void {
+    state = "complete";
+    const end = reader.read().catch(onError);
+    if (getSession().entityClass.name === WORKER_CLASS) addBackgroundWork(end);
+    if (!isWriting) void writeQueue();
+  }
+
   async function readStream(): Promise<void> {
     while (state === "reading") {
+      if (remainingBytes === 0) return finishFixedLength();
       const { done, value } = await reader.read();
       if (state !== "reading") return;
       if (done) state = "complete";
@@ -72,6 +91,7 @@ export function startPump(stream: ReadableStream, onError: (error: unknown) => v
         const chunk = copyChunk(value);
         queue.push(chunk);
         queuedBytes += chunk.length + CHUNK_OVERHEAD_BYTES;
+        if (remainingBytes !== undefined && (remainingBytes -= chunk.length) === 0) continue;
       }
       if (!isWriting) void writeQueue();
       if (queuedBytes >= MAX_QUEUED_BYTES) await new Promise<void>((resolve) => (resumeReading = resolve));
@@ -80,7 +100,9 @@ export function startPump(stream: ReadableStream, onError: (error: unknown) => v
 
   void waitForOperation(pipeOperationId).then(() => {
     closePipe();
+    if (remainingBytes === 0) return;
     cancelStream(new TypeError("the body's receiver has cancelled it"));
+    onCancel?.();
   });
   // A source can also fail while the pump does not read.
   reader.closed.catch(failStream);

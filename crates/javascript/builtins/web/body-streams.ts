@@ -26,6 +26,8 @@ export function createContentStream(content: Content): ReadableStream {
     },
   });
   contents.set(stream, content);
+  const length = content.bytes?.length ?? content.length;
+  if (length !== undefined) streamLengths.set(stream, length);
   return stream;
 }
 

@@ -24,6 +24,16 @@ Object.defineProperty(streams.ReadableStreamBYOBReader.prototype, "readAtLeast",
 /** The lengths of the streams that have a fixed one. */
 export const streamLengths = new WeakMap<streams.ReadableStream, number>();
 
+const { tee: teeStream } = streams.ReadableStream.prototype;
+Object.assign(streams.ReadableStream.prototype, {
+  tee(this: streams.ReadableStream): streams.ReadableStream[] {
+    const branches = teeStream.call(this);
+    const length = isDisturbed(this) ? undefined : streamLengths.get(this);
+    if (length !== undefined) for (const branch of branches) streamLengths.set(branch, length);
+    return branches;
+  },
+});
+
 /** Whether the stream has been read or cancelled. The package has no public accessor for this. */
 export function isDisturbed(stream: streams.ReadableStream): boolean {
   return Reflect.get(stream, "_disturbed") as boolean;

@@ -1,6 +1,7 @@
 //! The bodies of HTTP messages, as they enter and leave an isolate.
 
 use std::cell::RefCell;
+use std::task::{Context, Poll};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
@@ -33,13 +34,13 @@ pub(super) struct BodySource {
     pub limit: Option<(&'static str, usize)>,
 }
 
-enum Resource {
+pub(super) enum Resource {
     Source(BodySource),
     Sink(BodySink),
 }
 
 /// An opaque JavaScript object that owns a resource.
-struct Handle(RefCell<Option<Resource>>);
+pub(super) struct Handle(RefCell<Option<Resource>>);
 
 impl<'js> Trace<'js> for Handle {
     fn trace<'a>(&self, _tracer: Tracer<'a, 'js>) {}
@@ -161,7 +162,7 @@ impl Drop for SinkGuard {
     }
 }
 
-fn get_sink<'js>(handle: &Class<'js, Handle>) -> Result<BodySink> {
+pub(super) fn get_sink<'js>(handle: &Class<'js, Handle>) -> Result<BodySink> {
     match &*handle.borrow().0.borrow() {
         Some(Resource::Sink(sink)) => Ok(sink.clone()),
         _ => Err(Exception::throw_type(handle.ctx(), "the handle is not a sink")),
@@ -195,7 +196,38 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         });
         Ok::<_, rquickjs::Error>(List((Resource::Sink(sink), HostBody::Stream(stream), operation_id?)))
     })?;
+    host.define("createAbortableSource", create_abortable_source)?;
+    host.define("endPipe", |sink: Class<'js, Handle>| get_sink(&sink).map(|sink| sink.end(Ok(()))))?;
+    host.define("takeReadyChunk", |handle: Class<'js, Handle>| match &mut *handle.borrow().0.borrow_mut() {
+        Some(Resource::Source(source)) => matches!(source.stream.next().now_or_never(), Some(Some(Ok(_)))),
+        _ => false,
+    })?;
     host.define("startWrite", start_write)
+}
+
+/// Returns a sink whose end fails the body, the body, and an operation that completes when the body is dropped.
+fn create_abortable_source(
+    ctx: Ctx<'_>,
+    mut source: BodySource,
+) -> Result<List<(Resource, BodySource, u64)>> {
+    let (sink, mut signal) = create_body_pipe();
+    let closure = sink.clone();
+    let operation_id = start_task(&ctx, TaskKind::Wait, async move {
+        closure.wait_until_closed().await;
+        Ok(())
+    })?;
+    // With this clone, the end of the instance does not end `signal`.
+    let mut state = Some((source.stream, sink.clone()));
+    let poll_chunk = move |context: &mut Context<'_>| {
+        let Some((chunks, _)) = &mut state else { return Poll::Ready(None) };
+        if signal.poll_next_unpin(context).is_pending() {
+            return chunks.poll_next_unpin(context);
+        }
+        state = None;
+        Poll::Ready(Some(Err(BodyError::new("the signal of the body's request has aborted"))))
+    };
+    source.stream = stream::poll_fn(poll_chunk).boxed();
+    Ok(List((Resource::Sink(sink), source, operation_id)))
 }
 
 /// The task passes the output gate, and its result is whether the stream still has a reader.

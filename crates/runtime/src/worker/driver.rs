@@ -12,7 +12,7 @@ use pindb_protocol::EntityKey;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
 
-use super::invocation::{HANDLER_CALL_ID, SocketEvent};
+use super::invocation::{HANDLER_CALL_ID, SocketEvent, SocketRequest};
 use super::{Invocation, MessageBody, WORKER_CLASS, Worker, WorkerResponse};
 use crate::host::Host;
 use crate::instance::OperationKind;
@@ -61,7 +61,7 @@ pub(super) struct Driver {
     /// `None` only during a turn.
     instance: Option<Box<Instance>>,
     wakeup: Arc<Wakeup>,
-    socket_events: mpsc::UnboundedReceiver<SocketEvent>,
+    socket_events: mpsc::UnboundedReceiver<SocketRequest>,
     responder: Option<Responder>,
     /// While a response's body is being sent. It yields an error if the client leaves first.
     body_end: Option<oneshot::Receiver<()>>,
@@ -111,7 +111,7 @@ impl Driver {
             self.report_failure(error.clone());
         }
         let Instance { entity, mut invocation } = *self.instance.take().expect("no turn is running");
-        drop((entity, self));
+        drop((entity, self, invocation.drain_sender.take()));
         let close_code = if result.is_ok() { GOING_AWAY_CLOSE_CODE } else { INTERNAL_ERROR_CLOSE_CODE };
         for socket_id in invocation.list_web_sockets(None) {
             invocation.close_web_socket(socket_id, close_code, "");
@@ -152,7 +152,7 @@ impl Driver {
 
     async fn run_turns(&mut self, arguments: String, task: &mut TrackedTask) -> Result<(), CallError> {
         let mut input = Some(Input::Call { call_id: HANDLER_CALL_ID, method: self.handler_name, arguments });
-        let mut has_handler_ended = false;
+        let (mut has_handler_ended, mut has_checked_abort_listeners) = (false, false);
         loop {
             if let Some(input) = input {
                 self.run_turn(input).await?;
@@ -169,6 +169,7 @@ impl Driver {
             }
             let is_sending_body = self.body_end.is_some();
             let Instance { entity, invocation } = self.get_instance();
+            invocation.advance_drain();
             let has_sockets = !invocation.web_sockets.is_empty();
             let is_responding = is_sending_body
                 || invocation
@@ -180,6 +181,13 @@ impl Driver {
                 has_sockets || !invocation.operations.is_empty() || (has_work && entity.may_request_turn());
             if !can_continue && !has_handler_ended {
                 return Err(create_failure("the handler awaits a promise that nothing can settle"));
+            }
+            // The instance stays for the rest of the body only if it has a listener for the client's disconnect.
+            if !can_continue && is_sending_body && !has_checked_abort_listeners {
+                has_checked_abort_listeners = true;
+                let call_id = CallId(invocation.allocate_id());
+                input = Some(Input::Call { call_id, method: "waitForAbort", arguments: "[]".to_owned() });
+                continue;
             }
             if !can_continue || !(has_work || is_responding) {
                 return Ok(());
@@ -228,7 +236,13 @@ impl Driver {
             Some(()) = OptionFuture::from(self.deadline.map(tokio::time::sleep_until)) => {
                 return Err(create_failure("the handler or its waitUntil() work passed its time limit"));
             }
-            Some(event) = self.socket_events.recv() => return Ok(Some(Input::Socket(event))),
+            Some(request) = self.socket_events.recv() => match request {
+                SocketRequest::Event(event) => return Ok(Some(Input::Socket(event))),
+                SocketRequest::Drain(sender) => {
+                    invocation.drain_sender = Some(sender);
+                    return Ok(None);
+                }
+            },
             Some(result) = OptionFuture::from(self.body_end.as_mut()) => result.is_err(),
             Some(()) = OptionFuture::from(self.responder.as_mut().map(Responder::closed)) => true,
             () = self.wakeup.0.notified() => {

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{AbortHandle, Abortable, BoxFuture};
@@ -15,8 +16,9 @@ use crate::host::Host;
 use crate::instance::OperationKind;
 use crate::web_socket::{ABNORMAL_CLOSE_CODE, WebSockets, create_frame_channel};
 use crate::{
-    CallError, CallId, EntityError, ErrorCode, Interrupt, OperationId, OperationOutput, Request,
-    TraceContext, WebSocketConnection, WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketReceiver,
+    CallError, CallId, EntityError, Interrupt, OperationId, OperationOutput, RECONNECT_CLOSE_CODE, Request,
+    TraceContext, Turn, WebSocketConnection, WebSocketEvent, WebSocketId, WebSocketMessage,
+    WebSocketReceiver,
 };
 
 /// The call that starts an invocation.
@@ -26,6 +28,12 @@ const PUBLIC_CLIENT_ID: u64 = u64::MAX;
 
 /// An event of a socket. Its sender is dropped once the event's turn has run.
 pub(super) type SocketEvent = (WebSocketId, WebSocketEvent, Option<oneshot::Sender<()>>);
+
+pub(super) enum SocketRequest {
+    Event(SocketEvent),
+    /// The node shuts down. The sender is dropped once no reply to the client's messages can follow.
+    Drain(oneshot::Sender<()>),
+}
 
 pub(super) struct PendingOperation {
     pub abort_handle: AbortHandle,
@@ -49,7 +57,9 @@ pub struct Invocation {
     /// The socket that is the response.
     pub(super) client_socket_id: Option<WebSocketId>,
     entity_sockets: BTreeMap<OperationId, oneshot::Receiver<WebSocketConnection>>,
-    socket_event_sender: mpsc::UnboundedSender<SocketEvent>,
+    socket_event_sender: mpsc::UnboundedSender<SocketRequest>,
+    /// See [`SocketRequest::Drain`].
+    pub(super) drain_sender: Option<oneshot::Sender<()>>,
     last_id: u64,
 }
 
@@ -58,7 +68,7 @@ impl Invocation {
         host: Arc<Host>,
         key: EntityKey,
         request_body: MessageBody,
-        socket_event_sender: mpsc::UnboundedSender<SocketEvent>,
+        socket_event_sender: mpsc::UnboundedSender<SocketRequest>,
     ) -> Self {
         Self {
             host,
@@ -75,6 +85,7 @@ impl Invocation {
             client_socket_id: None,
             entity_sockets: BTreeMap::new(),
             socket_event_sender,
+            drain_sender: None,
             last_id: HANDLER_CALL_ID.0,
         }
     }
@@ -101,11 +112,14 @@ impl Invocation {
 
     /// Creates the socket that the instance shares with its client, and returns the end for the response.
     pub fn create_client_socket(&mut self) -> Result<(WebSocketId, WebSocketConnection), EntityError> {
-        self.create_web_socket().inspect(|(socket_id, _)| self.client_socket_id = Some(*socket_id))
+        self.create_web_socket(true).inspect(|(socket_id, _)| self.client_socket_id = Some(*socket_id))
     }
 
     /// Creates a socket whose events the instance receives, and returns its other end.
-    fn create_web_socket(&mut self) -> Result<(WebSocketId, WebSocketConnection), EntityError> {
+    fn create_web_socket(
+        &mut self,
+        is_client_socket: bool,
+    ) -> Result<(WebSocketId, WebSocketConnection), EntityError> {
         let socket_id = WebSocketId(self.allocate_id());
         let (sender, output) = create_frame_channel(&self.host);
         self.web_sockets
@@ -114,6 +128,7 @@ impl Invocation {
         let input = WorkerSocket {
             socket_id,
             events: self.socket_event_sender.clone(),
+            is_client_socket,
             closure: (ABNORMAL_CLOSE_CODE, String::new()),
         };
         Ok((socket_id, WebSocketConnection { input: Box::new(input), output }))
@@ -154,9 +169,22 @@ impl Invocation {
     /// Makes the instance the client of the connection of `operation_id`.
     pub fn accept_entity_socket(&mut self, operation_id: OperationId) -> Result<WebSocketId, EntityError> {
         let connection = self.take_entity_socket(operation_id)?;
-        let (socket_id, own_connection) = self.create_web_socket()?;
+        let (socket_id, own_connection) = self.create_web_socket(false)?;
         self.host.tasks.select_call_scope().spawn(own_connection.bridge_with(connection));
         Ok(socket_id)
+    }
+
+    /// Waits for the listeners, and then for the replies of the entities whose sockets the instance has accepted.
+    pub(super) fn advance_drain(&mut self) {
+        if self.drain_sender.is_none() || self.has_background_work {
+            return;
+        }
+        let mut socket_ids = self.web_sockets.list_ids(None);
+        socket_ids.retain(|socket_id| Some(*socket_id) != self.client_socket_id);
+        self.drain_sender.take_if(|_| socket_ids.is_empty());
+        for socket_id in socket_ids {
+            self.close_web_socket(socket_id, RECONNECT_CLOSE_CODE, WebSocketConnection::SHUTDOWN_REASON);
+        }
     }
 
     pub(super) fn allocate_id(&mut self) -> u64 {
@@ -187,7 +215,8 @@ impl Invocation {
 /// Carries a peer's messages to an invocation. Dropping it delivers the close event.
 struct WorkerSocket {
     socket_id: WebSocketId,
-    events: mpsc::UnboundedSender<SocketEvent>,
+    events: mpsc::UnboundedSender<SocketRequest>,
+    is_client_socket: bool,
     closure: (u16, String),
 }
 
@@ -198,14 +227,25 @@ impl WebSocketReceiver for WorkerSocket {
         charge: MemoryCharge,
     ) -> BoxFuture<'_, Result<(), CallError>> {
         let (sender, receiver) = oneshot::channel();
-        let is_sent =
-            self.events.send((self.socket_id, WebSocketEvent::Message(message), Some(sender))).is_ok();
+        // After the end of the invocation, the close frame in its output reports why it no longer reads.
+        _ = self.events.send(SocketRequest::Event((
+            self.socket_id,
+            WebSocketEvent::Message(message),
+            Some(sender),
+        )));
         Box::pin(async move {
             _ = receiver.await;
             drop(charge);
-            let create_error = || CallError::not_applied(ErrorCode::ApplicationError, "the Worker has ended");
-            is_sent.then_some(()).ok_or_else(create_error)
+            Ok(())
         })
+    }
+
+    fn wait_for_replies(&self, timeout: Duration) -> BoxFuture<'_, ()> {
+        let (sender, receiver) = oneshot::channel();
+        if self.is_client_socket {
+            _ = self.events.send(SocketRequest::Drain(sender));
+        }
+        Box::pin(tokio::time::timeout(timeout, receiver).map(drop))
     }
 
     fn close(mut self: Box<Self>, code: u16, reason: String) {
@@ -216,6 +256,10 @@ impl WebSocketReceiver for WorkerSocket {
 impl Drop for WorkerSocket {
     fn drop(&mut self) {
         let (code, reason) = std::mem::take(&mut self.closure);
-        _ = self.events.send((self.socket_id, WebSocketEvent::Close { code, reason }, None));
+        _ = self.events.send(SocketRequest::Event((
+            self.socket_id,
+            WebSocketEvent::Close { code, reason },
+            None,
+        )));
     }
 }

@@ -27,7 +27,8 @@ pub const WORKER_CLASS: &str = "default";
 /// An application's Worker.
 ///
 /// An instance receives one call, `fetch(method, url, headers)` or `scheduled(cron, time_ms)`, whose result only reports
-/// a failure. `fetch` passes its response to [`Invocation::send_response`], and may be followed by the call `abort()`.
+/// a failure. `fetch` passes its response to [`Invocation::send_response`], and may be followed by the call `abort()`,
+/// and by `waitForAbort()`, which starts an operation if the instance must stay until the response's body has ended.
 pub trait Worker: Send + Sync + 'static {
     fn has_fetch_handler(&self) -> bool;
 
