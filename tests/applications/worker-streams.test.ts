@@ -80,7 +80,7 @@ testOnBothNodes(
     client.socket.on("message", (data: Buffer) => replies.push(String(data)));
     for (const message of MESSAGES) client.socket.send(message);
     client.socket.close(4000);
-    assert.deepEqual([(await client.closure)[0], replies], [4000, MESSAGES]);
+    assert.deepEqual([(await client.closure)[0], replies], [4000, [...MESSAGES, "last"]]);
   },
 );
 
@@ -165,7 +165,7 @@ testOnBothNodes(
   },
 );
 
-test("lengths and the body of a GET request are those of workerd", async () => {
+test("lengths, string chunks and the body of a GET request are those of workerd", async () => {
   const observeRequests = async (url: string): Promise<unknown[]> => {
     const results = [await readJson(await sendRequest(`${url}/lengths/a`))];
     for (const path of ["/describe/a", "/forward/a/describe"])
@@ -176,13 +176,13 @@ test("lengths and the body of a GET request are those of workerd", async () => {
       results.push(
         (await sendRequest(url + path, { method: "HEAD", agent: false })).headers["content-length"],
       );
-    return results;
+    return [...results, await readText(await sendRequest(`${url}/string-chunk/a`))];
   };
   assert.deepEqual(await observeRequests(publicUrl), await observeRequests(workerd.url));
 });
 
 test("a body that fails at once follows its status", async () => {
-  const response = await fetch(`${publicUrl}/string-chunk/a`);
+  const response = await fetch(`${publicUrl}/number-chunk/a`);
   assert.equal(response.status, 200);
   await assert.rejects(response.text());
 });

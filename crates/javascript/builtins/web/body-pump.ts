@@ -2,7 +2,7 @@
 // transaction in which it starts. The receiver sees an end only if every write has succeeded.
 
 import type { SendCallbacks } from "../body-content.ts";
-import { bodyHost, type BodySource, concatenateBytes } from "../body-host.ts";
+import { bodyHost, type BodySource, concatenateBytes, encodeText } from "../body-host.ts";
 import { WORKER_CLASS } from "../namespace.ts";
 import { addBackgroundWork, createCanceller, getSession, waitForOperation } from "../session.ts";
 import { copyChunk } from "./body-streams.ts";
@@ -88,7 +88,8 @@ export function startPump(
       if (state !== "reading") return;
       if (done) state = "complete";
       else {
-        const chunk = copyChunk(value);
+        // As on workerd, a body that is sent may have strings, although `text()` refuses them.
+        const chunk = typeof value === "string" ? encodeText(value.toWellFormed()) : copyChunk(value);
         queue.push(chunk);
         queuedBytes += chunk.length + CHUNK_OVERHEAD_BYTES;
         if (remainingBytes !== undefined && (remainingBytes -= chunk.length) === 0) continue;

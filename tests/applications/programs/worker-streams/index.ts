@@ -22,6 +22,17 @@ function createFixedLengthBody(isReleased: () => unknown, onFlush: () => unknown
     .pipeThrough(new FixedLengthStream(2));
 }
 
+function createChunkResponse(chunk: unknown): Response {
+  return new Response(
+    new ReadableStream({
+      start(controller): void {
+        controller.enqueue(chunk);
+        controller.close();
+      },
+    }),
+  );
+}
+
 async function describeBody(request: Request): Promise<Response> {
   return Response.json([request.headers.get("content-length"), await request.text()]);
 }
@@ -93,7 +104,8 @@ export class Room extends DurableObject {
     socket.send(message);
   }
 
-  override webSocketClose(_socket: WebSocket, code: number): void {
+  override webSocketClose(socket: WebSocket, code: number): void {
+    if (code === 4000) socket.send("last");
     this.append(code);
   }
 }
@@ -121,8 +133,8 @@ const HANDLERS: Record<string, Handler> = {
     new Response(request.url.endsWith("stream") ? new ReadableStream() : "", {
       headers: { "Content-Length": "123" },
     }),
-  "string-chunk": () =>
-    new Response(new ReadableStream({ start: (controller): void => controller.enqueue("text") })),
+  "string-chunk": () => createChunkResponse("é\ud800"),
+  "number-chunk": () => createChunkResponse(1),
   fixed: (_, room) =>
     new Response(
       createFixedLengthBody(
