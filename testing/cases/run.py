@@ -28,7 +28,7 @@ def run_file(path: Path) -> str:
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as directory, tempfile.TemporaryFile() as output:
         environment = {
             **os.environ,
-            "PYTHONPATH": f"{CASE_DIRECTORY}:{PREPARED_DIRECTORY / 'python'}",
+            "PYTHONPATH": f"{CASE_DIRECTORY}:clients/python/src:{PREPARED_DIRECTORY / 'python'}",
             "TMPDIR": directory,
         }
         process = subprocess.Popen(
