@@ -21,6 +21,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [light-load-pacing](light-load-pacing.md) | The last milliseconds above the floor, and where a hold's CPU time goes |
 | | [backpressure-policy](backpressure-policy.md) | Which writers a full log refuses |
 | Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
+| | [exit-records](exit-records.md) | When a restarted relay counts as running |
 | | [restarted-relays](restarted-relays.md) | When a restarted relay's disk may be trusted |
 | | [short-leases](short-leases.md) | A lease that is shorter than the failure timeout, and closed ports |
 | | [recovered-tail](recovered-tail.md) | Uploading a dead host's tail, or serving it from the relays |
@@ -64,6 +65,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [key-cost](key-cost.md) | The time and the log bytes of an idempotency key, and why its index is not append-only |
 | | [key-lifetime](key-lifetime.md) | Timed keys, and why an expired opaque key cannot be recognized |
 | Archive | [archive-layout](archive-layout.md) | Segments, layers and garbage collection |
+| | [message-cut](message-cut.md) | A backup as a consistent cut for messages |
+| | [lagging-buckets](lagging-buckets.md) | Catching up, checking and reading past the worst of three buckets |
 | | [archive-interference](archive-interference.md) | Uploads, checkpoints and compactions beside calls on a 2-core host, and their bytes |
 | | [three-buckets](three-buckets.md) | Failover during an outage of a bucket: Paxos over conditional puts, contention, and emptied buckets |
 | | [bucket-replacement](bucket-replacement.md) | Replacing one of three buckets without a restart: generations in markers and ballots |
@@ -76,6 +79,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [erasure](erasure.md) | Erasing deleted rows from exports and the bucket, and its cost in log bytes |
 | | [background-purge](background-purge.md) | Erasing full-text terms and other remnants in later commits, and what updates gain |
 | Runtime | [output-gate](output-gate.md) | Turns, exact outcomes, idempotency keys and alarms |
+| | [read-errors](read-errors.md) | One conversion of SQLite's errors |
 | | [read-only-calls](read-only-calls.md) | Enforcing that a call without a key has no effect |
 | | [messages](messages.md) | `ctx.send`: waking a sender, a bounded inbox without a clock, and failed messages |
 | | [durable-methods](durable-methods.md) | How a new owner learns of an unfinished call |
@@ -93,6 +97,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
 | | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
 | JavaScript | [javascript-isolates](javascript-isolates.md) | Shared isolates, the bundler and instruction counts |
+| | [escaping-handles](escaping-handles.md) | Which uses of `ctx` make a class share its instance |
+| | [instance-endings](instance-endings.md) | One way to end an instance, and one owner for a call's resources |
 | | [example-page](example-page.md) | The example's tokens, sample flights and page, and their cost to entities |
 | | [worker](worker.md) | Where the default export runs, streams between nodes, and cron ticks |
 | | [javascript-transactions](javascript-transactions.md) | Why a turn is one transaction, and the earlier rule |
@@ -105,6 +111,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [workerd-compatibility](workerd-compatibility.md) | Comparing the API with workerd by reflection, locale data, and how exceptions travel |
 | | [call-order](call-order.md) | Delivering the calls between two entities in order |
 | Network | [peer-transport](peer-transport.md) | Mutual TLS from one secret |
+| | [stream-endings](stream-endings.md) | How the Worker's bodies and WebSockets end |
 | | [forwarding](forwarding.md) | What a forwarding node may retry |
 | | [http2](http2.md) | The cost of the `h2` crate, and an implementation of our own that was removed |
 | | [clients](clients.md) | Outcomes, reads and routing in the clients |
