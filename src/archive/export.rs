@@ -103,6 +103,8 @@ pub async fn export_entity(
     let target = match (arguments.sequence, arguments.time) {
         (Some(sequence), _) => RestoreTarget::Sequence(Sequence(sequence)),
         (None, Some(time)) => {
+            let latest_time = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(1);
+            ensure!(time <= latest_time, "--time {time} is in the future; check its time zone");
             RestoreTarget::TimeMs(time.as_millisecond().try_into().context("--time precedes 1970")?)
         }
         (None, None) => RestoreTarget::Latest,

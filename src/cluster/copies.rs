@@ -174,7 +174,13 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
         new_secret: &new_secret,
         accepts_loss: arguments.copy.accept_loss,
     };
-    if !fork.is_complete().await? {
+    let is_complete = fork.is_complete().await?;
+    ensure!(
+        !arguments.with_secrets || !fork.has_lost_secrets().await?,
+        "a run with --without-secrets has deleted the application secrets of {copy_url}; fork a new copy with \
+         --with-secrets, or repeat --without-secrets and set them with `pindb secret put`"
+    );
+    if !is_complete {
         fork.check_copy(arguments.original_is_stopped)
             .await
             .with_context(|| format!("cannot fork {copy_url}"))?;

@@ -275,3 +275,16 @@ async fn a_keyed_read_of_a_new_name_is_no_change() {
         [("Ledger", 1)]
     );
 }
+
+#[tokio::test]
+async fn a_large_fork_is_no_deletion() {
+    let cluster = start_cluster("5", &[]).await;
+    cluster.get_entity("Ledger", "a").call::<u64>("append", (1, 3_000_000)).await.unwrap();
+    cluster.run_command(&["entity", "fork", "Ledger", "a", "copy"]).await.expect_success();
+    let changes = wait_until("the fork's commits are archived", async || {
+        let request = cluster.build_request("node-1", Method::GET, "/v1/changes?prefix=copy");
+        send_request(request).await.1["changes"].as_array().filter(|changes| changes.len() > 1).cloned()
+    })
+    .await;
+    assert!(changes.iter().all(|change| change["type"] == "commit"), "{changes:?}");
+}

@@ -337,6 +337,15 @@ async fn a_restore_to_a_future_time_discards_no_write() {
     };
     add_note(&cluster, "n", "a", 0).await;
     restore_at(jiff::Timestamp::now() + Duration::from_secs(3600)).await.expect_failure("in the future");
+    let future_time = (jiff::Timestamp::now() + Duration::from_secs(3600)).to_string();
+    let fork = ["entity", "fork", "Notebook", "n", "copy", "--time", &future_time];
+    cluster.run_command(&fork).await.expect_failure("in the future");
+    let config_path = cluster.get_data_directory().join("config/node-1.toml");
+    let export = ["archive", "export", "Notebook", "n", "copy.sqlite", "--time", &future_time, "--config"];
+    cluster
+        .run_command(&[&export[..], &[config_path.to_str().unwrap()]].concat())
+        .await
+        .expect_failure("in the future");
     // A time within the error of a client's clock is accepted, and the restore follows it.
     let time = jiff::Timestamp::now() + Duration::from_millis(800);
     restore_at(time).await.expect_success();

@@ -451,7 +451,7 @@ impl CallRouter {
         let (held_classes, deadline) =
             (&self.deployments.held_classes, self.compute_deadline(request.timeout_ms));
         let deployment_id = self.deployments.get_loaded_id();
-        let result = if request.call_depth == 0 && held_classes.is_active() {
+        let result = if held_classes.is_active() {
             let execution = || execute_with_restarts(runtime, request, get_remaining_ms(deadline), deadline);
             Box::pin(held_classes.run_in_order(&request.key, deadline, execution)).await
         } else {

@@ -47,6 +47,7 @@ pub use routes::ClusterActivity;
 pub use secrets::Secret;
 pub use shared_manifest::SharedManifest;
 pub use stored_settings::{
-    IDENTITY_PATH, check_secrets, delete_all_secrets, find_bundle_problems, has_secrets, reencrypt_secrets,
+    IDENTITY_PATH, check_secrets, delete_all_secrets, find_bundle_problems, has_lost_secrets, has_secrets,
+    reencrypt_secrets,
 };
 pub use tokens::{Permissions, Scope, TokenCache, create_token, revoke_all_tokens};

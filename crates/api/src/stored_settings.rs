@@ -56,10 +56,16 @@ pub async fn check_secrets(archive: &Archive, security: &SecurityConfig) -> Resu
 
 pub async fn delete_all_secrets(archive: &Archive) -> Result<(), CallError> {
     let change = |manifest: &mut DeploymentManifest| {
+        manifest.has_lost_secrets |= !manifest.secrets.is_empty();
         manifest.secrets.clear();
         Ok(())
     };
     SharedManifest::Deployments.update_body(archive, change).await.map(drop)
+}
+
+/// Whether [`delete_all_secrets`] has deleted any, and none has been set since.
+pub async fn has_lost_secrets(archive: &Archive) -> Result<bool, CallError> {
+    Ok(SharedManifest::Deployments.read_body::<DeploymentManifest>(archive).await?.has_lost_secrets)
 }
 
 pub async fn has_secrets(archive: &Archive) -> Result<bool, CallError> {

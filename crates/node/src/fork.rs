@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
-use pindb_api::{delete_all_secrets, has_secrets, reencrypt_secrets, revoke_all_tokens};
+use pindb_api::{delete_all_secrets, has_lost_secrets, has_secrets, reencrypt_secrets, revoke_all_tokens};
 use pindb_archive::{Archive, VerificationReport};
 use pindb_cluster::{delete_membership, read_boot_version, record_boot};
 use pindb_protocol::{BootId, NodeInstance};
@@ -45,6 +45,10 @@ impl BucketFork<'_> {
 
     pub async fn has_secrets(&self) -> anyhow::Result<bool> {
         Ok(has_secrets(self.copy).await?)
+    }
+
+    pub async fn has_lost_secrets(&self) -> anyhow::Result<bool> {
+        Ok(has_lost_secrets(self.copy).await?)
     }
 
     /// Fails unless the bucket is a copy of the original cluster's that no node uses. With `is_original_stopped` it

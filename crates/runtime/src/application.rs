@@ -48,6 +48,10 @@ pub struct MigrationEdits {
     pub has_unconfirmed_edit: bool,
     /// By index, the hashes of the deployed migrations after which code that lacks them still works.
     pub compatible_hashes: BTreeMap<usize, u64>,
+    /// The hashes that the deployment has recorded. They identify the migrations, whose text can differ in a later load
+    /// of the code. A dry run needs none, since it sends the text of its own load.
+    #[serde(skip)]
+    pub deployed_hashes: Vec<u64>,
 }
 
 /// One class of one deployment.
@@ -75,9 +79,15 @@ impl Class {
         definition: ClassDefinition,
         application: &Arc<dyn Application>,
         deployment_id: Option<u64>,
-        edits: MigrationEdits,
+        mut edits: MigrationEdits,
     ) -> Self {
-        let migration_hashes = hash_migrations(&definition.migrations);
+        let mut migration_hashes = hash_migrations(&definition.migrations);
+        for (hash, deployed_hash) in migration_hashes.iter_mut().zip(&edits.deployed_hashes) {
+            if hash != deployed_hash {
+                // Version 0.5.0 stored the hash of its host's load.
+                edits.replaced_hashes.insert(std::mem::replace(hash, *deployed_hash));
+            }
+        }
         Self {
             definition,
             application: application.clone(),
@@ -92,6 +102,11 @@ impl Class {
     /// Whether an instance of this class also serves as one of `other`.
     pub fn has_same_code(&self, other: &Self) -> bool {
         Arc::ptr_eq(&self.application, &other.application)
+    }
+
+    /// Whether this class has all migrations of `other`.
+    pub fn has_migrations_of(&self, other: &Self) -> bool {
+        self.migration_hashes.starts_with(&other.migration_hashes)
     }
 
     fn is_same_migration(&self, applied_hash: u64, expected_hash: u64) -> bool {

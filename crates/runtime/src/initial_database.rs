@@ -35,8 +35,10 @@ fn get_initial_image(slot: &Arc<Slot>, class: &Class) -> Result<Arc<InitialImage
     let interrupt = Interrupt::new(slot.clone(), Duration::from_millis(host.config.max_turn_cpu_ms), None);
     let (checked_interrupt, initial_value_count) = (interrupt.clone(), get_nondeterministic_value_count());
     let commit =
-        migrations::build_initial_commit(&host.storage, scripts, move || checked_interrupt.should_stop())
-            .map_err(|error| interrupt.get_reason().cloned().unwrap_or(error))?;
+        migrations::build_initial_commit(&host.storage, scripts, &class.migration_hashes, move || {
+            checked_interrupt.should_stop()
+        })
+        .map_err(|error| interrupt.get_reason().cloned().unwrap_or(error))?;
     let mut file = Vec::new();
     apply_deltas(&mut file, &commit.deltas, commit.page_count).expect("storage produces valid deltas");
     let is_deterministic = get_nondeterministic_value_count() == initial_value_count;

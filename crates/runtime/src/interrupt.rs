@@ -8,6 +8,7 @@ use pindb_executor::{SliceProgress, release_processor};
 use pindb_storage::BlockingObserver;
 use tokio::time::Instant;
 
+use crate::application::Class;
 use crate::commit_group::{append_open_group, yield_in_turn};
 use crate::responder::AbandonmentFlag;
 use crate::slot::Slot;
@@ -34,6 +35,10 @@ struct InterruptState {
     limits: Option<Limits>,
     reason: OnceLock<CallError>,
     abandonment: OnceLock<AbandonmentFlag>,
+    /// The slice's CPU time at the first check. Migrations or other turns may have run in it before.
+    initial_cpu_time: OnceLock<Duration>,
+    /// The class whose pending migrations are running.
+    migrating_class: OnceLock<Arc<Class>>,
 }
 
 /// Tells long-running entity code to stop. A handle is valid for the turn that returned it.
@@ -62,7 +67,7 @@ impl Interrupt {
             && let Some(SliceProgress { cpu_time, is_evicted }) = yield_in_turn()
         {
             let slot = limits.slot.as_deref();
-            if cpu_time > limits.cpu_time {
+            if cpu_time.saturating_sub(*self.0.initial_cpu_time.get_or_init(|| cpu_time)) > limits.cpu_time {
                 let message =
                     format!("the code passed its CPU time limit of {} ms", limits.cpu_time.as_millis());
                 self.stop(CallError::not_applied(ErrorCode::LimitExceeded, message));
@@ -77,6 +82,14 @@ impl Interrupt {
                 self.stop(CallError::overloaded("the host has more long turns than host.max_threads"));
             } else if self.0.abandonment.get().is_some_and(AbandonmentFlag::is_set) {
                 self.stop(CallError::deadline_exceeded());
+            } else if let Some((slot, class)) = slot.zip(self.0.migrating_class.get())
+                && slot
+                    .get_host()
+                    .find_class(&slot.key)
+                    .is_ok_and(|deployed| !deployed.has_migrations_of(class))
+            {
+                let message = "the migration was stopped because the deployed code no longer has it";
+                self.stop(CallError::not_applied(ErrorCode::Unavailable, message));
             }
         }
         self.0.reason.get().is_some()
@@ -88,6 +101,10 @@ impl Interrupt {
 
     pub(crate) fn stop_when_abandoned(&self, flag: AbandonmentFlag) {
         _ = self.0.abandonment.set(flag);
+    }
+
+    pub(crate) fn stop_when_migrations_are_withdrawn(&self, class: Arc<Class>) {
+        _ = self.0.migrating_class.set(class);
     }
 
     fn stop(&self, reason: CallError) {

@@ -1,9 +1,10 @@
 //! An entity's schema: the runtime's own tables and its class's migrations.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
+use pindb_protocol::Sequence;
 use pindb_storage::{PreparedCommit, Session, Storage, StorageConfig, quote_identifier};
 use tokio::time::Instant;
 
@@ -12,6 +13,7 @@ use crate::error::SqlResult;
 use crate::migration_hash::{UNKNOWN_HASH, hash_migrations};
 use crate::quarantine::QuarantineLevel;
 use crate::slot::Slot;
+use crate::state::EntityState;
 use crate::store::{Store, StoredEntity};
 use crate::{Application, CallError, ErrorCode, idempotency};
 
@@ -19,6 +21,8 @@ use crate::{Application, CallError, ErrorCode, idempotency};
 const FORMAT_VERSION: u32 = 2;
 
 const VALIDATION_TIMEOUT: Duration = Duration::from_secs(10);
+/// With unchanged code and data, failed migrations run again only after this multiple of their duration.
+const RETRY_DELAY_FACTOR: u32 = 10;
 
 pub(crate) const TABLE_NAME: &str = "_pindb_schema";
 /// `migration_hashes` has 8 little-endian bytes per migration. Version 0.2.0 creates the table without that column,
@@ -55,12 +59,13 @@ pub(crate) fn drop_internal_tables(session: &Session) -> rusqlite::Result<()> {
 pub(crate) fn build_initial_commit(
     storage: &Storage,
     migrations: &[String],
+    hashes: &[u64],
     should_stop: impl FnMut() -> bool + Send + 'static,
 ) -> Result<PreparedCommit, CallError> {
     let session = storage.open(&storage.create_empty())?;
     session.set_interrupt_check(Some(Box::new(should_stop)));
     session.begin()?;
-    create_internal_tables(&session, &hash_migrations(migrations)).map_sql_error(&session)?;
+    create_internal_tables(&session, hashes).map_sql_error(&session)?;
     run_migrations(&session, migrations, 0)?;
     Ok(session.prepare_commit()?.expect("the transaction created tables"))
 }
@@ -99,9 +104,11 @@ pub fn validate_migrations(application: &dyn Application, scratch_directory: &Pa
     })?;
     let deadline = Instant::now() + VALIDATION_TIMEOUT;
     application.list_classes().iter().try_for_each(|class| {
-        build_initial_commit(&storage, &class.migrations, move || Instant::now() > deadline)
-            .map(drop)
-            .map_err(|error| CallError { message: format!("class {}: {error}", class.name), ..error })
+        build_initial_commit(&storage, &class.migrations, &hash_migrations(&class.migrations), move || {
+            Instant::now() > deadline
+        })
+        .map(drop)
+        .map_err(|error| CallError { message: format!("class {}: {error}", class.name), ..error })
     })
 }
 
@@ -197,15 +204,69 @@ pub(crate) fn convert_commit_error(error: CallError) -> CallError {
     }
 }
 
+/// The latest failure of an entity's pending migrations. It answers the requests that would repeat the attempt.
+pub(crate) struct MigrationFailure {
+    class: Weak<Class>,
+    sequence: Sequence,
+    /// A migration can depend on the time or on a random value.
+    expiry_time: Instant,
+    error: CallError,
+}
+
+/// Whether the migrations or the entity's data have caused `error`, and no fault.
+fn is_migration_failure(error: &CallError) -> bool {
+    use ErrorCode::{LimitExceeded, MigrationFailed, SchemaTooNew, SqlError, TooLarge};
+    matches!(error.code, MigrationFailed | SchemaTooNew | SqlError | TooLarge | LimitExceeded)
+}
+
+fn may_need_migration(stored: &StoredEntity, class: &Class) -> bool {
+    stored.exists() && stored.migration_digest != Some(class.migration_digest)
+}
+
+impl EntityState {
+    /// Returns the class of the next event, after `migrate` has run for it. The deployment can change meanwhile.
+    #[inline]
+    pub fn select_migrated_class(
+        &mut self,
+        slot: &Arc<Slot>,
+        migrate: impl Fn(&Arc<Slot>, &mut StoredEntity, &Arc<Class>) -> Result<(), CallError>,
+    ) -> Result<Arc<Class>, CallError> {
+        loop {
+            let (class, stored) = (self.select_class(slot)?, self.get_stored());
+            let (may_run_long, result) = (may_need_migration(stored, &class), migrate(slot, stored, &class));
+            if !may_run_long || Arc::ptr_eq(&class, &self.select_class(slot)?) {
+                return result.map(|()| class);
+            }
+        }
+    }
+}
+
 /// Commits the pending migrations of an existing entity, all in one transaction. No request's deadline applies,
 /// so that a long migration ends even if every caller gives up.
-pub(crate) fn migrate(slot: &Arc<Slot>, stored: &mut StoredEntity, class: &Class) -> Result<(), CallError> {
-    if !stored.exists() || stored.migration_digest == Some(class.migration_digest) {
+pub(crate) fn migrate(
+    slot: &Arc<Slot>,
+    stored: &mut StoredEntity,
+    class: &Arc<Class>,
+) -> Result<(), CallError> {
+    if !may_need_migration(stored, class) {
         return Ok(());
+    }
+    let start_time = Instant::now();
+    if let Some(failure) = &stored.migration_failure
+        && failure.class.as_ptr() == Arc::as_ptr(class)
+        && failure.sequence == stored.metadata.sequence
+        && start_time < failure.expiry_time
+    {
+        return Err(failure.error.clone());
     }
     slot.set_paused(true);
     let result = commit_pending_migrations(slot, stored, class);
     slot.set_paused(false);
+    stored.migration_failure = result.clone().err().filter(is_migration_failure).map(|error| {
+        let expiry_time = Instant::now() + start_time.elapsed() * RETRY_DELAY_FACTOR;
+        let (class, sequence) = (Arc::downgrade(class), stored.metadata.sequence);
+        Box::new(MigrationFailure { class, sequence, expiry_time, error })
+    });
     result
 }
 
@@ -222,7 +283,7 @@ fn has_current_schema(slot: &Slot, stored: &StoredEntity, class: &Class) -> Resu
 fn commit_pending_migrations(
     slot: &Arc<Slot>,
     stored: &mut StoredEntity,
-    class: &Class,
+    class: &Arc<Class>,
 ) -> Result<(), CallError> {
     if has_current_schema(slot, stored, class)? {
         stored.migration_digest = Some(class.migration_digest);
@@ -230,6 +291,7 @@ fn commit_pending_migrations(
     }
     let cpu_time = Duration::from_millis(slot.get_host().config.max_migration_cpu_ms);
     let mut store = Store::open(slot, stored, class, cpu_time, None)?;
+    store.interrupt.stop_when_migrations_are_withdrawn(class.clone());
     store.begin()?;
     if !store.stored.exists() {
         return Ok(());
@@ -258,16 +320,10 @@ fn commit_pending_migrations(
 pub(crate) fn migrate_if_possible(
     slot: &Arc<Slot>,
     stored: &mut StoredEntity,
-    class: &Class,
+    class: &Arc<Class>,
 ) -> Result<(), CallError> {
-    use ErrorCode::{LimitExceeded, MigrationFailed, SchemaTooNew, SqlError, TooLarge};
     match migrate(slot, stored, class) {
-        Err(error)
-            if matches!(error.code, MigrationFailed | SchemaTooNew | SqlError | TooLarge | LimitExceeded) =>
-        {
-            Ok(())
-        }
-        Err(error) if error.code == ErrorCode::Quarantined => Ok(()),
+        Err(error) if is_migration_failure(&error) || error.code == ErrorCode::Quarantined => Ok(()),
         result => result,
     }
 }

@@ -136,7 +136,7 @@ impl Runtime {
         self.host.deployment.store(None);
     }
 
-    /// Whether an entity of `class`, stored or not, has work that is running or waiting.
+    /// Whether an entity of `class`, stored or not, has an open WebSocket, or work that is running or waiting.
     pub fn has_busy_entity(&self, class: &str) -> bool {
         let is_in_class = |key: &Weak<EntityKey>| key.upgrade().is_some_and(|key| key.class() == class);
         if self.host.pending_replacements.lock().iter().any(is_in_class) {
@@ -149,7 +149,10 @@ impl Runtime {
             drop(table);
             slots.iter().any(|slot| {
                 slot.request_bytes.load(Ordering::Relaxed) > 0
-                    || slot.state.try_lock().is_none_or(|state| !state.is_idle())
+                    || slot
+                        .state
+                        .try_lock()
+                        .is_none_or(|state| !state.is_idle() || !state.web_sockets.is_empty())
             })
         })
     }

@@ -254,6 +254,76 @@ async fn an_edited_migration_is_refused_during_a_first_call_and_kept_without_the
     assert_eq!(event["count"], 2);
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stalled_deployment_holds_calls_from_entities_and_fails_once_its_hold_has_ended() {
+    let source = create_source(1, "")
+        + "export class Gateway extends Entity { addEvent() { return this.env.Counter.getByName('0').addEvent(); } }";
+    let mut cluster = TestCluster::start_with_source(&source, &CLUSTER_ARGUMENTS).await;
+    let held_text = restart_behind_proxy(&mut cluster, None).await;
+    cluster.wait_until_ready("node-1").await;
+    held_text.send_replace(Some("application/bundles"));
+    let application = write_application(&source.replace("CREATE TABLE", "CREATE TABLE IF NOT EXISTS"));
+    let bundle = pindb_javascript::bundle_application(application.path()).unwrap();
+    let deploy = send_request(cluster.build_request("node-1", Method::POST, "/v1/deployments").json(&bundle));
+    let call_method = async |path: &str, timeout_ms: u64| {
+        let request = cluster.build_request("node-2", Method::POST, &format!("/v1/entities/{path}"));
+        send_request(request.header("Pindb-Timeout-Ms", timeout_ms)).await
+    };
+    let create_entity = async {
+        wait_until("the class is held", async || {
+            let (_, body) = call_method("Counter/0/call/getKey", 500).await;
+            body.to_string().contains("a deployment of class Counter").then_some(())
+        })
+        .await;
+        let start_time = tokio::time::Instant::now();
+        let (status, body) = call_method("Gateway/a/call/addEvent", 60_000).await;
+        assert!(status == 200 && start_time.elapsed() > Duration::from_secs(1), "{body}");
+        held_text.send_replace(None);
+    };
+    let ((status, body), ()) = tokio::join!(deploy, create_entity);
+    assert_ne!(status, 200, "{body}");
+    assert_eq!(call_counter(&cluster, 0, "addEvent").await.1["result"]["count"], 2);
+}
+
+#[tokio::test]
+async fn a_revocation_reaches_a_node_without_a_link_to_the_revoking_one() {
+    let cluster =
+        TestCluster::start_with_source(&create_source(1, ""), &["--nodes", "5", "--sites", "1"]).await;
+    let token = create_token(&cluster, "leaked").await;
+    let (coordinator, other) = wait_until("the site has a coordinator", async || {
+        let (_, status) = send_request(cluster.build_request("node-1", Method::GET, "/v1/status")).await;
+        let find_node = |is_coordinator: bool| {
+            let node =
+                status["nodes"].as_array()?.iter().rfind(|node| node["is_coordinator"] == is_coordinator)?;
+            node["id"].as_str().map(String::from)
+        };
+        find_node(true).zip(find_node(false))
+    })
+    .await;
+    cluster.set_node_faults(&other, json!({ "blocked_nodes": [coordinator] })).await;
+    send_request(cluster.build_request(&coordinator, Method::DELETE, "/v1/tokens/leaked")).await;
+    let check = async || (get_token_status(&cluster, &other, &token).await == 401).then_some(());
+    wait_until("the node refuses the token", check).await;
+}
+
+#[tokio::test]
+async fn a_migration_s_text_changes_only_by_force_and_locks_out_no_entity() {
+    let cluster = start_cluster().await;
+    let put_secret = async |name: &str, value: &str| {
+        run_command(&mut cluster.create_command(&["secret", "put", name]), value).await
+    };
+    put_secret("FARE", "1").await.expect_success();
+    let source = create_source(2, "`ALTER TABLE events ADD fare DEFAULT ${env.FARE}`")
+        + "import { env } from 'cloudflare:workers';";
+    deploy_source(&cluster, &source).await.expect_success();
+    assert_eq!(call_counter(&cluster, 0, "addEvent").await.1["result"]["count"], 1);
+    put_secret("OTHER", "2").await.expect_success();
+    put_secret("FARE", "2").await.expect_failure("other migrations than were deployed");
+    let request = cluster.build_request("node-1", Method::DELETE, "/v1/secrets/FARE?force=true");
+    assert_eq!(send_request(request).await.0, 200);
+    assert_eq!(call_counter(&cluster, 0, "addEvent").await.1["result"]["count"], 2);
+}
+
 #[tokio::test]
 async fn a_missing_or_earlier_manifest_is_an_error_that_names_it() {
     let cluster = start_cluster().await;

@@ -118,11 +118,17 @@ async fn backups_and_forks_check_their_source_and_state_their_settings() {
         output.expect_failure("is running on this bucket");
     }
 
+    let (url, arguments) = (&fixture.nodes[0].1, ["secret", "put", "API_KEY"]);
+    run_client_command(directory, url, &arguments, "first/ca.pem", "value").await.expect_success();
     for (prefix, is_drill) in [("without-secrets", true), ("with-secrets", false)] {
         let location = format!("--bucket bookings --prefix {prefix}");
         fixture.run_offline_command(&format!("cluster backup {location}")).await.expect_success();
         let fork = format!("cluster fork {location} --output-directory {prefix} --{prefix}");
         let output = fixture.run_offline_command(&fork).await.expect_success();
+        if is_drill {
+            let rerun = fixture.run_offline_command(&fork.replace("--without-", "--with-")).await;
+            rerun.expect_failure("has deleted the application secrets");
+        }
         let config =
             NodeConfig::load_unvalidated(Some(&directory.join(prefix).join("node.toml")), &[]).unwrap();
         assert_eq!(config.host.suspends_scheduled_work, is_drill);
@@ -135,8 +141,6 @@ async fn backups_and_forks_check_their_source_and_state_their_settings() {
     }
 
     // A rotation encrypts the application's secrets again, with a cluster secret that the command's file lacks.
-    let (url, arguments) = (&fixture.nodes[0].1, ["secret", "put", "API_KEY"]);
-    run_client_command(directory, url, &arguments, "first/ca.pem", "value").await.expect_success();
     let replace_ciphertext = |manifest: &Value| {
         let mut manifest = manifest.clone();
         manifest["secrets"]["API_KEY"] =

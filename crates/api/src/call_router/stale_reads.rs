@@ -75,6 +75,10 @@ impl CallRouter {
     /// See [`Runtime::read_owned_snapshot`] for `read_pages`.
     pub(super) async fn read_on_owner(&self, request: &Request, read_pages: &mut PageSet) -> CallResult {
         let deadline = self.compute_deadline(request.timeout_ms);
+        // A first read creates its entity if the migrations generate values.
+        if self.deployments.held_classes.is_active() {
+            self.deployments.held_classes.wait_for_release(request.key.class(), deadline).await?;
+        }
         if let Some(runtime) = &self.runtime
             && let Some(result) = runtime.read_owned_snapshot(request, read_pages).await
         {

@@ -16,17 +16,23 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
+use super::try_update_manifest;
 use crate::node::Node;
 use crate::node_queries::NodeQuery;
+use crate::shared_manifest::SharedManifest;
 
-/// Ends the hold of a deployment that has failed without releasing it.
-const HOLD_TIMEOUT: Duration = Duration::from_secs(15);
+/// After this time, a host makes the hold's deployment fail, which ends the hold.
+pub(super) const HOLD_TIMEOUT: Duration = Duration::from_secs(15);
+const FENCE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(4);
 const IDLE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// Replaces a host's hold, and waits for the work in progress of `classes`.
+/// Replaces a host's hold with this `id`, and waits for the work in progress of `classes`.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct HoldClasses {
+    /// Separates the holds of concurrent deployments. Version 0.5.0 sends none.
+    #[serde(default)]
+    pub id: u64,
     pub classes: BTreeSet<String>,
     /// The hold ends when the host loads a later version of the deployment manifest.
     pub manifest_version: u64,
@@ -40,11 +46,12 @@ impl NodeQuery for HoldClasses {
     async fn answer(self, node: Arc<Node>) -> Result<Option<String>, CallError> {
         let Some(runtime) = &node.runtime else { return Ok(None) };
         let (held_classes, start_time) = (&node.deployments.held_classes, Instant::now());
-        held_classes.hold.send_modify(|hold| {
-            *hold = Some((self.clone(), start_time + HOLD_TIMEOUT));
-            held_classes.is_active.store(!self.classes.is_empty(), Ordering::SeqCst);
+        held_classes.change_holds(|holds| {
+            holds.retain(|hold| hold.id != self.id);
+            holds.extend(Some(self.clone()).filter(|hold| !hold.classes.is_empty()));
         });
         held_classes.release_before(node.deployments.get_loaded_version());
+        node.context.tasks.spawn(self.clone().fence_after_timeout(node.clone()));
         loop {
             // A request that has just passed the hold reaches its entity during the first interval.
             tokio::time::sleep(IDLE_POLL_INTERVAL).await;
@@ -58,11 +65,29 @@ impl NodeQuery for HoldClasses {
     }
 }
 
+impl HoldClasses {
+    /// A deployment whose node is slow or paused can still be stored, so its hold cannot simply expire. Raising the
+    /// manifest's version fails its conditional write, and the load of that version ends the hold.
+    async fn fence_after_timeout(self, node: Arc<Node>) {
+        let is_same = |hold: &Self| (hold.id, hold.manifest_version) == (self.id, self.manifest_version);
+        tokio::time::sleep(HOLD_TIMEOUT).await;
+        while node.deployments.held_classes.holds.borrow().iter().any(is_same) {
+            match try_update_manifest(&node.archive, self.manifest_version, |_| {}).await {
+                Ok(_) => {
+                    let topic = SharedManifest::Deployments.get_path();
+                    return node.cluster.publish_version(topic, self.manifest_version + 1);
+                }
+                Err(error) => tracing::warn!(%error, "cannot end the hold of an unfinished deployment"),
+            }
+            tokio::time::sleep(FENCE_RETRY_INTERVAL).await;
+        }
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct HeldClasses {
-    /// With its expiry time.
-    hold: watch::Sender<Option<(HoldClasses, Instant)>>,
-    /// Spares each request the lock of `hold`.
+    holds: watch::Sender<Vec<HoldClasses>>,
+    /// Spares each request the lock of `holds`.
     is_active: AtomicBool,
     /// The entities with waiting requests. The lock of each is fair.
     queues: Mutex<BTreeMap<EntityKey, Arc<tokio::sync::Mutex<()>>>>,
@@ -96,7 +121,7 @@ impl HeldClasses {
     /// Returns `None` if the class of `key` is not held, and no earlier request to `key` is waiting.
     fn join_queue<'a>(&'a self, key: &'a EntityKey) -> Option<QueueEntry<'a>> {
         let mut queues = self.queues.lock();
-        if self.find_expiry_time(key.class()).is_none() && !queues.contains_key(key) {
+        if !is_held(&self.holds.borrow(), key.class()) && !queues.contains_key(key) {
             return None;
         }
         self.waiting_count.fetch_add(1, Ordering::SeqCst);
@@ -126,30 +151,30 @@ impl HeldClasses {
         }
     }
 
-    fn find_expiry_time(&self, class: &str) -> Option<Instant> {
-        let hold = self.hold.borrow();
-        let (query, time) = hold.as_ref()?;
-        (query.classes.contains(class) && *time > Instant::now()).then_some(*time)
-    }
-
-    pub(super) fn release_before(&self, loaded_version: u64) {
-        self.hold.send_modify(|hold| {
-            if hold.take_if(|(query, _)| query.manifest_version < loaded_version).is_some() {
-                self.is_active.store(false, Ordering::SeqCst);
-            }
+    fn change_holds(&self, change: impl FnOnce(&mut Vec<HoldClasses>)) {
+        self.holds.send_modify(|holds| {
+            change(holds);
+            self.is_active.store(!holds.is_empty(), Ordering::SeqCst);
         });
     }
 
+    pub(super) fn release_before(&self, loaded_version: u64) {
+        self.change_holds(|holds| holds.retain(|hold| hold.manifest_version >= loaded_version));
+    }
+
     pub async fn wait_for_release(&self, class: &str, deadline: Instant) -> Result<(), CallError> {
-        let mut holds = self.hold.subscribe();
-        while let Some(expiry_time) = self.find_expiry_time(class) {
-            if Instant::now() >= deadline {
-                return Err(create_timeout_error(class));
-            }
-            _ = tokio::time::timeout_at(expiry_time.min(deadline), holds.changed()).await;
+        let mut holds = self.holds.subscribe();
+        while is_held(&holds.borrow_and_update(), class) {
+            _ = tokio::time::timeout_at(deadline, holds.changed())
+                .await
+                .map_err(|_| create_timeout_error(class))?;
         }
         Ok(())
     }
+}
+
+fn is_held(holds: &[HoldClasses], class: &str) -> bool {
+    holds.iter().any(|hold| hold.classes.contains(class))
 }
 
 fn create_timeout_error(class: &str) -> CallError {
@@ -164,8 +189,8 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn requests_start_in_order_also_if_they_arrive_after_the_release() {
         let (held_classes, started) = (Arc::new(HeldClasses::default()), Arc::new(Mutex::new(Vec::new())));
-        let query = HoldClasses { classes: ["Ledger".into()].into(), manifest_version: 1 };
-        held_classes.hold.send_replace(Some((query, Instant::now() + HOLD_TIMEOUT)));
+        let query = HoldClasses { id: 1, classes: ["Ledger".into()].into(), manifest_version: 1 };
+        held_classes.change_holds(|holds| holds.push(query));
         let mut tasks = Vec::new();
         for index in 0..300 {
             if index == 200 {

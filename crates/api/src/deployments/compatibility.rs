@@ -12,6 +12,7 @@ use tokio::time::Instant;
 use super::migration_history::{ClassMigrations, MigrationHistory};
 use super::{Deployment, DeploymentManifest, DeploymentOptions, Deployments, HoldClasses, reject_request};
 use crate::node::Node;
+use crate::node_queries::QueryReplies;
 use crate::routes::find_first_entity;
 use crate::shared_manifest::convert_read_error;
 
@@ -75,19 +76,28 @@ async fn hold_empty_classes(
 ) -> Result<(), CallError> {
     // A class with entities is never held.
     check_classes_are_empty(node, conflicts).await?;
-    let hold = HoldClasses { classes: conflicts.keys().cloned().collect(), manifest_version };
-    let busy_class = node.query_all_nodes(&hold).await.replies.into_values().flatten().next();
-    let result = match busy_class.and_then(|class| conflicts.get(&class)) {
+    let hold =
+        HoldClasses { id: rand::random(), classes: conflicts.keys().cloned().collect(), manifest_version };
+    let QueryReplies { replies, failures } = node.query_all_nodes(&hold).await;
+    let busy_class = replies.into_values().flatten().next();
+    let mut result = match busy_class.and_then(|class| conflicts.get(&class)) {
         Some(conflict) => Err(CallError::not_applied(
             ErrorCode::IncompatibleDeployment,
             format!(
-                "{conflict}. The class has calls in progress, which may create entities; repeat the command once they have ended"
+                "{conflict}. The class has calls in progress or open WebSockets, which may create entities; repeat the command once they have ended"
             ),
         )),
         None => check_classes_are_empty(node, conflicts).await,
     };
+    if let Some((node_id, reason)) =
+        failures.iter().find(|(node_id, _)| node.cluster.is_host_running(node_id))
+    {
+        let message =
+            format!("cannot keep host {node_id} from creating entities of a changed class: {reason}");
+        result = result.and(Err(CallError::not_applied(ErrorCode::Unavailable, message)));
+    }
     if result.is_err() {
-        node.query_all_nodes(&HoldClasses { classes: Default::default(), manifest_version }).await;
+        node.query_all_nodes(&HoldClasses { classes: Default::default(), ..hold }).await;
     }
     result
 }
@@ -144,8 +154,7 @@ impl Deployments {
 
     /// Returns the migration history after `classes` have replaced the current deployment of `manifest`.
     ///
-    /// A host that misses the hold may still create an entity. That fails the runtime's check of its own hashes, until
-    /// a forced deployment accepts them.
+    /// A host that starts during the hold may still create an entity, which then fails the runtime's check of its hashes.
     pub(super) async fn check_compatibility(
         &self,
         node: &Node,

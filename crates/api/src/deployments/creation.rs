@@ -9,8 +9,10 @@ use pindb_protocol::ProtocolVersion;
 use pindb_runtime::{Application, CallError, ErrorCode, validate_migrations};
 use serde::Serialize;
 use serde_json::value::{RawValue, to_raw_value};
+use tokio::time::Instant;
 
 use super::bundles::{delete_expired_bundles, hash_bundle, put_bundle};
+use super::class_hold::HOLD_TIMEOUT;
 use super::compatibility::{check_partial_deployment, hash_classes};
 use super::rollback::select_rollback_target;
 use super::{Deployment, DeploymentManifest, Deployments, reject_request, try_update_manifest};
@@ -99,6 +101,7 @@ impl Deployments {
             let application = self.validate_bundle(&manifest, bundle_json.clone(), options).await?;
             let class_migrations = hash_classes(&*application);
             let mut history = self.check_compatibility(node, &manifest, &class_migrations, options).await?;
+            let check_time = Instant::now();
             let mut shared_classes = BTreeMap::new();
             for class in application.list_classes() {
                 history.record_compatibility(class, options.is_forced && rollback_to.is_some());
@@ -122,6 +125,11 @@ impl Deployments {
                 self.spawn_bundle_collection();
                 let warnings = Vec::from_iter(check_public_listener(node, &*application).await);
                 return Ok(CreatedDeployment { deployment, shared_classes, warnings });
+            }
+            // The hosts may have ended their hold, and would end that of each further attempt.
+            if check_time.elapsed() > HOLD_TIMEOUT / 2 {
+                let message = "the deployment was not stored in time after its checks; repeat the command";
+                return Err(CallError::not_applied(ErrorCode::Unavailable, message));
             }
         }
     }

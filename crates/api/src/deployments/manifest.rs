@@ -16,6 +16,9 @@ pub(crate) struct DeploymentManifest {
     pub deployments: Vec<Deployment>,
     /// Values encrypted with the cluster secret, by name.
     pub secrets: BTreeMap<String, String>,
+    /// Whether a cluster fork has deleted secrets, and none has been set since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_lost_secrets: bool,
     /// A node of version 0.2.0 drops this field whenever it writes the manifest, so it is never out of date.
     pub(super) migration_history: Option<MigrationHistory>,
 }

@@ -5,8 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use pindb_runtime::{ClassDefinition, MigrationEdits, UNKNOWN_HASH};
 use serde::{Deserialize, Serialize};
 
-const MAX_DISCARDED_HASHES: usize = 256;
-
 /// The migration hashes of each class of one bundle.
 pub(super) type ClassMigrations = BTreeMap<String, Vec<u64>>;
 
@@ -18,9 +16,6 @@ struct ClassHistory {
     /// The migrations that forced deployments have replaced. [`UNKNOWN_HASH`] stands for those of the entities that
     /// store no hashes. Without it, the others may be edits of version 0.2.0, which version 0.3.0 stored here unaccepted.
     replaced_hashes: BTreeSet<u64>,
-    /// The latest migrations that were replaced while the class seemed to have no entity.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    discarded_hashes: Vec<u64>,
     /// Whether version 0.2.0 deployed an edit, and no forced deployment has accepted it since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     has_unconfirmed_edit: bool,
@@ -35,16 +30,17 @@ pub(super) struct MigrationHistory(BTreeMap<String, ClassHistory>);
 
 impl MigrationHistory {
     pub fn get_edits(&self, class: &str) -> MigrationEdits {
-        let ClassHistory { hashes, mut replaced_hashes, has_unconfirmed_edit, compatible_indexes, .. } =
+        let ClassHistory { hashes, mut replaced_hashes, has_unconfirmed_edit, compatible_indexes } =
             self.0.get(class).cloned().unwrap_or_default();
         let is_accepted = replaced_hashes.remove(&UNKNOWN_HASH) || replaced_hashes.is_empty();
-        let indexed_hashes = hashes.into_iter().enumerate();
+        let indexed_hashes = hashes.iter().copied().enumerate();
         MigrationEdits {
             replaced_hashes,
             has_unconfirmed_edit: has_unconfirmed_edit || !is_accepted,
             compatible_hashes: indexed_hashes
                 .filter(|(index, _)| compatible_indexes.contains(index))
                 .collect(),
+            deployed_hashes: hashes,
         }
     }
 
@@ -65,25 +61,14 @@ impl MigrationHistory {
 
     /// For a class that has no entity.
     pub fn discard_class(&mut self, class: &str) {
-        let Some(history) = self.0.get_mut(class) else { return };
-        let ClassHistory {
-            hashes,
-            replaced_hashes,
-            discarded_hashes,
-            has_unconfirmed_edit,
-            compatible_indexes,
-        } = history;
-        compatible_indexes.clear();
-        *has_unconfirmed_edit = false;
-        discarded_hashes.extend(std::mem::take(replaced_hashes).into_iter().chain(hashes.drain(..)));
-        discarded_hashes.drain(..discarded_hashes.len().saturating_sub(MAX_DISCARDED_HASHES));
+        self.0.remove(class);
     }
 
     /// For a forced deployment.
     pub fn accept_edits(&mut self) {
         for history in self.0.values_mut() {
             history.has_unconfirmed_edit = false;
-            history.replaced_hashes.extend(history.discarded_hashes.drain(..).chain([UNKNOWN_HASH]));
+            history.replaced_hashes.insert(UNKNOWN_HASH);
         }
     }
 
@@ -189,22 +174,24 @@ mod tests {
     }
 
     #[test]
-    fn only_a_forced_deployment_accepts_the_migrations_of_a_class_that_seemed_empty() {
+    fn no_forced_deployment_accepts_the_migrations_that_an_empty_class_has_discarded() {
         let mut history = MigrationHistory::default();
         history.record_deployment(&[("Flight".into(), vec![1])].into());
         history.discard_class("Flight");
         history.record_deployment(&[("Flight".into(), vec![2])].into());
         assert_eq!(history.get_edits("Flight").replaced_hashes, [].into());
         history.accept_edits();
-        assert_eq!(history.get_edits("Flight").replaced_hashes, [1].into());
+        history.record_deployment(&[("Flight".into(), vec![3])].into());
+        assert_eq!(history.get_edits("Flight").replaced_hashes, [2].into());
     }
 
     #[test]
-    fn a_history_of_version_0_4_0_keeps_every_field() {
-        let stored = serde_json::json!({
+    fn a_history_of_version_0_4_0_keeps_every_field_but_the_discarded_hashes() {
+        let mut stored = serde_json::json!({
             "Flight": {"hashes": [3], "replaced_hashes": [1], "discarded_hashes": [2], "has_unconfirmed_edit": true},
         });
         let history: MigrationHistory = serde_json::from_value(stored.clone()).unwrap();
+        stored["Flight"].as_object_mut().unwrap().remove("discarded_hashes");
         assert_eq!(serde_json::to_value(history).unwrap(), stored);
     }
 }

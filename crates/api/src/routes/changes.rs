@@ -139,7 +139,8 @@ fn format_page(page: &ChangePage, cluster_id: &str) -> std::io::Result<Vec<u8>> 
     let mut json = Vec::with_capacity(page.changes.iter().map(|change| change.events.len() + 128).sum());
     json.extend(br#"{"changes":["#);
     for Change { key, sequence, metadata, events } in &page.changes {
-        let kind = if metadata.exists() { "commit" } else { "deletion" };
+        // The commits that stage an import's pages in a new name delete nothing, although it does not exist yet.
+        let kind = if metadata.page_count > 0 { "commit" } else { "deletion" };
         write!(json, r#"{{"type":"{kind}","class":"#)?;
         write_json_string(&mut json, key.class());
         json.extend(br#","name":"#);

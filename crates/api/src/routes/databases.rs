@@ -170,6 +170,16 @@ async fn wait_until_target_is_past(node: &Node, target: RestoreTarget) -> ApiRes
     Ok(())
 }
 
+async fn read_past_entity(
+    node: &Node,
+    key: &EntityKey,
+    target: RestoreTarget,
+    timeout_ms: Option<u64>,
+) -> ApiResult<RestoredEntity> {
+    wait_until_target_is_past(node, target).await?;
+    read_archived_entity(node, key, target, timeout_ms).await
+}
+
 async fn restore_database(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
@@ -184,10 +194,7 @@ async fn restore_database(
         ));
     }
     let fingerprint = compute_fingerprint(&target, json!(["restore", body.sequence, body.time_ms]))?;
-    let source = match wait_until_target_is_past(&node, restore_target).await {
-        Ok(()) => read_archived_entity(&node, &target.key, restore_target, target.timeout_ms).await,
-        Err(error) => Err(error),
-    };
+    let source = read_past_entity(&node, &target.key, restore_target, target.timeout_ms).await;
     let alarm_change = source.as_ref().ok().map(|restored| restored.metadata.get_due_time_ms());
     let options =
         ImportOptions { alarm_change, keeps_idempotency_keys: true, fingerprint, ..ImportOptions::default() };
@@ -206,8 +213,7 @@ async fn fork_database(
         })?;
     target.permissions.require_entity(&source_key)?;
     let fingerprint = compute_fingerprint(&target, json!(["fork", body.from, body.sequence, body.time_ms]))?;
-    let source =
-        read_archived_entity(&node, &source_key, body.get_restore_target()?, target.timeout_ms).await;
+    let source = read_past_entity(&node, &source_key, body.get_restore_target()?, target.timeout_ms).await;
     let options = ImportOptions { requires_new_entity: true, fingerprint, ..ImportOptions::default() };
     replace_database(&node, &target, source, options).await
 }

@@ -1,6 +1,6 @@
 //! Brings a change of a shared manifest to every node.
 //!
-//! The node that makes a change asks all nodes to load it, and waits for those that it can reach. The others learn the
+//! The node that makes a change asks all nodes to load it, and waits for those that it or a peer can reach. The others learn the
 //! new version from their coordinator. A node that cannot read the object store gets the manifest from a peer. In case
 //! the changing node has crashed, one node polls the object store often, and all others rarely.
 
@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use pindb_archive::Archive;
 use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode, Runtime};
@@ -238,6 +239,27 @@ impl SharedManifest {
         self.load_from_peer(node, min_version, source).await.ok_or(error)
     }
 
+    /// Has a few nodes that have replied pass `min_version` on to those that have not. A node without a link to its
+    /// coordinator would learn it in no other way.
+    async fn repeat_through_peers(self, node: &Arc<Node>, min_version: u64, replies: &mut QueryReplies<u64>) {
+        if replies.failures.is_empty() {
+            return;
+        }
+        let mut peer_ids = Vec::from_iter(replies.replies.keys().cloned());
+        peer_ids.retain(|id| *id != node.context.instance.node_id);
+        peer_ids.shuffle(&mut rand::rng());
+        let requests = peer_ids.into_iter().take(MAX_ASKED_PEERS).map(|source| {
+            let group = Vec::from_iter([&source].into_iter().chain(replies.failures.keys()).cloned());
+            let (sender, query) = (node.clone(), LoadVersion { manifest: self, min_version, source });
+            node.context.tasks.spawn(async move { sender.query_groups(&query, vec![group]).await.replies })
+        });
+        // The requests continue after the timeout, which a paused node reaches.
+        let results =
+            join_all(requests.map(|request| tokio::time::timeout(PEER_REQUEST_DELAY, request))).await;
+        replies.replies.extend(results.into_iter().flatten().flatten().flatten().flatten());
+        replies.failures.retain(|node_id, _| !replies.replies.contains_key(node_id));
+    }
+
     /// Makes every node load the current version. A registered node that this one has not heard of is a failure.
     pub(crate) async fn propagate_change(self, node: &Arc<Node>) -> Result<QueryReplies<u64>, CallError> {
         let own_load = tokio::time::timeout(Self::TIMEOUT, self.load_from_store(node));
@@ -245,7 +267,10 @@ impl SharedManifest {
         let mut replies = match own_result {
             Ok(Ok(min_version)) => {
                 let source = node.context.instance.node_id.clone();
-                node.query_responsive_nodes(&LoadVersion { manifest: self, min_version, source }).await
+                let mut replies =
+                    node.query_responsive_nodes(&LoadVersion { manifest: self, min_version, source }).await;
+                self.repeat_through_peers(node, min_version, &mut replies).await;
+                replies
             }
             _ => node.query_responsive_nodes(&self).await,
         };

@@ -97,6 +97,7 @@ async fn open_local_socket(
     headers: Vec<(String, String)>,
 ) -> Result<WebSocketConnection, CallError> {
     let runtime = node.runtime.as_ref().ok_or_else(|| create_not_owner_error(key))?;
+    node.deployments.held_classes.wait_for_release(key.class(), node.router.compute_deadline(None)).await?;
     let (input, output) = runtime.open_web_socket(key, url, headers).await?;
     Ok(WebSocketConnection { input: Box::new(input), output })
 }

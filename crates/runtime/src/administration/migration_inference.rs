@@ -64,13 +64,14 @@ pub(super) fn check_schema(
         return Ok(());
     };
     Err(create_inference_error(&format!(
-        "it records {} migrations but lacks the {missing}",
-        migrations.len()
+        "it records {} migrations but lacks the {}",
+        migrations.len(),
+        missing.description
     )))
 }
 
-/// Returns the only number of `migrations` that yields the schema of `file`, apart from elements that no migration
-/// creates.
+/// Returns the only number of `migrations` that yields the schema of `file`, apart from the tables, indexes, views
+/// and triggers that no migration creates.
 fn match_schema(storage: &Storage, file: &Session, migrations: &[String]) -> Result<usize, CallError> {
     let (file_elements, scratch) =
         (list_schema_elements(file).map_sql_error(file)?, create_scratch_session(storage, &[])?);
@@ -79,9 +80,15 @@ fn match_schema(storage: &Storage, file: &Session, migrations: &[String]) -> Res
         run_migrations(&scratch, &migrations[..=index], index)?;
         schemas.push(list_schema_elements(&scratch).map_sql_error(&scratch)?);
     }
+    let created_elements = BTreeSet::from_iter(schemas.iter().flatten());
+    let mut created_tables =
+        BTreeSet::from_iter(created_elements.iter().map(|element| element.table.as_str()));
+    created_tables.remove("");
     let actual: SchemaElements = file_elements
         .into_iter()
-        .filter(|element| schemas.iter().any(|schema| schema.contains(element)))
+        .filter(|element| {
+            created_elements.contains(element) || created_tables.contains(element.table.as_str())
+        })
         .collect();
     let matching_counts: Vec<_> = (0..schemas.len()).filter(|&count| schemas[count] == actual).collect();
     let reason = match matching_counts[..] {
@@ -93,7 +100,7 @@ fn match_schema(storage: &Storage, file: &Session, migrations: &[String]) -> Res
                 .expect("every file matches a class without migrations");
             let element = nearest.symmetric_difference(&actual).next().expect("the schemas differ");
             let verb = if actual.contains(element) { "has" } else { "lacks" };
-            format!("unlike the schema after {count} migrations, it {verb} the {element}")
+            format!("unlike the schema after {count} migrations, it {verb} the {}", element.description)
         }
     };
     Err(create_inference_error(&reason))

@@ -55,9 +55,8 @@ impl EntityState {
 
     pub fn handle_migrate(&mut self, slot: &Arc<Slot>, responder: Responder) {
         let initial_sequence = self.get_stored().metadata.sequence;
-        let result = self.select_class(slot).and_then(|class| {
-            responder.claim()?;
-            migrations::migrate(slot, self.get_stored(), &class)?;
+        let result = responder.claim().and_then(|()| {
+            self.select_migrated_class(slot, migrations::migrate)?;
             let has_migrated = self.get_stored().metadata.sequence != initial_sequence;
             Ok(self.create_json_response(&json!({ "migrated": has_migrated })))
         });

@@ -4,34 +4,43 @@ use std::collections::BTreeSet;
 
 use pindb_storage::{Session, split_token_list, tokenize_sql, unquote_name};
 
-/// One description for each table, column, constraint, index, view and trigger. Column types and defaults are left
-/// out, because tools spell them differently.
-pub(super) type SchemaElements = BTreeSet<String>;
+/// A table, column, column's affinity or default, constraint, index, view or trigger.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct SchemaElement {
+    pub description: String,
+    /// The table whose `CREATE TABLE` statement has the element, or else empty.
+    pub table: String,
+}
 
-/// Each row has a description and its SQL. The rows of kind `table` have a table's name instead of a description.
+pub(super) type SchemaElements = BTreeSet<SchemaElement>;
+
+/// Each row has a table, a description, a kind, SQL and a declared type. The rows of kind `table` have no description.
+/// Those of kind `column` have the column's name instead, and its default as their SQL.
 const LIST_ELEMENTS: &str = "
     WITH objects AS (SELECT * FROM sqlite_schema WHERE name NOT GLOB 'sqlite_*' AND name NOT GLOB '_pindb_*'),
     tables AS MATERIALIZED (SELECT name, sql FROM objects WHERE type = 'table' AND rootpage > 0),
     columns AS (
-        SELECT tables.name || '.' || info.name AS name, \"notnull\" AND NOT pk AS is_required,
+        SELECT tables.name AS owner, tables.name || '.' || info.name AS name, info.type, dflt_value,
+            \"notnull\" AND NOT pk AS is_required,
             pk AND NOT EXISTS (SELECT 1 FROM pragma_index_list(tables.name) WHERE origin = 'pk') AS is_rowid
         FROM tables, pragma_table_xinfo(tables.name) AS info)
-    SELECT type || ' ' || name, '', '' FROM objects
-    UNION ALL SELECT name, 'table', sql FROM tables
-    UNION ALL SELECT 'definition of ' || name || ': ', '', sql FROM objects WHERE type <> 'table' OR rootpage = 0
-    UNION ALL SELECT 'column ' || name, '', '' FROM columns
-    UNION ALL SELECT 'not null constraint on ' || name, '', '' FROM columns WHERE is_required
-    UNION ALL SELECT 'integer primary key ' || name, '', '' FROM columns WHERE is_rowid
-    UNION ALL SELECT 'primary key of ' || tables.name || ' (' || group_concat(info.name ORDER BY pk) || ')', '', ''
+    SELECT '', type || ' ' || name, '', '', '' FROM objects
+    UNION ALL SELECT name, '', 'table', sql, '' FROM tables
+    UNION ALL SELECT '', 'definition of ' || name || ': ', '', sql, '' FROM objects WHERE type <> 'table' OR rootpage = 0
+    UNION ALL SELECT owner, name, 'column', ifnull(dflt_value, 'null'), type FROM columns
+    UNION ALL SELECT owner, 'not null constraint on ' || name, '', '', '' FROM columns WHERE is_required
+    UNION ALL SELECT owner, 'integer primary key ' || name, '', '', '' FROM columns WHERE is_rowid
+    UNION ALL SELECT tables.name,
+            'primary key of ' || tables.name || ' (' || group_concat(info.name ORDER BY pk) || ')', '', '', ''
         FROM tables, pragma_table_xinfo(tables.name) AS info WHERE pk GROUP BY tables.name
-    UNION ALL SELECT 'unique constraint on ' || tables.name || ' (' || group_concat(
-            info.name || iif(coll = 'binary' COLLATE NOCASE, '', ' collate ' || coll) ORDER BY seqno) || ')', '', ''
+    UNION ALL SELECT tables.name, 'unique constraint on ' || tables.name || ' (' || group_concat(
+            info.name || iif(coll = 'binary' COLLATE NOCASE, '', ' collate ' || coll) ORDER BY seqno) || ')', '', '', ''
         FROM tables, pragma_index_list(tables.name) AS list, pragma_index_xinfo(list.name) AS info
         WHERE origin <> 'c' AND key GROUP BY list.name
-    UNION ALL SELECT format('foreign key %s (%s) to %s (%s) on update %s on delete %s', tables.name,
+    UNION ALL SELECT tables.name, format('foreign key %s (%s) to %s (%s) on update %s on delete %s', tables.name,
             group_concat(\"from\" ORDER BY seq), \"table\",
             group_concat(ifnull(\"to\", (SELECT name FROM pragma_table_xinfo(\"table\") WHERE pk = seq + 1)) ORDER BY seq),
-            on_update, on_delete), '', ''
+            on_update, on_delete), '', '', ''
         FROM tables, pragma_foreign_key_list(tables.name) GROUP BY tables.name, id";
 
 /// Removes the quotes of names, and the letter case of everything but string literals.
@@ -111,15 +120,67 @@ fn list_table_clauses(table: &str, tokens: &[&str]) -> Vec<String> {
     clauses
 }
 
+/// Applies SQLite's rules. The affinities INTEGER and NUMERIC store the same values.
+fn determine_affinity(declared_type: &str) -> &'static str {
+    let declared_type = declared_type.to_lowercase();
+    let has_any = |parts: &[&str]| parts.iter().any(|part| declared_type.contains(part));
+    if has_any(&["int"]) {
+        "numeric"
+    } else if has_any(&["char", "clob", "text"]) {
+        "text"
+    } else if has_any(&["blob"]) || declared_type.is_empty() {
+        "blob"
+    } else if has_any(&["real", "floa", "doub"]) {
+        "real"
+    } else {
+        "numeric"
+    }
+}
+
+/// Gives one spelling to the literals that a column with `affinity` stores as the same value.
+fn simplify_default(tokens: &[&str], affinity: &str) -> String {
+    let value = match tokens {
+        ["(", inner @ .., ")"] if !inner.contains(&")") => return simplify_default(inner, affinity),
+        [token] if token.starts_with('"') => format!("'{}'", unquote_name(token).replace('\'', "''")),
+        [token] if token.eq_ignore_ascii_case("true") => "1".into(),
+        [token] if token.eq_ignore_ascii_case("false") => "0".into(),
+        _ => simplify_tokens(tokens),
+    };
+    let unquoted = value.trim_matches('\'');
+    match (affinity, unquoted.parse::<i64>(), unquoted.parse::<f64>()) {
+        ("blob", ..) => value,
+        ("text", Ok(_), _) => format!("'{unquoted}'"),
+        ("text", ..) => value,
+        (_, Ok(integer), _) => integer.to_string(),
+        (_, _, Ok(number)) => number.to_string(),
+        _ => value,
+    }
+}
+
+fn describe_column(name: &str, declared_type: &str, default_tokens: &[&str]) -> Vec<String> {
+    let affinity = determine_affinity(declared_type);
+    let default = Some(simplify_default(default_tokens, affinity)).filter(|value| value != "null");
+    let default = default.map(|value| format!("value {value} as the default of {name}"));
+    [format!("column {name}"), format!("type affinity {affinity} of {name}")]
+        .into_iter()
+        .chain(default)
+        .collect()
+}
+
 pub(super) fn list_schema_elements(session: &Session) -> rusqlite::Result<SchemaElements> {
     let (mut elements, mut statement) = (SchemaElements::new(), session.prepare_internal(LIST_ELEMENTS)?);
     for row in statement.query_map([], |row| row.try_into())? {
-        let (description, sql_kind, sql): (String, String, String) = row?;
-        let (description, tokens) = (description.to_lowercase(), Vec::from_iter(tokenize_sql(&sql)));
-        match sql_kind.as_str() {
-            "table" => elements.extend(list_table_clauses(&description, &tokens)),
-            _ => _ = elements.insert(description + &simplify_tokens(&tokens)),
-        }
+        let (table, description, kind, sql, declared_type): (String, String, String, String, String) = row?;
+        let (table, description) = (table.to_lowercase(), description.to_lowercase());
+        let tokens = Vec::from_iter(tokenize_sql(&sql));
+        let descriptions = match kind.as_str() {
+            "table" => list_table_clauses(&table, &tokens),
+            "column" => describe_column(&description, &declared_type, &tokens),
+            _ => vec![description + &simplify_tokens(&tokens)],
+        };
+        elements.extend(
+            descriptions.into_iter().map(|description| SchemaElement { description, table: table.clone() }),
+        );
     }
     Ok(elements)
 }

@@ -235,8 +235,17 @@ impl Partition {
             let session = storage.open(&storage.create_empty())?;
             session.begin()?;
             migrations::create_internal_tables(&session, &[]).map_sql_error(&session)?;
-            let columns =
-                pacer.run_statements(&session, || plan.task.run(&host, &key, &session, &mut Vec::new()))?;
+            let columns = match pacer
+                .run_statements(&session, || plan.task.run(&host, &key, &session, &mut Vec::new()))
+            {
+                // Entities can have tables that no migration creates.
+                Err(error)
+                    if error.code == ErrorCode::SqlError && error.message.starts_with("no such table") =>
+                {
+                    Vec::new()
+                }
+                result => result?,
+            };
             Ok(ScanReply { columns: Some((columns, String::new())), ..ScanReply::default() })
         };
         workspace.run_paced(timeout, describe).await

@@ -208,8 +208,7 @@ impl EntityState {
             }
             unknown_transaction => {
                 drop(unknown_transaction);
-                let class = self.select_class(slot)?;
-                migrations::migrate_if_possible(slot, self.get_stored(), &class)?;
+                let class = self.select_migrated_class(slot, migrations::migrate_if_possible)?;
                 let detached = DetachedStore::open(slot, self.get_stored(), &class)?;
                 (class, detached, DeclaredTransaction::default(), Instant::now())
             }

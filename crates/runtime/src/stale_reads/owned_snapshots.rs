@@ -258,9 +258,8 @@ impl OwnedSnapshots {
     pub async fn migrate_entity(&self, timeout_ms: Option<u64>) -> Result<Sequence, CallError> {
         let migration =
             self.slot.submit_action(timeout_ms, ReadPolicy::default(), |state, slot, responder| {
-                let result = state.select_class(slot).and_then(|class| {
+                let result = state.select_migrated_class(slot, migrations::migrate).and_then(|class| {
                     let stored = state.get_stored();
-                    migrations::migrate(slot, stored, &class)?;
                     if !stored.exists() {
                         Store::open(slot, stored, &class, Duration::MAX, None)?.commit_generated_values()?;
                     }

@@ -78,7 +78,7 @@ async fn an_accepted_file_gets_exactly_the_migrations_that_it_lacks() {
         (&[MULTIPLY][..], &[FILE][..], Some(1), 50),
         (&[MULTIPLY], &[FILE], Some(2), 5),
         (&[ADD_NOTE, drop_note], &[FILE, ADD_NOTE], None, 7),
-        (&[UNIQUE_INDEX], &[FILE, quoted_index, ADD_NOTE, no_alarm], None, 5),
+        (&[UNIQUE_INDEX], &[FILE, quoted_index, no_alarm], None, 5),
         (&[MULTIPLY, MULTIPLY], &[FILE, RELEASED_TABLE], None, 50),
     ] {
         let host = start_with_migrations(migrations);
@@ -101,6 +101,28 @@ async fn a_database_with_other_migrations_is_neither_imported_nor_restored() {
     let archived = source.source.restore_entity(&key).await.unwrap();
     let restore = target.runtime.restore_database(&key, archived, ImportOptions::default()).await;
     assert_refused(restore, ErrorCode::MigrationFailed);
+}
+
+#[tokio::test]
+async fn a_migrated_table_needs_its_affinities_and_defaults_and_has_nothing_further() {
+    const TABLE: &str = "CREATE TABLE t (a TEXT DEFAULT 'Open', b INTEGER DEFAULT 1, c REAL DEFAULT -2, d)";
+    const RESPELLED: &str = r#"CREATE TABLE t (a varchar(9) DEFAULT "Open", b boolean DEFAULT (TRUE),
+        c double DEFAULT '-2.0', d blob DEFAULT NULL); CREATE INDEX further ON t (a); CREATE TABLE u (a UNIQUE)"#;
+    let host = start_with_migrations(&[TABLE]);
+    for (clause, replacement, expected_message) in [
+        ("b INTEGER", "b TEXT", "lacks the type affinity numeric of t.b"),
+        ("DEFAULT 1", "", "lacks the value 1 as the default of t.b"),
+        ("'Open'", "'open'", "lacks the value 'Open' as the default of t.a"),
+        (", d", ", d DEFAULT 0", "has the value 0 as the default of t.d"),
+        (", d", ", d, e", "has the column t.e"),
+        (", d", ", d NOT NULL", "has the not null constraint on t.d"),
+        (", d", ", d UNIQUE ON CONFLICT REPLACE", "has the on conflict replace"),
+    ] {
+        let error = import_scripts(&host, &[FILE, &TABLE.replace(clause, replacement)], None).await;
+        let message = error.expect_err(replacement).message;
+        assert!(message.contains(expected_message), "{replacement}: {message}");
+    }
+    import_scripts(&host, &[FILE, RESPELLED], None).await.unwrap();
 }
 
 #[tokio::test]

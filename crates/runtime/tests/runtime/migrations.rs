@@ -1,6 +1,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
 
 use crate::fixtures::*;
 
@@ -44,7 +45,7 @@ async fn each_entity_gets_its_own_time_and_random_values_from_migrations() {
             format!("CREATE TABLE origin (value DEFAULT ({expression})); INSERT INTO origin DEFAULT VALUES");
         let host = TestHost::start(create_application(create_counter_class().with_migration(&sql)));
         let first = host.run_sql("Counter", "a", "SELECT * FROM origin").await.unwrap();
-        tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        tokio::time::sleep(Duration::from_millis(50)).await;
         assert_ne!(
             host.run_sql("Counter", "b", "SELECT * FROM origin").await.unwrap(),
             first,
@@ -160,6 +161,82 @@ async fn an_inspection_does_not_interrupt_a_migration_that_has_the_cpu_limit_of_
     });
     let error = tokio::join!(biased; migration, inspection).0.unwrap_err();
     assert!(error.message.contains("CPU time limit of 1500 ms"), "{error}");
+}
+
+#[tokio::test]
+async fn the_deployed_hash_identifies_a_migration_whose_text_differs_between_loads() {
+    let format_migration = |default: u32| format!("ALTER TABLE counter ADD time DEFAULT {default}");
+    let create_code =
+        |default| create_application(create_counter_class().with_migration(&format_migration(default)));
+    let host = TestHost::start(create_code(1));
+    // Version 0.5.0 stores the hash of its host's load.
+    host.run_sql("Counter", "earlier", "UPDATE counter SET value = 1").await.unwrap();
+    let deployed_hashes = hash_migrations(&[SCHEMA.into(), format_migration(0)]);
+    let get_edits =
+        |_: &str| MigrationEdits { deployed_hashes: deployed_hashes.clone(), ..Default::default() };
+    for default in 1..=3 {
+        host.runtime.set_code(DeployedCode::new(&create_code(default), None, get_edits));
+        assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), default);
+        if default == 1 {
+            let request = create_call_request("Counter", "earlier", "get", &json!([]));
+            assert_eq!(host.execute_json(request).await.unwrap(), 1);
+        }
+    }
+}
+
+/// The start of a statement that reads `row_count` rows of the table `numbers`.
+fn format_numbers(row_count: u32) -> String {
+    format!(
+        "WITH RECURSIVE numbers(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM numbers WHERE n < {row_count})"
+    )
+}
+
+#[tokio::test]
+async fn a_call_is_not_charged_for_the_migration_before_it() {
+    let config = HostConfig { max_turn_cpu_ms: 100, default_timeout_ms: 600_000, ..HostConfig::default() };
+    let host = TestHost::start_with_config(create_application(create_counter_class()), config);
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let migration =
+        format!("CREATE TABLE total AS {} SELECT count(*) FROM numbers", format_numbers(8_000_000));
+    let class =
+        create_counter_class().with_migration(&migration).with_method("checkInterrupt", |_, turn, ()| {
+            let end_time = tokio::time::Instant::now() + Duration::from_millis(20);
+            while tokio::time::Instant::now() < end_time && !turn.get_interrupt().should_stop() {}
+            Ok(())
+        });
+    host.runtime.set_application(create_application(class));
+    call_counter(&host, "checkInterrupt", json!([])).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_withdrawn_migration_stops_and_its_call_runs_the_deployed_code() {
+    let host = start_host();
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    let class = create_counter_class().with_migration(ENDLESS_QUERY).with_method("get", |_, _, ()| Ok(-1));
+    host.runtime.set_application(create_application(class));
+    let call = spawn_request(&host, create_call("get", json!([])));
+    // If the migration has not begun by then, the test passes without the race.
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    host.runtime.set_application(create_application(create_counter_class()));
+    assert_eq!(call.await.unwrap().unwrap().body, "1");
+}
+
+#[tokio::test]
+async fn a_failed_migration_does_not_run_again_for_each_waiting_request() {
+    let host = start_host_with(HostConfig { default_timeout_ms: 600_000, ..HostConfig::default() });
+    call_counter(&host, "add", json!([1])).await.unwrap();
+    // The error of each attempt names another random path.
+    let migration = format!(
+        "CREATE TABLE total AS {} SELECT count(*) FROM numbers; \
+        SELECT json_extract('1', 'x' || random()) FROM counter WHERE value = 1",
+        format_numbers(2_000_000)
+    );
+    host.runtime.set_application(create_application(create_counter_class().with_migration(&migration)));
+    let results = futures::future::join_all((0..3).map(|_| call_counter(&host, "get", json!([])))).await;
+    let messages = results.into_iter().map(|result| assert_refused(result, ErrorCode::MigrationFailed));
+    assert_eq!(std::collections::BTreeSet::from_iter(messages).len(), 1);
+    host.run_sql("Counter", "a", "UPDATE counter SET value = 2").await.unwrap();
+    assert_eq!(call_counter(&host, "get", json!([])).await.unwrap(), 2);
 }
 
 #[tokio::test]

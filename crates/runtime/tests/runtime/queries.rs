@@ -246,6 +246,14 @@ async fn a_pending_migration_that_cannot_commit_fails_the_query() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_query_without_entities_may_name_a_table_that_no_migration_creates() {
+    let host = start_simulated_host(HostConfig::default());
+    let router = TestRouter::new(&host);
+    assert_eq!(router.run_query("SELECT a FROM notes").await.unwrap(), json!([["entity_name"], []]));
+    assert_refused(router.run_query("SELEC 1").await, ErrorCode::SqlError);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_entity_that_cannot_be_read_is_named() {
     let (mut host, router) = start_counters().await;
     host.run_sql("Counter", "n1", "CREATE TABLE notes AS SELECT 1 AS a").await.unwrap();
