@@ -98,7 +98,8 @@ fn match_schema(storage: &Storage, file: &Session, migrations: &[String]) -> Res
             let (count, nearest) = (schemas.iter().enumerate().skip(1))
                 .min_by_key(|(_, schema)| schema.symmetric_difference(&actual).count())
                 .expect("every file matches a class without migrations");
-            let element = nearest.symmetric_difference(&actual).next().expect("the schemas differ");
+            let element = nearest.difference(&actual).chain(actual.difference(nearest)).next();
+            let element = element.expect("the schemas differ");
             let verb = if actual.contains(element) { "has" } else { "lacks" };
             format!("unlike the schema after {count} migrations, it {verb} the {}", element.description)
         }

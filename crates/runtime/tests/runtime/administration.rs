@@ -251,8 +251,12 @@ async fn a_file_from_elsewhere_gets_only_the_migrations_that_it_lacks() {
     let directory = tempfile::tempdir().unwrap();
     for (name, sql, expected) in [
         ("none", "CREATE TABLE other (id)", json!([[0, "new"]])),
-        ("first", "CREATE TABLE counter AS SELECT 5 AS value", json!([[5, "new"]])),
-        ("both", "CREATE TABLE counter AS SELECT 6 AS value, 'old' AS note", json!([[6, "old"]])),
+        ("first", "CREATE TABLE counter AS SELECT CAST(5 AS INT) AS value", json!([[5, "new"]])),
+        (
+            "both",
+            "CREATE TABLE counter (value INT, note DEFAULT 'new'); INSERT INTO counter VALUES (6, 'old')",
+            json!([[6, "old"]]),
+        ),
     ] {
         let path = directory.path().join(name);
         rusqlite::Connection::open(&path).unwrap().execute_batch(sql).unwrap();
