@@ -102,10 +102,10 @@ async fn dry_run_applies_the_limit_on_a_database_s_size() {
 
 #[tokio::test]
 async fn dry_run_applies_the_limits_on_a_commit_and_on_cpu_time() {
-    let settings = ["--set", "log.max_commit_mib=16", "--set", "host.max_migration_cpu_ms=500"];
+    let settings = ["--set", "log.max_commit_mib=16", "--set", "host.max_migration_cpu_ms=300"];
     let arguments = [&CLUSTER_ARGUMENTS[..], &settings].concat();
     let cluster = TestCluster::start_with_source(&create_flights(&[TABLE]), &arguments).await;
-    for (name, values) in [("large", "(randomblob(9000000))"), ("slow", "(20000000)"), ("small", "(1)")] {
+    for (name, values) in [("large", "(randomblob(9000000))"), ("slow", "(5000000)"), ("small", "(1)")] {
         insert_holds(&cluster, name, values).await;
     }
     let migration = "CREATE TABLE copy AS SELECT seat AS a, seat AS b FROM holds; CREATE TABLE total AS \
@@ -113,4 +113,5 @@ async fn dry_run_applies_the_limits_on_a_commit_and_on_cpu_time() {
         UNION ALL SELECT i - 1 FROM s WHERE i > 0) SELECT count(*) FROM s";
     let output = deploy_with(&cluster, &create_flights(&[TABLE, migration]), &["--dry-run"]).await;
     assert_eq!(list_failed_names(&output.stdout), ["large", "slow"].into(), "{output:?}");
+    assert!(output.stdout.contains("large: too_large"), "{output:?}");
 }
