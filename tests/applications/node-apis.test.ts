@@ -49,6 +49,10 @@ for (const name of [
   "observeEvents",
   "observeTextModules",
   "observeSymmetric",
+  "observeHiddenDifferences",
+  "observeStringDecoder",
+  "observeZlibOptions",
+  "observeZlibStreams",
 ] as const)
   test(`${name} gives the results of Node.js`, async () => {
     const observations = await compareWith(runOnNode, name);
@@ -61,6 +65,11 @@ for (const [platform, runReference] of Object.entries({ "Node.js": runOnNode, wo
       assert.deepEqual(listFailures(await compareWith(runReference, name)), []);
     });
 }
+
+for (const name of ["observeOpaqueObjects", "observeIdleWebSources"] as const)
+  test(`${name} gives the results of workerd`, async () => {
+    assert.deepEqual(listFailures(await compareWith(runOnWorkerd, name)), []);
+  });
 
 test("WebCrypto refuses bad input as workerd does", async () => {
   const observations = await compareWith(runOnWorkerd, "observeRefusals");

@@ -58,6 +58,13 @@ export async function handleStreamRequest(
         (body) => response.end(`${length} ${type} ${body}`),
         () => response.destroy(),
       );
+    case "/headers":
+      return response.end(JSON.stringify(request.headers));
+    case "/redirect": {
+      const location = searchParams.get("location");
+      await text(request);
+      return response.writeHead(Number(searchParams.get("status")), location ? { location } : {}).end();
+    }
     case "/mirror":
       return request.pipe(response.setHeader("content-type", type));
     default:

@@ -45,7 +45,12 @@ export function replaceValue(this: unknown, key: string, value: unknown): unknow
   if (value instanceof ArrayBuffer || ArrayBuffer.isView(value))
     return { $base64: viewBytes(value).toBase64() };
   // `JSON.stringify` would write `{}` for these.
-  return value instanceof Map || value instanceof Set ? [...value] : value;
+  if (value instanceof Map || value instanceof Set) return [...value];
+  if ((value instanceof Iterator || Symbol.asyncIterator in value) && Object.keys(value).length === 0)
+    throw new TypeError(
+      "an iterator or a stream cannot be serialized; convert it to an array, as with toArray()",
+    );
+  return value;
 }
 
 export function parseExactJson(json: string): unknown {

@@ -2,7 +2,7 @@
 
 import { encodeText } from "../body-host.ts";
 import { viewBytes } from "../host.ts";
-import { defineTag } from "../web-idl.ts";
+import { convertToOptions, defineTag } from "../web-idl.ts";
 import {
   closeByteStream,
   type QueuingStrategy,
@@ -27,6 +27,15 @@ function convertChunk(chunk: unknown): Bytes {
   return typeof chunk === "string" ? encodeText(chunk.toWellFormed()) : viewBytes(chunk).slice();
 }
 
+function tryConvertChunk(chunk: unknown): Bytes | undefined {
+  try {
+    return convertChunk(chunk);
+  } catch (error) {
+    if (error instanceof TypeError) return undefined;
+    throw error;
+  }
+}
+
 /** As on workerd, it is a `TransformStream`, although it shares no state with the base class. */
 export class ByteTransformStream {
   readonly #readable: ReadableStream;
@@ -37,14 +46,23 @@ export class ByteTransformStream {
   }
 
   constructor({ transform, bufferBytes }: ByteTransformer, strategy?: QueuingStrategy) {
+    const { highWaterMark, size: getChunkSize } = convertToOptions(strategy);
     let output: ReadableByteStreamController;
     let input: WritableStreamDefaultController;
     let hasDemand = false;
     let demand: PromiseWithResolvers<void> | undefined;
+    /** The bytes of each queued chunk as `write` has received it, or `undefined` if it has an invalid type. */
+    const copies: (Bytes | undefined)[] = [];
 
+    // This is the only callback that runs inside `write`.
+    const measureChunk = (chunk: unknown): number => {
+      const size = getChunkSize ? getChunkSize(chunk) : 1;
+      if (Reflect.get(this.#writable, "_state") === "writable") copies.push(tryConvertChunk(chunk));
+      return size;
+    };
     const runTransform = async (chunk: unknown, isEnd: boolean): Promise<void> => {
       try {
-        for (const bytes of transform(isEnd ? undefined : convertChunk(chunk))) {
+        for (const bytes of transform(isEnd ? undefined : (copies.shift() ?? convertChunk(chunk)))) {
           if (bytes.length === 0) continue;
           if (!hasDemand && (output.desiredSize ?? 0) <= 0) await (demand = Promise.withResolvers()).promise;
           [hasDemand, demand] = [false, undefined];
@@ -84,7 +102,7 @@ export class ByteTransformStream {
         close: () => runTransform(undefined, true),
         abort: (reason) => output.error(reason),
       },
-      strategy,
+      { highWaterMark, size: measureChunk },
     );
   }
 

@@ -11,9 +11,10 @@ const compressionHost = host.loadExtension("compression") as {
   createCodec(
     format: string,
     compresses: boolean,
-  ): (input: Uint8Array, isLast: boolean) => [output: Bytes, readByteCount: number, hasEnded: boolean];
+  ): (input: Uint8Array, flushMode: number) => [output: Bytes, readByteCount: number, hasEnded: boolean];
 };
 
+const [NO_FLUSH, FINISH] = [0, 4];
 const MAX_INPUT_BYTES = 64 << 10;
 /** workerd buffers all output, so programs await `write` and `close` before they read. */
 const MAX_UNREAD_BYTES = 16 << 20;
@@ -32,7 +33,10 @@ function createTransformer(
   function* transform(chunk: Bytes | undefined): Generator<Bytes> {
     let input = chunk ?? new Uint8Array();
     while (codec !== undefined) {
-      const [output, readByteCount, hasEnded] = codec.runStep(input.subarray(0, MAX_INPUT_BYTES), !chunk);
+      const [output, readByteCount, hasEnded] = codec.runStep(
+        input.subarray(0, MAX_INPUT_BYTES),
+        chunk ? NO_FLUSH : FINISH,
+      );
       if (hasEnded) codec = undefined;
       input = input.subarray(readByteCount);
       if (output.length > 0) yield output;

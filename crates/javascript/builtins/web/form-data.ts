@@ -11,7 +11,8 @@ function createEntry(name: unknown, value: unknown, fileName: unknown): Entry {
   if (!(value instanceof Blob)) return [key, convertToText(value)];
   if (value instanceof File && fileName === undefined) return [key, value];
   const options = { type: value.type, lastModified: value instanceof File ? value.lastModified : undefined };
-  return [key, new File([value], fileName === undefined ? "blob" : fileName, options)];
+  // workerd names a blob after its field.
+  return [key, new File([value], fileName === undefined ? key : fileName, options)];
 }
 
 export class FormData {

@@ -1,7 +1,7 @@
 // `MessageChannel`, within one isolate. A message's listeners run as a job of the handler that has posted it.
 
 import { structuredClone } from "../clone.ts";
-import { callListeners, Event, EventTarget, MessageEvent } from "../events.ts";
+import { callListeners, Event, EventTarget, MessageEvent, reportError } from "../events.ts";
 import { defineTag, rejectFeature } from "../web-idl.ts";
 
 const CONSTRUCTION_KEY = Symbol("constructionKey");
@@ -10,8 +10,12 @@ let connectPorts: (first: MessagePort, second: MessagePort) => void;
 
 export class MessagePort extends EventTarget {
   #peer: MessagePort | undefined;
-  /** The messages that wait for `start`. */
-  #queue: unknown[] | undefined = [];
+  /** The messages that have not been dispatched. Until `start`, they wait for a listener. */
+  readonly #queue: unknown[] = [];
+  #isStarted = false;
+  #mayHaveListener = false;
+  /** How many of `#queue` have a pending job. */
+  #scheduledCount = 0;
   #messageHandler: unknown = null;
 
   static {
@@ -29,18 +33,25 @@ export class MessagePort extends EventTarget {
 
   set onmessage(handler: unknown) {
     this.#messageHandler = handler;
-    this.start();
+    this.#resumeDispatch();
+  }
+
+  override addEventListener(...parameters: Parameters<EventTarget["addEventListener"]>): void {
+    super.addEventListener(...parameters);
+    this.#resumeDispatch();
   }
 
   postMessage(message: unknown, transfer?: unknown[] | { transfer?: unknown[] }): void {
     if ((Array.isArray(transfer) ? transfer : transfer?.transfer)?.length) rejectFeature("a transfer list");
-    if (this.#peer) this.#peer.#deliverMessage(structuredClone(message));
+    const peer = this.#peer;
+    if (peer === undefined) return;
+    peer.#queue.push(structuredClone(message));
+    peer.#scheduleDispatch();
   }
 
   start(): void {
-    const messages = this.#queue ?? [];
-    this.#queue = undefined;
-    for (const message of messages) this.#deliverMessage(message);
+    this.#isStarted = true;
+    this.#resumeDispatch();
   }
 
   close(): void {
@@ -50,9 +61,30 @@ export class MessagePort extends EventTarget {
     }
   }
 
-  #deliverMessage(data: unknown): void {
-    if (this.#queue) this.#queue.push(data);
-    else queueMicrotask(() => callListeners(this, new MessageEvent("message", { data }), true));
+  #scheduleDispatch(): void {
+    for (; this.#mayHaveListener && this.#scheduledCount < this.#queue.length; this.#scheduledCount++)
+      queueMicrotask(() => this.#dispatchMessage());
+  }
+
+  #resumeDispatch(): void {
+    this.#mayHaveListener = true;
+    this.#scheduleDispatch();
+  }
+
+  #dispatchMessage(): void {
+    let isReceived = this.#isStarted;
+    const results = callListeners(
+      this,
+      new MessageEvent("message", { data: this.#queue[0] }),
+      true,
+      (error) => {
+        isReceived = true;
+        reportError(error);
+      },
+    );
+    if (isReceived || results.length > 0) this.#queue.shift();
+    else this.#mayHaveListener = false;
+    this.#scheduledCount--;
   }
 }
 

@@ -1,4 +1,6 @@
-// The Streams Standard, on the package web-streams-polyfill, with workerd's `readAtLeast`.
+// The Streams Standard, on the package web-streams-polyfill, with workerd's extensions.
+
+import "./stream-extensions.ts";
 
 import * as streams from "../vendor/web-streams-polyfill.js";
 import { markPlatformObject } from "../web-idl.ts";
@@ -11,14 +13,6 @@ for (const { prototype } of Object.values(streams)) markPlatformObject(prototype
 Object.defineProperty(Object.getPrototypeOf(new streams.ReadableStream().values()), Symbol.toStringTag, {
   configurable: true,
   value: "ReadableStream AsyncIterator",
-});
-
-Object.defineProperty(streams.ReadableStreamBYOBReader.prototype, "readAtLeast", {
-  configurable: true,
-  writable: true,
-  value(this: streams.ReadableStreamBYOBReader, min: number, view: Uint8Array): Promise<unknown> {
-    return this.read(view, { min });
-  },
 });
 
 /** The lengths of the streams that have a fixed one. */

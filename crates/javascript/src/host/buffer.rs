@@ -3,7 +3,8 @@
 use base64::Engine;
 use base64::engine::general_purpose::{NO_PAD, PAD};
 use base64::engine::{DecodePaddingMode, GeneralPurposeConfig, Simd};
-use rquickjs::{Exception, Result};
+use rquickjs::object::Filter;
+use rquickjs::{Atom, Exception, Object, Result, Value};
 
 use super::HostObject;
 use crate::raw::{Call, Kind, OwnedValue, RawContext, RawResult, Thrown};
@@ -14,7 +15,17 @@ pub(super) fn install_functions(host: &HostObject<'_>) -> Result<()> {
     host.define_native(c"getUtf8Length", get_utf8_length)?;
     host.define_native(c"isUtf8", is_utf8)?;
     host.define_native(c"compareBytes", compare_bytes)?;
+    host.define("listNamedKeys", list_named_keys)?;
     host.define_native(c"findBytes", find_bytes)
+}
+
+/// Returns the own keys of a typed array that has `length` elements, without creating a string for each index.
+fn list_named_keys<'js>(array: Object<'js>, length: usize) -> Result<Vec<Value<'js>>> {
+    let keys = array.own_keys::<Atom<'js>>(Filter::new().string().symbol());
+    keys.enumerate()
+        .filter(|(index, key)| *index >= length || key.is_err())
+        .map(|(_, key)| key?.to_value())
+        .collect()
 }
 
 fn throw_unknown_encoding(context: RawContext<'_>) -> Thrown {

@@ -253,3 +253,31 @@ async fn an_exception_has_the_same_fields_with_and_without_an_object_among_them(
         assert_eq!(flat, general.replace(r#","extra":[]"#, ""), "error {index}");
     }
 }
+
+#[tokio::test]
+async fn a_raw_cursor_keeps_its_rows_after_a_partial_iteration() {
+    let host = start_class(
+        r#"readChunks() {
+          const rows = this.ctx.storage.sql.exec("VALUES (1), (2), (3), (4), (5)").raw();
+          const [first] = rows;
+          for (const _ of rows) break;
+          return [first, rows.take(2).toArray(), [...rows]];
+        }"#,
+    );
+    assert_eq!(call_method(&host, "a", "readChunks").await.unwrap(), json!([[1], [[3], [4]], [[5]]]));
+}
+
+#[tokio::test]
+async fn an_iterator_in_a_result_fails_the_call() {
+    let host = start_class(
+        r#"getIterator(index) {
+          const cursor = this.ctx.storage.sql.exec("VALUES (1)");
+          const [generator, asyncGenerator] = [(function* () {})(), (async function* () {})()];
+          return [cursor.raw(), cursor.map(String), { rows: [new Map().values()] }, generator, asyncGenerator][index];
+        }"#,
+    );
+    for index in 0..5 {
+        let error = host.call_method("Test", "a", "getIterator", json!([index])).await.unwrap_err();
+        assert!(error.to_string().contains("cannot be serialized"), "iterator {index}: {error}");
+    }
+}

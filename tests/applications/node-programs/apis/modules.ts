@@ -1,5 +1,6 @@
 import assert from "node:assert";
 import { AsyncLocalStorage, AsyncResource } from "node:async_hooks";
+import { createSecretKey } from "node:crypto";
 import diagnostics from "node:diagnostics_channel";
 import EventEmitter, { on, once } from "node:events";
 import path from "node:path";
@@ -243,6 +244,33 @@ export function consumeArchives(archives: string[]): Promise<Observations> {
       ),
     limit: () => util.promisify(zlib.gunzip)(gzip, { maxOutputLength: 1000 }),
     truncatedStream: () => consumers.buffer(stream(members.subarray(0, 12))),
+  });
+}
+
+export function observeHiddenDifferences(): Promise<Observations> {
+  const importKey = (seed: number): Promise<unknown> =>
+    crypto.subtle.importKey("raw", createBytes(16, seed).slice(), "AES-GCM", false, ["encrypt"]);
+  const compareSeeds = (createValue: (seed: number) => unknown) => async (): Promise<boolean[]> => {
+    const [first, same, different] = await Promise.all([1, 1, 2].map(createValue));
+    return [util.isDeepStrictEqual(first, same), util.isDeepStrictEqual(first, different)];
+  };
+  return observeAll({
+    keyObject: compareSeeds((seed) => createSecretKey(createBytes(16, seed))),
+    cryptoKey: compareSeeds(importKey),
+    aggregateError: compareSeeds((seed) => new AggregateError([seed])),
+    typedArrayProperty: compareSeeds((seed) => Object.assign(new Uint8Array(3), { seed })),
+    hiddenProperty: () =>
+      util.isDeepStrictEqual({ a: 1 }, Object.defineProperty({ b: 2 }, "a", { value: 1 })),
+  });
+}
+
+export function observeOpaqueObjects(): Promise<Observations> {
+  const compareInstances = (createValue: () => unknown) => (): boolean =>
+    util.isDeepStrictEqual(createValue(), createValue());
+  return observeAll({
+    promise: compareInstances(() => Promise.resolve()),
+    weakMap: compareInstances(() => new WeakMap()),
+    weakSet: compareInstances(() => new WeakSet()),
   });
 }
 

@@ -7,7 +7,7 @@ async function describeForm(form: FormData): Promise<unknown[]> {
   return Promise.all([...form].map(describeEntry));
 }
 
-function parseForm(body: string, type: string): unknown {
+function parseForm(body: BodyInit, type: string): unknown {
   return catchError(() =>
     new Response(body, { headers: { "content-type": type } }).formData().then(describeForm),
   );
@@ -61,6 +61,26 @@ export async function parseForms(): Promise<unknown[]> {
     await parseForm("--b\r\ncontent-type: a/b\r\n\r\n1\r\n--b--", type),
     await parseForm("", "multipart/form-data"),
     await parseForm("{}", "application/json"),
+  ];
+}
+
+export async function parseDispositions(): Promise<unknown[]> {
+  const parsePart = (parameters: string, content = "\xff\xd8"): unknown => {
+    const body = `--=_1.2\r\nContent-Disposition: form-data; ${parameters}\r\n\r\n${content}\r\n--=_1.2--`;
+    const bytes = Uint8Array.from(body, (character) => character.charCodeAt(0));
+    return parseForm(bytes, "multipart/form-data ; boundary==_1.2");
+  };
+  const form = new FormData();
+  for (const name of ["domain\\user", "a;filename=b", "a\\\\b"]) form.append(name, "1");
+  form.append("file", new File(["1"], "C:\\a; name=b"));
+  form.append("unnamed", new Blob(["1"]));
+  return [
+    await parsePart('name="scan"; filename="re\xe7u.jpg"'),
+    await parsePart('filename="b";name = "a\\b\\\\c\\"d";'),
+    await parsePart('name="a"; name="b"', "\xef\xbb\xbftext"),
+    await parsePart('name="a'),
+    await parseForm("a=%E7", "application/x-www-form-urlencoded; charset=latin1"),
+    await describeForm(await new Response(form).formData()),
   ];
 }
 

@@ -111,3 +111,19 @@ export async function decodeResponses(origin: string): Promise<unknown[]> {
     countCharacters("gzip", "HEAD"),
   ]);
 }
+
+export async function replaceConnectionHeaders(origin: string): Promise<unknown[]> {
+  const names = ["host", "connection", "keep-alive", "te", "trailer", "cache-control", "pragma"];
+  const listHeaders = async (path: string, options: RequestInit): Promise<unknown[]> => {
+    const headers = JSON.parse(await fetchText(origin + path, options)) as Record<string, string>;
+    return names.map((name) => headers[name]);
+  };
+  const headers = names.map((name): [string, string] => [name, "forwarded"]);
+  return [
+    await listHeaders("/headers", { headers }),
+    await listHeaders("/redirect?status=302&location=/headers", { headers }),
+    await listHeaders("/headers", { cache: "no-store" }),
+    await listHeaders("/headers", { cache: "no-cache" }),
+    await listHeaders("/headers", { cache: "no-store", headers }),
+  ];
+}

@@ -33,3 +33,14 @@ export async function postMessages(): Promise<unknown[]> {
   await scheduler.wait(1);
   return [earlyCount, messages];
 }
+
+export async function holdMessagesForListener(): Promise<unknown[]> {
+  const { port1, port2 } = new MessageChannel();
+  const receiveMessage = (): Promise<unknown> =>
+    new Promise((resolve) => port2.addEventListener("message", ({ data }) => resolve(data), { once: true }));
+  port1.postMessage(1);
+  await scheduler.wait(1);
+  const [first, second] = [await receiveMessage(), receiveMessage()];
+  port1.postMessage(2);
+  return [first, await second];
+}

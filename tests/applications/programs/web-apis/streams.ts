@@ -129,3 +129,55 @@ export function matchUrlPatterns(): unknown[] {
     String(pattern),
   ];
 }
+
+export async function readLastBlock(): Promise<unknown[]> {
+  const createClosedStream = (): ReadableStream =>
+    new ReadableStream({
+      type: "bytes",
+      start(controller) {
+        controller.enqueue(encode("123456"));
+        controller.close();
+      },
+    });
+  const observations: unknown[] = [];
+  for (const usesOption of [false, true])
+    for (const stream of [
+      createClosedStream(),
+      getBody(new Response("123456")),
+      createStream(["123", "456"]).pipeThrough(new IdentityTransformStream()),
+    ]) {
+      const reader = stream.getReader({ mode: "byob" });
+      for (const view of [4, 4, 4].map((length) => new Uint8Array(length))) {
+        const { done, value } = await (usesOption
+          ? reader.read(view, { min: 4 })
+          : reader.readAtLeast(4, view));
+        observations.push([done, value?.join()]);
+      }
+    }
+  return observations;
+}
+
+export async function cancelBranches(): Promise<unknown[]> {
+  const reasons: unknown[] = [];
+  for (const type of [undefined, "bytes"] as "bytes"[])
+    for (const branch of new ReadableStream({ type, cancel: (reason) => void reasons.push(reason) }).tee())
+      reasons.push(await branch.cancel(reasons.length));
+  const response = new Response(createStream(["a", "b", "c"]));
+  await getBody(response.clone()).cancel();
+  return [reasons, await response.text()];
+}
+
+export function reuseWrittenBuffer(): Promise<unknown[]> {
+  const writeLetters = ({ readable, writable }: ReadableWritablePair): ReadableStream => {
+    const [writer, buffer] = [writable.getWriter(), new Uint8Array(1)];
+    for (const byte of encode("ABC")) void writer.write(buffer.fill(byte));
+    void writer.close();
+    return readable;
+  };
+  const streams = [
+    writeLetters(new IdentityTransformStream()),
+    writeLetters(new FixedLengthStream(3)),
+    writeLetters(new CompressionStream("gzip")).pipeThrough(new DecompressionStream("gzip")),
+  ];
+  return Promise.all(streams.map(readText));
+}

@@ -12,6 +12,7 @@ export const codecs = host.loadExtension("buffer") as {
   getUtf8Length(text: string): number;
   isUtf8(bytes: Uint8Array): boolean;
   compareBytes(left: Uint8Array, right: Uint8Array): -1 | 0 | 1;
+  listNamedKeys(array: object, length: number): PropertyKey[];
   findBytes(haystack: Uint8Array, needle: Uint8Array, findsLast: boolean): number;
 };
 

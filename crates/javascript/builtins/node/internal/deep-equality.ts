@@ -1,8 +1,34 @@
 // The deep comparison of `node:assert` and `util.isDeepStrictEqual`.
 
-import { viewBytes } from "../../host.ts";
-import { isAnyArrayBuffer, isBoxedPrimitive } from "../util/types.ts";
+import { loadModule, viewBytes } from "../../host.ts";
+import {
+  isAnyArrayBuffer,
+  isBoxedPrimitive,
+  isCryptoKey,
+  isKeyObject,
+  isPromise,
+  isTypedArray,
+  isWeakMap,
+  isWeakSet,
+} from "../util/types.ts";
 import { codecs } from "./codecs.ts";
+
+declare module "../../host.ts" {
+  interface LazyModules {
+    "node/internal/crypto/keys": typeof import("./crypto/keys.ts");
+  }
+}
+
+function isEnumerable(object: object, key: PropertyKey): boolean {
+  return Object.prototype.propertyIsEnumerable.call(object, key);
+}
+
+/** Each argument is a `KeyObject` or a `CryptoKey`. */
+function compareKeys(...keys: object[]): boolean {
+  const { KeyObject } = loadModule("node/internal/crypto/keys");
+  const [left, right] = keys.map((key) => (key instanceof KeyObject ? key : KeyObject.from(key)));
+  return left.equals(right);
+}
 
 function isObject(value: unknown): value is object {
   return typeof value === "object" && value !== null;
@@ -13,9 +39,10 @@ export function isDeepEqual(actual: unknown, expected: unknown, isStrict: boolea
   const openPairs: [object, object][] = [];
 
   function listKeys(object: object): PropertyKey[] {
-    if (ArrayBuffer.isView(object)) return [];
-    const keys = isStrict ? Reflect.ownKeys(object) : Object.keys(object);
-    return keys.filter((key) => Object.prototype.propertyIsEnumerable.call(object, key));
+    const keys = isTypedArray(object)
+      ? codecs.listNamedKeys(object, (object as Uint8Array).length)
+      : Reflect.ownKeys(object);
+    return keys.filter((key) => (isStrict || typeof key === "string") && isEnumerable(object, key));
   }
 
   function compareEntries(left: Map<unknown, unknown>, right: Map<unknown, unknown>): boolean {
@@ -35,7 +62,7 @@ export function isDeepEqual(actual: unknown, expected: unknown, isStrict: boolea
     const compareProperties = (...keys: string[]): boolean =>
       keys.every((key) => compare(Reflect.get(left, key), right[key]));
     if (Array.isArray(left)) return compareProperties("length");
-    if (left instanceof Error) return compareProperties("name", "message", "cause");
+    if (left instanceof Error) return compareProperties("name", "message", "cause", "errors");
     if (left instanceof RegExp) return compareProperties("source", "flags", "lastIndex");
     if (left instanceof Date || isBoxedPrimitive(left))
       return Object.is(left.valueOf(), (right as object).valueOf());
@@ -43,6 +70,9 @@ export function isDeepEqual(actual: unknown, expected: unknown, isStrict: boolea
       return codecs.compareBytes(viewBytes(left), viewBytes(right)) === 0;
     if (left instanceof Map || left instanceof Set)
       return compareProperties("size") && compareEntries(left as Map<unknown, unknown>, right);
+    if (isKeyObject(left) || isCryptoKey(left)) return compareKeys(left, right);
+    // Their content cannot be read, so each equals only itself.
+    if (isPromise(left) || isWeakMap(left) || isWeakSet(left)) return false;
     return Object.prototype.toString.call(left) !== "[object URL]" || compareProperties("href");
   }
 
@@ -60,7 +90,7 @@ export function isDeepEqual(actual: unknown, expected: unknown, isStrict: boolea
       keys.length === listKeys(right).length &&
       compareInternals(left, right as never) &&
       keys.every(
-        (key) => Object.hasOwn(right, key) && compare(Reflect.get(left, key), Reflect.get(right, key)),
+        (key) => isEnumerable(right, key) && compare(Reflect.get(left, key), Reflect.get(right, key)),
       );
     openPairs.pop();
     return isEqual;
