@@ -4,6 +4,7 @@ mod background_runtime;
 mod blocking_pool;
 mod combined_wakeups;
 mod cpu_meter;
+mod descriptor_budget;
 mod environment;
 mod name_resolver;
 mod runtime_thread;
@@ -16,6 +17,7 @@ mod timer;
 
 pub use combined_wakeups::{combine_wakeups, permit_combined_wakeups};
 pub use cpu_meter::{CpuMeter, count_cores};
+pub use descriptor_budget::{DESCRIPTOR_BUDGET, DescriptorBudget};
 pub use environment::{Environment, SystemEnvironment};
 pub use name_resolver::{APPLICATION_RESOLVER, CLUSTER_RESOLVER, NameResolver};
 pub use scheduler::{

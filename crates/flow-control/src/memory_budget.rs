@@ -74,6 +74,17 @@ impl MemoryBudget {
         self.has_space(byte_count, held_bytes).then(|| self.charge_bytes(byte_count))
     }
 
+    /// Charges a message to a WebSocket that has not yet sent `backlog_bytes`. Its client may be a visitor, so a large
+    /// backlog leaves space for large calls.
+    pub fn try_charge_socket_output(
+        self: &Arc<Self>,
+        byte_count: usize,
+        backlog_bytes: usize,
+    ) -> Option<MemoryCharge> {
+        let free_bytes = if backlog_bytes > MAX_SMALL_HOLDER_BYTES { self.get_large_call_bytes() } else { 0 };
+        self.try_charge_bytes(byte_count, backlog_bytes.max(free_bytes))
+    }
+
     /// Charges a request that has no holder, and leaves the reserve to those that can be served at once.
     pub fn try_charge_waiting_request(self: &Arc<Self>, body_bytes: usize) -> Option<MemoryCharge> {
         self.try_charge_bytes(Self::REQUEST_OVERHEAD_BYTES + body_bytes, MAX_SMALL_HOLDER_BYTES)
@@ -83,6 +94,10 @@ impl MemoryBudget {
 impl MemoryCharge {
     pub fn get_byte_count(&self) -> usize {
         self.byte_count
+    }
+
+    pub fn get_budget(&self) -> &Arc<MemoryBudget> {
+        &self.budget
     }
 
     /// Grows the charge if that leaves `other_bytes`, its holder's other charges, free. Returns whether it did.
@@ -129,6 +144,14 @@ mod tests {
             assert_eq!(budget.get_used_bytes(), expected_bytes);
             assert!(budget.is_low());
         }
+    }
+
+    #[test]
+    fn socket_backlogs_leave_space_for_large_calls() {
+        let budget = MemoryBudget::new(16 << 20);
+        let charges =
+            Vec::from_iter(std::iter::from_fn(|| budget.try_charge_socket_output(64 << 10, 64 << 10)));
+        assert_eq!(charges.len() << 16, 10 << 20);
     }
 
     #[test]

@@ -17,6 +17,8 @@ pub struct JavaScriptConfig {
     pub fetch_timeout_ms: u64,
     /// The largest response body of a `fetch` that is read whole, as by `text()`.
     pub max_fetch_response_mib: usize,
+    /// Lets `fetch` reach link-local addresses, at which a cloud's metadata service gives out the node's credentials.
+    pub fetch_allows_link_local: bool,
 }
 
 impl Default for JavaScriptConfig {
@@ -27,6 +29,7 @@ impl Default for JavaScriptConfig {
             max_isolate_wait_ms: 30_000,
             fetch_timeout_ms: 60_000,
             max_fetch_response_mib: 32,
+            fetch_allows_link_local: false,
         }
     }
 }

@@ -25,6 +25,20 @@ impl TransferMemory {
         Self { slot: None, charge: host.memory.charge_bytes(0) }
     }
 
+    /// Returns an empty reservation of the same entity, or of the Worker.
+    #[must_use]
+    pub fn create_sibling(&self) -> Self {
+        Self { slot: self.slot.clone(), charge: self.charge.get_budget().charge_bytes(0) }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.charge.get_byte_count() == 0
+    }
+
+    pub fn belongs_to_worker(&self) -> bool {
+        self.slot.is_none()
+    }
+
     /// Fails unless `byte_count` more leaves as much of the share free as the entity's other transfers hold.
     pub fn reserve_bytes(&mut self, byte_count: usize) -> Result<(), CallError> {
         let Some(slot) = &self.slot else {

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
+use pindb_executor::DESCRIPTOR_BUDGET;
 use pindb_runtime::CallError;
-use rustix::process::{Resource, getrlimit};
 use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
@@ -11,8 +11,6 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 /// WebSockets are never evicted, so one in this many connections is reserved for requests.
 const REQUEST_RESERVE_DIVISOR: usize = 8;
-/// A node on 32 cores holds about 150 file descriptors without any client.
-const MIN_RESERVED_DESCRIPTORS: usize = 256;
 
 pub(crate) struct ConnectionLimits {
     max_clients: usize,
@@ -40,13 +38,11 @@ impl ConnectionPermit {
 
 impl ConnectionLimits {
     pub fn new(max_connections: usize) -> Arc<Self> {
-        let descriptor_limit = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |limit| limit as usize);
-        let descriptor_count = count_client_descriptors(descriptor_limit).min(Semaphore::MAX_PERMITS);
-        let client_count = max_connections.min(descriptor_count);
+        let client_count = max_connections.min(DESCRIPTOR_BUDGET.descriptor_count);
         Arc::new(Self {
             max_clients: client_count,
             clients: Semaphore::new(client_count).into(),
-            descriptors: Semaphore::new(descriptor_count).into(),
+            descriptors: DESCRIPTOR_BUDGET.descriptors.clone(),
             web_sockets: Semaphore::new(client_count - client_count / REQUEST_RESERVE_DIVISOR).into(),
             connections: TaskTracker::new(),
             connection_refused: Notify::new(),
@@ -94,19 +90,4 @@ impl ConnectionLimits {
 fn create_limit_error() -> CallError {
     CallError::overloaded("the node has reached its limit of connections (http.max_connections)")
         .with_retry_after_ms(1000)
-}
-
-/// The other file descriptors are for peers and the object store, without which the host would lose its log.
-fn count_client_descriptors(descriptor_limit: usize) -> usize {
-    descriptor_limit - (descriptor_limit / 4).max(MIN_RESERVED_DESCRIPTORS.min(descriptor_limit / 2))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::count_client_descriptors;
-
-    #[test]
-    fn a_low_descriptor_limit_reserves_more_than_a_quarter() {
-        assert_eq!([128, 512, 768, 1024, 65_536].map(count_client_descriptors), [64, 256, 512, 768, 49_152]);
-    }
 }

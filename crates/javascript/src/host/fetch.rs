@@ -6,28 +6,33 @@ use std::time::Duration;
 
 use async_compression::tokio::bufread::{BrotliDecoder, GzipDecoder};
 use futures::{StreamExt, TryStreamExt};
-use pindb_executor::APPLICATION_RESOLVER;
-use pindb_runtime::{
-    BodyError, BodySink, BodyStream, Span, SpanKind, SpanOutcome, TraceContext, TransferMemory,
-    create_body_pipe,
-};
-use reqwest::dns::{Addrs, Name, Resolve, Resolving};
+use pindb_executor::DESCRIPTOR_BUDGET;
+use pindb_runtime::{BodyError, BodyStream, Span, SpanKind, SpanOutcome, TraceContext, TransferMemory};
 use reqwest::header::{CONTENT_ENCODING, CONTENT_LENGTH, HeaderMap, TRANSFER_ENCODING};
 use reqwest::redirect::Policy;
 use rquickjs::{Array, Ctx, IntoJs, Object, Value};
 use tokio::io::AsyncRead;
+use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, StreamReader};
 
+use self::destinations::DestinationFilter;
+use self::streamed_response::{ChunkForwarder, OpenResponses, ResponseCounter, STREAM_WINDOW_BYTES};
 use super::body::{BodySource, HostBody};
 use super::scope::{count_outgoing_message, with_turn};
 use super::tasks::{TaskError, TaskKind, start_task};
 use super::{HostObject, copy_strings};
 use crate::JavaScriptConfig;
 
-const MAX_REDIRECT_COUNT: usize = 20;
+mod destinations;
+mod streamed_response;
+
+/// Large, so that unread responses do not block the others of an HTTP/2 connection.
+const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
+/// One server's idle connections may have this fraction of the clients' file descriptors, on top of those.
+const IDLE_CONNECTION_DIVISOR: usize = 64;
 /// The memory of a request in progress, beyond its URL, headers and body.
-const REQUEST_OVERHEAD_BYTES: usize = 4 << 10;
+const REQUEST_OVERHEAD_BYTES: usize = 12 << 10;
 /// A response that declares at most this length arrives with its body, so that reading the body ends no turn.
 const MAX_BUFFERED_BYTES: u64 = 1 << 20;
 const DECODED_CHUNK_BYTES: usize = 32 << 10;
@@ -75,6 +80,7 @@ pub(crate) struct FetchClient {
     clients: [OnceLock<reqwest::Client>; 2],
     timeout: Duration,
     max_response_mib: usize,
+    filter: DestinationFilter,
 }
 
 pub(super) fn install_functions<'js>(
@@ -87,7 +93,9 @@ pub(super) fn install_functions<'js>(
             .and_then(|status| status.canonical_reason())
             .unwrap_or_default()
     })?;
+    let open_responses = OpenResponses::default();
     host.define("startFetch", move |ctx: Ctx<'js>, message: Object<'js>, follows_redirects: bool| {
+        let counter = open_responses.create_counter(&ctx);
         let (method, url): (String, String) = (message.get("method")?, message.get("url")?);
         let mut byte_count = url.len();
         let headers: Vec<Array<'js>> = message.get("headers")?;
@@ -110,7 +118,7 @@ pub(super) fn install_functions<'js>(
             let result = async {
                 let mut request = request?;
                 let span = trace.and_then(|(parent, key)| request.start_span(parent, key.class()));
-                let result = client.send_request(request, memory).await;
+                let result = client.send_request(request, memory, counter).await;
                 match (span, &result) {
                     (Some(span), Ok(response)) => span.end_with_http_status(response.status.as_u16()),
                     (Some(span), Err(_)) => span.end(SpanOutcome::Failed("fetch_failed")),
@@ -124,22 +132,13 @@ pub(super) fn install_functions<'js>(
     })
 }
 
-struct FetchResolver;
-
-impl Resolve for FetchResolver {
-    fn resolve(&self, name: Name) -> Resolving {
-        Box::pin(async move {
-            Ok(Box::new(APPLICATION_RESOLVER.resolve_host(name.as_str()).await?.into_iter()) as Addrs)
-        })
-    }
-}
-
 impl FetchClient {
     pub fn new(config: &JavaScriptConfig) -> Self {
         Self {
             clients: Default::default(),
             timeout: Duration::from_millis(config.fetch_timeout_ms),
             max_response_mib: config.max_fetch_response_mib,
+            filter: DestinationFilter { allows_link_local: config.fetch_allows_link_local },
         }
     }
 
@@ -149,8 +148,14 @@ impl FetchClient {
         if let Some(client) = cached_client.get() {
             return Ok(client);
         }
-        let policy = if follows_redirects { Policy::limited(MAX_REDIRECT_COUNT) } else { Policy::none() };
-        let builder = reqwest::Client::builder().redirect(policy).referer(false).dns_resolver(FetchResolver);
+        let policy = if follows_redirects { self.filter.create_redirect_policy() } else { Policy::none() };
+        let builder = reqwest::Client::builder()
+            .redirect(policy)
+            .referer(false)
+            .dns_resolver(self.filter)
+            .pool_max_idle_per_host(DESCRIPTOR_BUDGET.descriptor_count.div_ceil(IDLE_CONNECTION_DIVISOR))
+            .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let client = builder.user_agent("pindb").build()?;
         Ok(cached_client.get_or_init(|| client))
     }
@@ -159,10 +164,17 @@ impl FetchClient {
         &self,
         request: FetchRequest,
         memory: TransferMemory,
+        counter: ResponseCounter,
     ) -> Result<FetchResponse, TaskError> {
         let client = self.get_client(request.follows_redirects).map_err(|error| describe_causes(&error))?;
         let method = request.method.parse().map_err(|error| describe_causes(&error))?;
-        let mut builder = client.request(method, request.url);
+        let url = reqwest::Url::parse(&request.url).map_err(|error| describe_causes(&error))?;
+        self.filter.check_url(&url).map_err(str::to_owned)?;
+        let permits = DESCRIPTOR_BUDGET.try_admit_fetch(memory.belongs_to_worker()).ok_or_else(|| TaskError {
+            message: "the request was not sent, because fetch has used its share of the node's file descriptors".into(),
+            is_overloaded: true,
+        })?;
+        let mut builder = client.request(method, url);
         for header in request.headers {
             // The body alone determines the framing.
             if let [name, value] = header.as_slice()
@@ -190,7 +202,7 @@ impl FetchClient {
             if is_streamed && request.follows_redirects && matches!(response.status().as_u16(), 307 | 308) {
                 return Err("a redirect cannot repeat a streamed request body".to_owned().into());
             }
-            self.receive_response(response, memory).await
+            self.receive_response(response, memory, permits, counter).await
         };
         timeout(self.timeout, receive_response).await.map_err(|_| create_timeout_error(self.timeout))?
     }
@@ -199,6 +211,8 @@ impl FetchClient {
         &self,
         mut response: reqwest::Response,
         memory: TransferMemory,
+        permits: Vec<OwnedSemaphorePermit>,
+        counter: ResponseCounter,
     ) -> Result<FetchResponse, TaskError> {
         let (url, status, length) = (response.url().clone(), response.status(), response.content_length());
         let mut headers = std::mem::take(response.headers_mut());
@@ -210,8 +224,12 @@ impl FetchClient {
         let body = if length.is_some_and(|length| length <= MAX_BUFFERED_BYTES) {
             ResponseBody::Buffered(BodySource::read_to_end(chunks, memory, limit).await?)
         } else {
-            let (sink, stream) = create_body_pipe();
-            tokio::spawn(forward_chunks(chunks, sink, self.timeout));
+            let forwarder = ChunkForwarder {
+                chunk_timeout: self.timeout,
+                buffer_memory: memory.create_sibling(),
+                _permits: permits,
+            };
+            let stream = forwarder.start(chunks, length.is_some(), counter)?;
             ResponseBody::Streamed(BodySource { stream, memory: Some(memory), limit: Some(limit) })
         };
         let length = length.filter(|_| headers.contains_key(CONTENT_LENGTH));
@@ -236,23 +254,6 @@ fn decode_content(headers: &mut HeaderMap, chunks: BodyStream) -> BodyStream {
     headers.remove(CONTENT_LENGTH);
     let chunks = ReaderStream::with_capacity(decoder, DECODED_CHUNK_BYTES);
     chunks.map_err(|error| BodyError::new(format!("cannot decode the response: {error}"))).boxed()
-}
-
-/// The timeout also closes the connection of a response that the application holds but does not read.
-async fn forward_chunks(chunks: BodyStream, sink: BodySink, chunk_timeout: Duration) {
-    let mut chunks = std::pin::pin!(chunks.take_until(sink.wait_until_closed()));
-    let result = loop {
-        let forward_chunk = async {
-            let Some(chunk) = chunks.next().await else { return Ok(false) };
-            sink.write(chunk?).await.map(|()| true)
-        };
-        match timeout(chunk_timeout, forward_chunk).await {
-            Ok(Ok(true)) => {}
-            Ok(result) => break result.map(drop),
-            Err(_) => break Err(create_timeout_error(chunk_timeout)),
-        }
-    };
-    sink.end(result);
 }
 
 fn create_timeout_error(timeout: Duration) -> BodyError {

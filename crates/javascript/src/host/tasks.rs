@@ -33,7 +33,7 @@ impl From<String> for TaskError {
 
 impl From<BodyError> for TaskError {
     fn from(error: BodyError) -> Self {
-        error.message.into()
+        Self { message: error.message, is_overloaded: error.is_overloaded }
     }
 }
 

@@ -1,8 +1,15 @@
-//! The bytes that `fetch` sends.
+//! The bytes that `fetch` sends, and the resources that it holds.
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
 
+use pindb_executor::DESCRIPTOR_BUDGET;
+use pindb_javascript::JavaScriptConfig;
+use pindb_runtime::testing::TestHost;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::{Value, json};
 
@@ -70,6 +77,7 @@ async fn redirect_does_not_disclose_the_first_url() {
 async fn fetch_works_after_a_lack_of_file_descriptors() {
     let (host, arguments) = (start_class(SEND_METHOD), json!([start_echo_server()]));
     call_method(&host, "a", "readLog").await.unwrap();
+    std::sync::LazyLock::force(&DESCRIPTOR_BUDGET);
     let limit = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: Some(3), ..limit }).unwrap();
     let result = host.call_method("Test", "a", "send", arguments.clone()).await;
@@ -91,4 +99,94 @@ async fn request_and_response_count_toward_the_request_share() {
     assert_eq!(host.call_method("Test", "a", "send", json!([url, 1 << 20])).await.unwrap(), true);
     drop(other_requests);
     assert_eq!(host.call_method("Test", "a", "send", json!([url, 4 << 20])).await.unwrap(), true);
+}
+
+/// Returns the URL of a server whose responses never end, and the number of its open connections.
+fn start_endless_server() -> (String, Arc<AtomicUsize>) {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let (url, open_count) =
+        (format!("http://{}", listener.local_addr().unwrap()), Arc::<AtomicUsize>::default());
+    let counter = open_count.clone();
+    std::thread::spawn(move || {
+        for mut stream in listener.incoming().flatten() {
+            let counter = counter.clone();
+            counter.fetch_add(1, Relaxed);
+            std::thread::spawn(move || {
+                BufReader::new(&stream).lines().map_while(Result::ok).find(String::is_empty);
+                _ = stream.write_all(b"HTTP/1.1 200 OK\r\n\r\n");
+                while stream.write_all(&[b'x'; 16 << 10]).is_ok() {}
+                counter.fetch_sub(1, Relaxed);
+            });
+        }
+    });
+    (url, open_count)
+}
+
+/// The timeout of these tests' responses exceeds that of the wait, so it closes none of them.
+fn start_host_without_fetch_timeout(members: &str) -> TestHost {
+    let config = JavaScriptConfig { fetch_timeout_ms: 3_600_000, ..JavaScriptConfig::default() };
+    TestHost::start(load_class(members, &config))
+}
+
+async fn wait_until(description: &str, condition: impl Fn() -> bool) {
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !condition() {
+        assert!(Instant::now() < deadline, "timed out waiting until {description}");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn responses_that_are_dropped_unread_are_closed_without_heap_growth() {
+    let host = start_host_without_fetch_timeout(
+        "static fares = Array.from({ length: 100_000 }, (_, id) => ({ id }));
+        async send(url) { const response = await fetch(url); response.cycle = response; return response.ok; }",
+    );
+    let (url, open_count) = start_endless_server();
+    for _ in 0..60 {
+        assert_eq!(host.call_method("Test", "a", "send", json!([url])).await.unwrap(), true);
+    }
+    wait_until("at most 20 connections are open", || open_count.load(Relaxed) <= 20).await;
+}
+
+#[tokio::test]
+async fn an_unread_response_is_charged_and_is_dropped_while_the_request_share_is_full() {
+    let host = start_host_without_fetch_timeout(
+        "async send(url) { this.response = await fetch(url); }
+        read() { return this.response.text().catch((error) => error.overloaded); }",
+    );
+    let (url, open_count) = start_endless_server();
+    host.call_method("Test", "a", "send", json!([url])).await.unwrap();
+    wait_until("the buffers are charged", || host.memory.get_used_bytes() >= 256 << 10).await;
+    let other_requests = host.memory.charge_bytes(host.memory.get_unreserved_bytes());
+    wait_until("the connection is closed", || open_count.load(Relaxed) == 0).await;
+    drop(other_requests);
+    assert_eq!(call_method(&host, "a", "read").await.unwrap(), true);
+}
+
+#[tokio::test]
+async fn fetch_is_refused_while_its_share_of_the_file_descriptors_is_in_use() {
+    let host = start_class(
+        "send(url) { return fetch(url).then(({ status }) => status, (error) => error.overloaded); }",
+    );
+    let (arguments, descriptors) = (json!([start_echo_server()]), &DESCRIPTOR_BUDGET.descriptors);
+    let permit_count = descriptors.forget_permits(usize::MAX);
+    assert_eq!(host.call_method("Test", "a", "send", arguments.clone()).await.unwrap(), true);
+    descriptors.add_permits(permit_count);
+    assert_eq!(host.call_method("Test", "a", "send", arguments).await.unwrap(), 200);
+}
+
+#[tokio::test]
+async fn a_finished_wait_leaves_no_listener_on_its_signal() {
+    let host = start_class(
+        "async wait() {
+          const { signal } = new AbortController(), listeners = new Set();
+          signal.addEventListener = (type, listener) => listeners.add(listener);
+          signal.removeEventListener = (type, listener) => listeners.delete(listener);
+          const wait = scheduler.wait(1, { signal }), pendingCount = listeners.size;
+          await wait;
+          return [pendingCount, listeners.size];
+        }",
+    );
+    assert_eq!(call_method(&host, "a", "wait").await.unwrap(), json!([1, 0]));
 }

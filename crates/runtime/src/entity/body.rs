@@ -11,6 +11,8 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 const PIPE_CAPACITY_BYTES: usize = 64 << 10;
 /// What a chunk counts toward that, beyond its bytes.
 const CHUNK_OVERHEAD_BYTES: usize = 64;
+/// The least that hyper and h2 allocate for a read.
+const READ_BUFFER_BYTES: usize = 8 << 10;
 
 /// A body's chunks. It ends without an error only if the body is complete. Dropping it cancels its producer.
 pub type BodyStream = BoxStream<'static, Result<Bytes, BodyError>>;
@@ -19,17 +21,24 @@ pub type BodyStream = BoxStream<'static, Result<Bytes, BodyError>>;
 #[error("{message}")]
 pub struct BodyError {
     pub message: String,
+    /// Whether the node's request share had no space for the body's buffers.
+    pub is_overloaded: bool,
 }
 
 impl BodyError {
     pub fn new(message: impl Into<String>) -> Self {
-        Self { message: message.into() }
+        Self { message: message.into(), is_overloaded: false }
     }
 
     /// The error of a body whose producer has stopped before the end.
     pub fn incomplete() -> Self {
         Self::new("the body's sender stopped before the end")
     }
+}
+
+/// Copies a small `chunk` from a socket, which would otherwise keep a whole read buffer allocated.
+pub fn detach_small_chunk(chunk: Bytes) -> Bytes {
+    if chunk.len() < READ_BUFFER_BYTES { Bytes::copy_from_slice(&chunk) } else { chunk }
 }
 
 enum PipeMessage {
