@@ -265,3 +265,15 @@ async fn host_functions_allocate_little_outside_the_heap() {
         assert!(read_peak_mib() < initial_mib + 200, "{body}: from {initial_mib} to {} MiB", read_peak_mib());
     }
 }
+
+/// Quadratic time would exceed the call's timeout.
+#[tokio::test]
+async fn locale_functions_take_linear_time_for_a_long_run_of_marks() {
+    let host = start_class(
+        r#"run() {
+          const name = "α" + "\u0301".repeat(500_000);
+          return [name.localeCompare(name + "x"), name.toLocaleUpperCase("el")[0], "άι".toLocaleUpperCase("el")];
+        }"#,
+    );
+    assert_eq!(call_method(&host, "a", "run").await.unwrap(), json!([-1, "Α", "ΑΪ"]));
+}

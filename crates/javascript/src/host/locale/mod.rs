@@ -15,8 +15,10 @@ use icu_locale::{Locale, LocaleCanonicalizer};
 use icu_plurals::{PluralCategory, PluralRules};
 use rquickjs::{Ctx, Exception, Function, Object, Result};
 
-use super::HostObject;
+use self::comparison::{MAX_SHORT_TEXT_BYTES, compare_texts, split_mark_runs};
+use super::{HostObject, should_stop};
 
+mod comparison;
 mod time_zones;
 
 // Each line has language tags, a tab and their JSON, as `builtins/intl-data.ts` describes it.
@@ -106,6 +108,10 @@ fn select_plural_category(ctx: Ctx<'_>, tag: String, decimal_text: String) -> Re
 fn change_case(ctx: Ctx<'_>, tag: String, text: String, is_upper: bool) -> Result<String> {
     let (mapper, language) = (CaseMapper::new(), parse_locale(&ctx, &tag)?.id);
     Ok(match is_upper {
+        // The rule for Greek accents steps back over all earlier marks for each mark.
+        true if language.language.as_str() == "el" => {
+            split_mark_runs(&text).map(|part| mapper.uppercase_to_string(part, &language)).collect()
+        }
         true => mapper.uppercase_to_string(&text, &language).into_owned(),
         false => mapper.lowercase_to_string(&text, &language).into_owned(),
     })
@@ -128,7 +134,13 @@ fn create_collator<'js>(
     options.alternate_handling = ignores_punctuation
         .map(|ignores| if ignores { AlternateHandling::Shifted } else { AlternateHandling::NonIgnorable });
     let collator = check(&ctx, Collator::try_new(parse_locale(&ctx, &tag)?.into(), options))?;
-    Function::new(ctx, move |left: String, right: String| collator.compare(&left, &right) as i32)
+    Function::new(ctx, move |ctx: Ctx<'js>, left: String, right: String| {
+        // The engine polls the limits only after thousands of calls.
+        if left.len() + right.len() > MAX_SHORT_TEXT_BYTES && should_stop() {
+            return Err(Exception::throw_internal(&ctx, "the instance has ended"));
+        }
+        Ok(compare_texts(&collator, &left, &right) as i32)
+    })
 }
 
 /// Multiplies `text` by 10^`scale`, and rounds it to `digit_count` significant or fraction digits. The result has
