@@ -1,5 +1,6 @@
 //! The process's log on standard error.
 
+mod line_limit;
 mod rate_limit;
 
 use std::io::{self, IsTerminal, Write};
@@ -11,6 +12,7 @@ use tracing_subscriber::filter::FilterExt;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 use tracing_subscriber::prelude::*;
 
+use self::line_limit::LineLimiter;
 use self::rate_limit::RateLimit;
 
 const MAX_QUEUED_LINES: usize = 16_384;
@@ -26,7 +28,10 @@ pub enum LogFormat {
 pub fn initialize_logging(format: LogFormat, is_queued: bool) -> Option<WorkerGuard> {
     let filter = EnvFilter::try_from_env("PINDB_LOG").unwrap_or_else(|_| EnvFilter::new("warn,pindb=info"));
     let (queue, guard) = is_queued.then(|| start_queue(io::stderr())).unzip();
-    let writer = queue.map_or_else(|| BoxMakeWriter::new(io::stderr), BoxMakeWriter::new);
+    let writer = match queue {
+        Some(queue) => BoxMakeWriter::new(move || LineLimiter { output: queue.clone(), format }),
+        None => BoxMakeWriter::new(move || LineLimiter { output: io::stderr(), format }),
+    };
     let layer = tracing_subscriber::fmt::layer().with_writer(writer);
     let layer = match format {
         LogFormat::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),

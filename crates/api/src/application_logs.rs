@@ -15,6 +15,8 @@ use tracing_subscriber::layer::Context;
 use tracing_subscriber::registry::LookupSpan;
 
 const MAX_BUFFER_BYTES: usize = 4 << 20;
+/// Keeps one large exception from displacing all other entries.
+const MAX_MESSAGE_BYTES: usize = 16 << 10;
 
 /// Global, like the `tracing` subscriber that fills it.
 static BUFFER: Mutex<LogBuffer> = Mutex::new(LogBuffer { entries: VecDeque::new(), byte_count: 0 });
@@ -48,7 +50,7 @@ impl Visit for LogEntry {
         match field.name() {
             "class" => self.class = Some(value.into()),
             "name" => self.name = Some(value.into()),
-            "message" => self.message = value.into(),
+            "message" => self.message = value[..value.floor_char_boundary(MAX_MESSAGE_BYTES)].into(),
             _ => {}
         }
     }

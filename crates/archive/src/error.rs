@@ -79,10 +79,21 @@ impl From<DecodeError> for ArchiveError {
     }
 }
 
+/// Removes each word with a slash, which every URL, object key and XML element of a store's error has.
+fn remove_locations(message: String) -> String {
+    if !message.contains('/') {
+        return message;
+    }
+    tracing::warn!(error = message, "cannot read from the object store");
+    Vec::from_iter(message.split_whitespace().map(|word| if word.contains('/') { "[omitted]" } else { word }))
+        .join(" ")
+}
+
+/// The result can reach any caller of an entity, and application code.
 impl From<ArchiveError> for RestoreError {
     fn from(error: ArchiveError) -> Self {
         match error {
-            ArchiveError::Unavailable(message) => Self::Unavailable(message),
+            ArchiveError::Unavailable(message) => Self::Unavailable(remove_locations(message)),
             ArchiveError::Corrupt(message) => Self::Corrupt(message),
             ArchiveError::Invalid(message) => Self::Invalid(message),
             error @ ArchiveError::NotFound(_) => Self::Corrupt(error.to_string()),
@@ -97,5 +108,20 @@ impl From<RestoreError> for ArchiveError {
             RestoreError::Corrupt(message) => Self::Corrupt(message),
             RestoreError::Invalid(message) => Self::Invalid(message),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_failed_restore_names_neither_the_bucket_nor_an_object() {
+        let message =
+            "Error performing GET http://store/bucket/layers/7 in 2s - 503: <BucketName>bucket</BucketName>";
+        assert_eq!(
+            RestoreError::from(ArchiveError::Unavailable(message.into())).to_string(),
+            "the object store is unavailable: Error performing GET [omitted] in 2s - 503: [omitted]"
+        );
     }
 }
