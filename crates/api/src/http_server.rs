@@ -72,6 +72,7 @@ pub struct HttpServer {
     read_timeout: Duration,
     idle_timeout: Duration,
     anonymous_memory: Arc<MemoryBudget>,
+    backlog_memory: Arc<MemoryBudget>,
 }
 
 impl HttpServer {
@@ -88,6 +89,7 @@ impl HttpServer {
             node,
             tls_acceptor,
             anonymous_memory: MemoryBudget::new(ANONYMOUS_BUDGET_BYTES),
+            backlog_memory: MemoryBudget::new(http2::BACKLOG_BUDGET_BYTES),
         });
         server.node.connection_limits.connections.spawn(server.clone().accept_connections(listener));
         Ok(server)
@@ -221,6 +223,7 @@ impl HttpServer {
             .timer(TokioTimer::new())
             .header_read_timeout(self.idle_timeout)
             .max_buf_size(MAX_HEADER_BYTES)
+            .max_header_size(MAX_HEADER_BYTES)
             .serve_connection(TokioIo::new(stream), service);
         let mut session = pin!(session.with_upgrades());
         let closure = tokio::select! {

@@ -131,6 +131,8 @@ pub(crate) struct MessageReader<R> {
     stream: BufReader<R>,
     connection: Arc<Connection>,
     memory: Arc<MemoryBudget>,
+    /// Whether the client has no token, so that its messages must leave space for large calls.
+    is_public: bool,
     /// Takes the payloads of pings. Nothing is read while it is full.
     pings: mpsc::Sender<Bytes>,
     /// While it is set, a message above `MAX_UNCHARGED_BYTES` is read only within the limits of `can_read_ahead`. Whoever
@@ -143,10 +145,11 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
         stream: R,
         connection: Arc<Connection>,
         memory: Arc<MemoryBudget>,
+        is_public: bool,
         pings: mpsc::Sender<Bytes>,
     ) -> Self {
         let stream = BufReader::with_capacity(READ_BUFFER_BYTES, stream);
-        Self { stream, connection, memory, pings, is_reading_ahead: Arc::default() }
+        Self { stream, connection, memory, is_public, pings, is_reading_ahead: Arc::default() }
     }
 
     /// Unlike a future that reads an event, the stream is cancel safe. After a failure it discards the client's input until
@@ -252,10 +255,13 @@ impl<R: AsyncRead + Unpin> MessageReader<R> {
         let capacity = (payload.len() + payload.len() / 2).max(MAX_UNCHARGED_BYTES).min(max_capacity);
         if capacity > MAX_UNCHARGED_BYTES.max(charge.get_byte_count()) {
             let byte_count = capacity - charge.get_byte_count();
-            if !self.memory.has_space(byte_count, MAX_UNCHARGED_BYTES) {
+            let is_granted = match self.is_public {
+                true => charge.try_add_public_bytes(byte_count),
+                false => charge.try_add_bytes(byte_count, MAX_UNCHARGED_BYTES),
+            };
+            if !is_granted {
                 return Err(Closure::new(close_code::AGAIN, CallError::out_of_memory()));
             }
-            charge.add_bytes(byte_count);
         }
         payload.reserve_exact(capacity - payload.len());
         Ok(())

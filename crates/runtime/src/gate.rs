@@ -147,8 +147,8 @@ impl Slot {
             gate.requested_round += 1;
             OwnershipProof::QuorumRound(gate.requested_round)
         };
-        if let Output::Response(responder, Ok(response)) = &mut output {
-            responder.memory.add_bytes(response.body.len());
+        if let Output::Response(responder, result) = &mut output {
+            responder.charge_result(result);
         }
         let key_store_sequence = gate.appended_key_store_sequence;
         let create_entry = |output| Entry { sequence, key_store_sequence, proof, output };

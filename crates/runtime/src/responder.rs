@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
-use pindb_flow_control::Flow;
+use pindb_flow_control::{Flow, MemoryCharge};
 use pindb_protocol::Mutation;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -55,16 +55,18 @@ impl Drop for FirstTurnGuard {
 
 /// Dropping a responder tells the caller that this host no longer owns the entity.
 pub(crate) struct Responder {
-    sender: Option<oneshot::Sender<CallResult>>,
+    /// The node's charge travels with the result, since workers can outpace the event loop that takes their results.
+    channel: Option<(oneshot::Sender<(CallResult, MemoryCharge)>, RequestMemory)>,
     state: Arc<RequestState>,
-    pub memory: RequestMemory,
     pub flow: Flow,
     pub deadline: Instant,
     pub read_policy: ReadPolicy,
 }
 
 pub(crate) struct PendingResponse {
-    receiver: oneshot::Receiver<CallResult>,
+    receiver: oneshot::Receiver<(CallResult, MemoryCharge)>,
+    /// Counts the result while a throttle delays it.
+    charge: Option<MemoryCharge>,
     state: Arc<RequestState>,
 }
 
@@ -94,8 +96,8 @@ impl Responder {
             clock: PhaseClock::new(lifetime.start),
             trace,
         });
-        let pending = PendingResponse { receiver, state: state.clone() };
-        (Self { sender: Some(sender), state, memory, flow, deadline: lifetime.end, read_policy }, pending)
+        let pending = PendingResponse { receiver, charge: None, state: state.clone() };
+        (Self { channel: Some((sender, memory)), state, flow, deadline: lifetime.end, read_policy }, pending)
     }
 
     pub fn is_abandoned(&self) -> bool {
@@ -138,16 +140,22 @@ impl Responder {
         _ = self.state.effect.compare_exchange(CLAIMED, NO_EFFECT, Ordering::AcqRel, Ordering::Acquire);
     }
 
+    pub fn charge_result(&mut self, result: &CallResult) {
+        let byte_count =
+            result.as_ref().map_or_else(|error| error.message.len(), |response| response.body.len());
+        self.channel.iter_mut().for_each(|(_, memory)| memory.add_bytes(byte_count));
+    }
+
     /// Bypasses the output gate, so `result` must not depend on unconfirmed state.
     pub fn send(mut self, result: CallResult) {
-        _ = self.sender.take().map(|sender| sender.send(result));
+        _ = self.channel.take().map(|(sender, memory)| sender.send((result, memory.charge)));
     }
 }
 
 impl Drop for Responder {
     fn drop(&mut self) {
-        if let Some(sender) = self.sender.take_if(|_| std::thread::panicking()) {
-            _ = sender.send(Err(CallError::host_panicked()));
+        if let Some((sender, memory)) = self.channel.take_if(|_| std::thread::panicking()) {
+            _ = sender.send((Err(CallError::host_panicked()), memory.charge));
         }
     }
 }
@@ -170,7 +178,9 @@ impl PendingResponse {
     /// Returns `None` if there is no result at `time`.
     pub async fn receive_until(&mut self, time: Instant) -> Option<CallResult> {
         let received = tokio::time::timeout_at(time, &mut self.receiver).await.ok()?;
-        Some(received.unwrap_or_else(|_| Err(self.abandon(CallError::not_owner()))))
+        let Ok((result, charge)) = received else { return Some(Err(self.abandon(CallError::not_owner()))) };
+        self.charge = Some(charge);
+        Some(result)
     }
 
     /// Returns true if the request has had no effect and now will have none.

@@ -68,20 +68,26 @@ pub(crate) struct Submission {
 
 /// The memory of one request and its response, counted for both its node and its entity.
 pub(crate) struct RequestMemory {
+    entity_charge: EntityCharge,
+    pub charge: MemoryCharge,
+}
+
+struct EntityCharge {
     slot: Arc<Slot>,
-    charge: MemoryCharge,
+    byte_count: usize,
 }
 
 impl RequestMemory {
     pub fn add_bytes(&mut self, byte_count: usize) {
-        self.slot.request_bytes.fetch_add(byte_count, Relaxed);
+        self.entity_charge.slot.request_bytes.fetch_add(byte_count, Relaxed);
+        self.entity_charge.byte_count += byte_count;
         self.charge.add_bytes(byte_count);
     }
 }
 
-impl Drop for RequestMemory {
+impl Drop for EntityCharge {
     fn drop(&mut self) {
-        self.slot.request_bytes.fetch_sub(self.charge.get_byte_count(), Relaxed);
+        self.slot.request_bytes.fetch_sub(self.byte_count, Relaxed);
         self.slot.get_host().metrics.active_requests.decrement(1);
     }
 }
@@ -177,7 +183,8 @@ impl Slot {
         }
         self.request_bytes.fetch_add(byte_count, Relaxed);
         host.metrics.active_requests.increment(1);
-        Ok(RequestMemory { slot: self.clone(), charge: host.memory.charge_bytes(byte_count) })
+        let entity_charge = EntityCharge { slot: self.clone(), byte_count };
+        Ok(RequestMemory { entity_charge, charge: host.memory.charge_bytes(byte_count) })
     }
 
     fn refuse_request(&self) -> CallError {

@@ -139,7 +139,7 @@ impl WebSockets {
             let backlog_bytes = sender.backlog_bytes.fetch_add(byte_count, Ordering::Relaxed);
             charge = sender
                 .memory
-                .try_charge_bytes(byte_count, backlog_bytes)
+                .try_charge_socket_output(byte_count, backlog_bytes)
                 .filter(|_| backlog_bytes <= sender.max_backlog_bytes);
             if charge.is_none() {
                 frame = WebSocketFrame::Close {

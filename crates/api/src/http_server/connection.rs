@@ -30,6 +30,8 @@ pub(crate) struct Connection {
     pub(super) handoff_delay: HandoffDelay,
     /// The bytes that may still be read. Whoever lowers it must raise it and poll again, since no waker is registered.
     pub read_quota: AtomicUsize,
+    /// Unless it is set, the last read may exceed `read_quota`.
+    pub(super) is_read_quota_strict: AtomicBool,
     pub(super) read_bytes: AtomicUsize,
     written_bytes: AtomicUsize,
     is_write_blocked: AtomicBool,
@@ -54,6 +56,7 @@ impl Connection {
             first_request: SetOnce::new(),
             handoff_delay,
             read_quota: AtomicUsize::new(usize::MAX),
+            is_read_quota_strict: AtomicBool::new(false),
             read_bytes: AtomicUsize::new(0),
             written_bytes: AtomicUsize::new(0),
             is_write_blocked: AtomicBool::new(false),
@@ -160,7 +163,15 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
         if read_quota == 0 {
             return Poll::Pending;
         }
-        ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
+        if self.connection.is_read_quota_strict.load(Relaxed) {
+            let max_bytes = read_quota.min(buffer.remaining());
+            let mut part = ReadBuf::new(buffer.initialize_unfilled_to(max_bytes));
+            ready!(Pin::new(&mut self.inner).poll_read(context, &mut part))?;
+            let byte_count = part.filled().len();
+            buffer.advance(byte_count);
+        } else {
+            ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
+        }
         let byte_count = buffer.filled().len() - initial_bytes;
         self.connection.read_bytes.fetch_add(byte_count, Relaxed);
         self.connection.read_quota.store(read_quota.saturating_sub(byte_count), Relaxed);

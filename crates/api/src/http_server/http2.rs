@@ -48,6 +48,11 @@ const MAX_STREAMS_PER_CONNECTION: u32 = 32_768;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// A connection looks at the clock once it has read this much, which is a few dozen calls.
 const READ_QUOTA_BYTES: usize = 4 << 10;
+/// The exchanges that all connections have read but may not have polled. Once they have half of this, each read is cut
+/// to `SMALL_READ_QUOTA_BYTES`, so that the backlog of many connections also stays in their sockets.
+pub(super) const BACKLOG_BUDGET_BYTES: usize = 32 << 20;
+/// About as many calls as a connection starts before it looks at the clock.
+const SMALL_READ_QUOTA_BYTES: usize = 512;
 /// Responses wait this long for those that are still to be encoded. A client takes a long pause for a failure.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(30);
 
@@ -76,6 +81,7 @@ impl HttpServer {
         let has_exchanges = &has_exchanges;
         let lag = &Mutex::new(ReadLag::new(connection.client_id, CatchUpQueue::get_for_current_loop()));
         let (mut exchanges, mut write_deadline) = (Exchanges::new(), Instant::now());
+        let mut backlog_charge = None;
         // Is ready with true when the connection has used its share of the event loop, and with false when it has ended.
         let mut poll_session = |context: &mut Context<'_>| {
             has_exchanges.store(!exchanges.is_empty(), Relaxed);
@@ -89,13 +95,20 @@ impl HttpServer {
             let start_time = Instant::now();
             let end_time = start_time + SLICE_DURATION;
             loop {
-                if !exchanges.advance(end_time, context) && end_time < write_deadline {
+                let has_backlog = !exchanges.advance(end_time, context);
+                if !has_backlog {
+                    drop(backlog_charge.take());
+                } else if end_time < write_deadline {
                     return Poll::Ready(true);
                 }
                 write_deadline = end_time + MAX_WRITE_DELAY;
-                let can_read = lag.lock().can_read(start_time, context.waker());
-                connection.read_quota.store(if can_read { READ_QUOTA_BYTES } else { 0 }, Relaxed);
-                let initial_bytes = connection.read_bytes.load(Relaxed);
+                // A connection with a backlog only writes.
+                let can_read = !has_backlog && lag.lock().can_read(start_time, context.waker());
+                let is_quota_strict = self.backlog_memory.is_low();
+                let quota_bytes = if is_quota_strict { SMALL_READ_QUOTA_BYTES } else { READ_QUOTA_BYTES };
+                connection.is_read_quota_strict.store(is_quota_strict, Relaxed);
+                connection.read_quota.store(if can_read { quota_bytes } else { 0 }, Relaxed);
+                let (initial_bytes, mut new_exchange_count) = (connection.read_bytes.load(Relaxed), 0);
                 while let Poll::Ready(accepted) = session.poll_accept(context) {
                     let Some(Ok((request, responder))) = accepted else { return Poll::Ready(false) };
                     let current_lag = lag.lock();
@@ -104,12 +117,18 @@ impl HttpServer {
                     } else {
                         let call = current_lag.identify_call(&request);
                         exchanges.push(self.serve_stream(request, responder, connection, lag, call));
+                        new_exchange_count += 1;
                     }
+                }
+                if has_backlog {
+                    return Poll::Ready(true);
                 }
                 let is_drained = connection.read_quota.load(Relaxed) > 0;
                 let byte_count = connection.read_bytes.load(Relaxed) - initial_bytes;
                 lag.lock().record_read(start_time, byte_count, is_drained);
                 if !exchanges.advance(end_time, context) {
+                    let backlog_bytes = new_exchange_count * MemoryBudget::REQUEST_OVERHEAD_BYTES;
+                    backlog_charge = Some(self.backlog_memory.charge_bytes(backlog_bytes));
                     return Poll::Ready(true);
                 }
                 if is_drained || !can_read {

@@ -42,6 +42,8 @@ pub(crate) const BATCH_PATH: &str = "/v1/batch";
 /// A frame starts with this much capacity for each waiting call, which a typical line fits.
 const LINE_BYTES: usize = 128;
 const MAX_INITIAL_FRAME_BYTES: usize = 4 << 10;
+/// A frame ends once it has this much, because its bytes are charged only when the server has taken it.
+const MAX_FRAME_BYTES: usize = 256 << 10;
 
 pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new().route("/v1/batch", post(call_batch_through_router))
@@ -110,7 +112,7 @@ pub(crate) fn call_batch(
         let calls: FuturesUnordered<_> = calls.into_iter().enumerate().map(start_call).collect();
         // Any call's arguments keep the whole body alive.
         let _charge = node.memory.charge_bytes(body.len());
-        let mut answers = AnswerStream { batch, calls, first_frame: None, _charge };
+        let mut answers = AnswerStream { batch, calls, first_frame: None, must_yield: false, _charge };
         // The head waits for the first answers, so that both share a write.
         let first_frame = std::future::poll_fn(|context| answers.poll_lines(context)).await;
         let mut response = if answers.calls.is_empty() {
@@ -187,6 +189,7 @@ impl Batch {
         let value_start = frame.len();
         match &answer.result {
             Ok(response) => {
+                frame.reserve(response.body.len() + LINE_BYTES);
                 frame.extend_from_slice(b",\"result\":");
                 frame.extend_from_slice(&response.body);
                 write!(frame, ",\"sequence\":{}", response.sequence)?;
@@ -222,12 +225,18 @@ struct AnswerStream<Call> {
     batch: Batch,
     calls: FuturesUnordered<Call>,
     first_frame: Option<Bytes>,
+    /// Set after a full frame, so that the connection can write it.
+    must_yield: bool,
     _charge: MemoryCharge,
 }
 
 impl<Call: Future<Output = Answer>> AnswerStream<Call> {
-    /// Returns the lines of all answers that are ready. They are empty only if no call is left.
+    /// Returns the lines of the answers that are ready. They are empty only if no call is left.
     fn poll_lines(&mut self, context: &mut Context<'_>) -> Poll<Bytes> {
+        if std::mem::take(&mut self.must_yield) {
+            context.waker().wake_by_ref();
+            return Poll::Pending;
+        }
         let mut frame = Vec::new();
         // An exhausted tokio budget could postpone a call that precedes another one.
         while let Poll::Ready(Some(answer)) = unconstrained(self.calls.next()).poll_unpin(context) {
@@ -236,6 +245,11 @@ impl<Call: Future<Output = Answer>> AnswerStream<Call> {
             }
             self.batch.write_line(&mut frame, &answer).expect("writing to a Vec cannot fail");
             self.batch.log_call(&answer);
+            if frame.len() >= MAX_FRAME_BYTES {
+                frame.shrink_to_fit();
+                self.must_yield = true;
+                break;
+            }
         }
         if frame.is_empty() && !self.calls.is_empty() { Poll::Pending } else { Poll::Ready(frame.into()) }
     }

@@ -123,7 +123,7 @@ async fn exchange_messages(
         (stream.connection.clone(), mpsc::channel(MAX_UNANSWERED_PINGS));
     let (read_half, write_half) = tokio::io::split(stream);
     let mut events =
-        MessageReader::new(read_half, connection, output.memory.clone(), ping_sender).into_queue();
+        MessageReader::new(read_half, connection, output.memory.clone(), is_public, ping_sender).into_queue();
     let (mut writer, mut last_event) = (FrameWriter::new(write_half), LastEvent::Message);
     let mut interruption = pin!(interruption);
     let (mut closure, is_from_entity) = tokio::select! {

@@ -28,7 +28,7 @@ fn open_reader(
     });
     let ((sender, pings), stream) = (mpsc::channel(4), MeteredStream::for_web_socket(server, memory.clone()));
     let connection = stream.connection.clone();
-    (MessageReader::new(stream, connection, memory.clone(), sender), pings)
+    (MessageReader::new(stream, connection, memory.clone(), false, sender), pings)
 }
 
 #[tokio::test]
@@ -154,7 +154,7 @@ async fn concurrent_uploads_are_read_ahead_within_a_quarter_of_the_budget() {
         let stream = MeteredStream::for_web_socket(server, memory.clone());
         let connection = stream.connection.clone();
         let mut events =
-            MessageReader::new(stream, connection, memory.clone(), mpsc::channel(1).0).into_queue();
+            MessageReader::new(stream, connection, memory.clone(), false, mpsc::channel(1).0).into_queue();
         let upload = async {
             for chunk in frame.chunks(100_000) {
                 client.write_all(chunk).await.unwrap();
@@ -170,4 +170,13 @@ async fn concurrent_uploads_are_read_ahead_within_a_quarter_of_the_budget() {
         assert!(matches!(events.receive_event().await, Some(ClientEvent::Message(..))));
     }
     assert_eq!(memory.get_used_bytes(), 0);
+}
+
+#[tokio::test]
+async fn a_public_message_leaves_space_for_large_calls() {
+    for (is_public, expected_code) in [(false, None), (true, Some(close_code::AGAIN))] {
+        let mut reader = open_reader(encode_frame(0x82, &vec![0; 11 * MIB]), &MemoryBudget::new(16 * MIB)).0;
+        reader.is_public = is_public;
+        assert_eq!(reader.read_event().await.err().map(|closure| closure.code), expected_code);
+    }
 }

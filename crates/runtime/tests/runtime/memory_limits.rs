@@ -191,3 +191,19 @@ async fn key_store_in_use_frees_its_archived_pages() {
     }
     assert!(host.runtime.execute(create_read(0)).await.unwrap() == expected);
 }
+
+#[tokio::test]
+async fn a_result_counts_toward_the_request_share_until_its_caller_takes_it() {
+    const BLOB_BYTES: usize = 1_000_000;
+    let host = start_host();
+    run_sql(&host, "CREATE TABLE files (content)").await.unwrap();
+    let sql = format!("SELECT zeroblob({BLOB_BYTES})");
+    let mut query = Box::pin(run_sql(&host, &sql));
+    while futures::poll!(&mut query).is_ready() {
+        query = Box::pin(run_sql(&host, &sql));
+    }
+    // An entity answers in order, so the first result is then waiting for its caller.
+    run_sql(&host, "SELECT 1").await.unwrap();
+    assert!(host.memory.get_used_bytes() >= BLOB_BYTES);
+    query.await.unwrap();
+}

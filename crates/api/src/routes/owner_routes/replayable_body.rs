@@ -25,7 +25,9 @@ impl Recording {
     fn record_chunk(&mut self, chunk: &Bytes) -> Option<()> {
         let chunks = self.chunks.as_mut()?;
         self.remaining_bytes = self.remaining_bytes.checked_sub(chunk.len())?;
-        chunks.push((chunk.clone(), self.memory.try_charge_bytes(chunk.len(), self.recorded_bytes)?));
+        let byte_count = chunk.len() + size_of::<(Bytes, MemoryCharge)>();
+        let charge = self.memory.try_charge_bytes(byte_count, self.recorded_bytes)?;
+        chunks.push((pindb_runtime::detach_small_chunk(chunk.clone()), charge));
         self.recorded_bytes += chunk.len();
         Some(())
     }
