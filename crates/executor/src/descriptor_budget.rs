@@ -21,6 +21,8 @@ pub struct DescriptorBudget {
     pub descriptors: Arc<Semaphore>,
     fetches: Arc<Semaphore>,
     worker_fetches: Arc<Semaphore>,
+    /// A part of the node's own descriptors, with which entities can fetch while clients hold all of theirs.
+    entity_reserve: Arc<Semaphore>,
 }
 
 impl DescriptorBudget {
@@ -31,14 +33,21 @@ impl DescriptorBudget {
             descriptors: Semaphore::new(descriptor_count).into(),
             fetches: Semaphore::new(descriptor_count / 8 * 3).into(),
             worker_fetches: Semaphore::new(descriptor_count / 4).into(),
+            entity_reserve: Semaphore::new(descriptor_count / 16).into(),
         }
     }
 
     /// Returns the permits of one `fetch` request, or `None` if one of its shares is in use.
     pub fn try_admit_fetch(&self, is_worker: bool) -> Option<Vec<OwnedSemaphorePermit>> {
-        let semaphores =
-            is_worker.then_some(&self.worker_fetches).into_iter().chain([&self.fetches, &self.descriptors]);
-        semaphores.map(|semaphore| semaphore.clone().try_acquire_owned().ok()).collect()
+        let acquire = |semaphore: &Arc<Semaphore>| semaphore.clone().try_acquire_owned().ok();
+        if is_worker {
+            return [&self.worker_fetches, &self.fetches, &self.descriptors]
+                .into_iter()
+                .map(acquire)
+                .collect();
+        }
+        let descriptor = acquire(&self.descriptors).or_else(|| acquire(&self.entity_reserve))?;
+        Some(vec![acquire(&self.fetches)?, descriptor])
     }
 }
 
@@ -54,6 +63,14 @@ mod tests {
     #[test]
     fn a_low_descriptor_limit_reserves_more_than_a_quarter() {
         assert_eq!([128, 512, 768, 1024, 65_536].map(count_client_descriptors), [64, 256, 512, 768, 49_152]);
+    }
+
+    #[test]
+    fn clients_leave_descriptors_to_the_fetch_requests_of_entities() {
+        let budget = DescriptorBudget::new(4096);
+        budget.descriptors.forget_permits(3072);
+        assert!(budget.try_admit_fetch(true).is_none());
+        assert_eq!(Vec::from_iter(std::iter::from_fn(|| budget.try_admit_fetch(false))).len(), 192);
     }
 
     #[test]

@@ -169,10 +169,12 @@ async fn fetch_is_refused_while_its_share_of_the_file_descriptors_is_in_use() {
     let host = start_class(
         "send(url) { return fetch(url).then(({ status }) => status, (error) => error.overloaded); }",
     );
-    let (arguments, descriptors) = (json!([start_echo_server()]), &DESCRIPTOR_BUDGET.descriptors);
-    let permit_count = descriptors.forget_permits(usize::MAX);
+    let arguments = json!([start_echo_server()]);
+    // The budget reads the limit at its first use, and a high one would take long to exhaust.
+    setrlimit(Resource::Nofile, Rlimit { current: Some(1024), ..getrlimit(Resource::Nofile) }).unwrap();
+    let permits = Vec::from_iter(std::iter::from_fn(|| DESCRIPTOR_BUDGET.try_admit_fetch(false)));
     assert_eq!(host.call_method("Test", "a", "send", arguments.clone()).await.unwrap(), true);
-    descriptors.add_permits(permit_count);
+    drop(permits);
     assert_eq!(host.call_method("Test", "a", "send", arguments).await.unwrap(), 200);
 }
 
