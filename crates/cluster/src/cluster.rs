@@ -136,7 +136,7 @@ impl Cluster {
         if registration.is_removed || !confirmation.await {
             return membership.mark_superseded();
         }
-        self.drain_reasons.lock().is_drained_by_operator = registration.is_drained;
+        self.drain_reasons.lock().apply_registration(registration.is_drained);
         membership.set_own_record(NodeRecord {
             instance: instance.clone(),
             incarnation: registration.incarnation,

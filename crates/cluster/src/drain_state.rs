@@ -5,13 +5,19 @@ use crate::node_record::NodeState;
 
 #[derive(Default)]
 pub(crate) struct DrainReasons {
-    pub is_drained_by_operator: bool,
+    /// `None` until the node has read its registration or received `SetDrained`.
+    pub is_drained_by_operator: Option<bool>,
     has_application_failed: bool,
 }
 
 impl DrainReasons {
+    /// A `SetDrained` that has arrived during the start may be newer than the registration, and so takes precedence.
+    pub fn apply_registration(&mut self, is_drained: bool) {
+        self.is_drained_by_operator.get_or_insert(is_drained);
+    }
+
     pub fn get_state(&self) -> NodeState {
-        if self.is_drained_by_operator || self.has_application_failed {
+        if self.is_drained_by_operator == Some(true) || self.has_application_failed {
             NodeState::Draining
         } else {
             NodeState::Active
@@ -33,5 +39,21 @@ impl Cluster {
                 record.state = reasons.get_state();
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_request_during_the_start_overrides_the_registration() {
+        for (is_drained, expected_state) in [(true, NodeState::Draining), (false, NodeState::Active)] {
+            for (requested, registered) in [(Some(is_drained), !is_drained), (None, is_drained)] {
+                let mut reasons = DrainReasons { is_drained_by_operator: requested, ..Default::default() };
+                reasons.apply_registration(registered);
+                assert_eq!(reasons.get_state(), expected_state);
+            }
+        }
     }
 }

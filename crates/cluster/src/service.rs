@@ -187,7 +187,7 @@ fn handle_request(
             send_reply::<messages::Donate>(responder, ());
         })),
         Request::SetDrained(request) => {
-            cluster.update_drain_reasons(|reasons| reasons.is_drained_by_operator = request.is_drained);
+            cluster.update_drain_reasons(|reasons| reasons.is_drained_by_operator = Some(request.is_drained));
             send_reply::<messages::SetDrained>(responder, membership.get_own_record());
         }
         Request::Suspect(request) => {
