@@ -1,5 +1,6 @@
 //! `pindb query`.
 
+use std::collections::HashSet;
 use std::io::{self, Write};
 use std::time::Duration;
 
@@ -29,7 +30,7 @@ pub struct Arguments {
     /// A statement on the table `results`, which has the column entity_name and those of SQL
     #[arg(long, value_name = "SQL")]
     reduce: Option<String>,
-    /// With json, each row is an object on its own line
+    /// With json, each row is an object on its own line, and a repeated column name gets a suffix, such as seat:1
     #[arg(long, default_value = "table")]
     format: OutputFormat,
     /// The limit on each entity's statement, and on the wait for its owner
@@ -47,17 +48,29 @@ struct RowPrinter {
     table_rows: Vec<Vec<SqlValue>>,
 }
 
-impl RowPrinter {
-    fn write_json_row(&self, output: &mut impl Write, row: &[SqlValue]) -> io::Result<()> {
-        for (index, (column, value)) in self.columns.iter().zip(row).enumerate() {
-            output.write_all(if index == 0 { b"{" } else { b"," })?;
-            serde_json::to_writer(&mut *output, column)?;
-            output.write_all(b":")?;
-            serde_json::to_writer(&mut *output, value)?;
-        }
-        output.write_all(b"}\n")
-    }
+/// Returns a distinct key for each of `columns`. As in a subquery of SQLite, a repeated name gets `:1`, `:2` and so on.
+fn create_json_keys(columns: &[String]) -> Vec<String> {
+    let mut keys = HashSet::new();
+    let create_key = |column: &String| {
+        let suffixed_keys = (1..).map(|number| format!("{column}:{number}"));
+        std::iter::once(column.clone())
+            .chain(suffixed_keys.filter(|key| !columns.contains(key)))
+            .find(|key| keys.insert(key.clone()))
+    };
+    columns.iter().filter_map(create_key).collect()
+}
 
+fn write_json_row(output: &mut impl Write, keys: &[String], row: &[SqlValue]) -> io::Result<()> {
+    for (index, (key, value)) in keys.iter().zip(row).enumerate() {
+        output.write_all(if index == 0 { b"{" } else { b"," })?;
+        serde_json::to_writer(&mut *output, key)?;
+        output.write_all(b":")?;
+        serde_json::to_writer(&mut *output, value)?;
+    }
+    output.write_all(b"}\n")
+}
+
+impl RowPrinter {
     /// `page` is `None` at the end.
     fn print_page(&mut self, page: Option<QueryPage>) -> io::Result<()> {
         let output = &mut io::BufWriter::with_capacity(64 << 10, io::stdout().lock());
@@ -82,7 +95,10 @@ impl RowPrinter {
                 }
                 write_csv_rows(output, &rows)?;
             }
-            OutputFormat::Json => rows.iter().try_for_each(|row| self.write_json_row(output, row))?,
+            OutputFormat::Json => {
+                let keys = create_json_keys(&self.columns);
+                rows.iter().try_for_each(|row| write_json_row(output, &keys, row))?;
+            }
         }
         output.flush()
     }
@@ -118,5 +134,17 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
             Ok(()) if !is_last => {}
             _ => return Ok(()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn repeated_columns_get_distinct_json_keys() {
+        let columns = ["entity_name", "seat", "seat", "seat:1", "seat", "entity_name"].map(String::from);
+        let expected_keys = ["entity_name", "seat", "seat:2", "seat:1", "seat:3", "entity_name:1"];
+        assert_eq!(create_json_keys(&columns), expected_keys);
     }
 }
