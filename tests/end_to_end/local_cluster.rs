@@ -130,6 +130,26 @@ async fn saved_files_are_deployed_unless_they_are_broken() {
 }
 
 #[tokio::test]
+async fn a_secret_that_leaves_the_file_is_deleted() {
+    let application =
+        write_application(&format_source("[this.env.FIRST, this.env.SECOND, this.env.MANUAL].join()"));
+    let save_secrets =
+        |contents: &str| std::fs::write(application.path().join("secrets.toml"), contents).unwrap();
+    save_secrets("FIRST = 'a'\nSECOND = 'b'\nTHIRD = 'c'");
+    let cluster = TestCluster::start(&[application.path().to_str().unwrap(), "--nodes", "4"]).await;
+    let request = cluster.build_request("node-1", reqwest::Method::PUT, "/v1/secrets/MANUAL");
+    assert_eq!(send_request(request.json(&json!({ "value": "m" }))).await.0, 200);
+    cluster.run_command(&["secret", "delete", "THIRD"]).await.expect_success();
+    save_secrets("SECOND = 'b'");
+    let log_path = cluster.get_data_directory().join("../dev.log");
+    wait_until("the application is reloaded", async || {
+        std::fs::read_to_string(&log_path).unwrap().find("reloaded")
+    })
+    .await;
+    assert_eq!(cluster.run_command(&["call", "Test", "a", "read"]).await.expect_success(), "\",b,m\"\n");
+}
+
+#[tokio::test]
 async fn reload_names_the_node_that_has_not_loaded_it() {
     let application = write_application(&format_source("1"));
     let cluster = TestCluster::start(&[application.path().to_str().unwrap(), "--nodes", "5"]).await;

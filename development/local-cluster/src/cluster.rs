@@ -42,7 +42,7 @@ pub struct LocalClusterOptions {
     pub overrides: Vec<String>,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct ChangeResponse {
     /// The nodes that have not confirmed the change, each with the reason.
     pending_nodes: BTreeMap<String, String>,
@@ -175,14 +175,23 @@ impl LocalCluster {
         self.nodes.iter_mut().chain(&mut self.object_stores)
     }
 
-    /// Sets the secrets, which top-level code may read, and then deploys the bundle.
+    /// Sets the secrets, which top-level code may read, and then deploys the bundle. It deletes the secrets that only
+    /// earlier deploys of this directory have set.
     pub async fn deploy(&self, application: &LocalApplication) -> Result<(), LocalClusterError> {
-        let set_secret = async |(name, value): (&String, &String), force: bool| {
+        let set_secret = async |name: &String, force: bool| {
             let path = format!("secrets/{}?force={force}", utf8_percent_encode(name, NON_ALPHANUMERIC));
-            self.send_to_host(Method::PUT, &path, &serde_json::json!({ "value": value })).await
+            match application.secrets.get(name) {
+                Some(value) => {
+                    self.send_to_host(Method::PUT, &path, &serde_json::json!({ "value": value })).await
+                }
+                None => self.send_to_host(Method::DELETE, &path, &()).await,
+            }
         };
+        let mut secret_names = self.directory.load_secret_names()?;
+        secret_names.extend(application.secrets.keys().cloned());
+        self.directory.save_secret_names(&secret_names)?;
         let mut refused_secrets = Vec::new();
-        for secret in &application.secrets {
+        for secret in &secret_names {
             refused_secrets.extend(set_secret(secret, false).await.err().map(|_| secret));
         }
         let deploy_bundle = || self.send_to_host(Method::POST, "deployments", &application.bundle);
@@ -200,6 +209,7 @@ impl LocalCluster {
         for secret in refused_secrets {
             set_secret(secret, false).await?;
         }
+        self.directory.save_secret_names(&application.secrets.keys().cloned().collect())?;
         for (class, reason) in response.shared_classes {
             tracing::info!("the calls of {class} share an instance, because {reason}");
         }
@@ -230,6 +240,9 @@ impl LocalCluster {
                     (code, reason) if code == "incompatible_deployment" => {
                         let data_directory = self.get_cluster_file_path().with_file_name("");
                         return Err(LocalClusterError::IncompatibleDeployment { reason, data_directory });
+                    }
+                    (code, _) if code == "not_found" && method == Method::DELETE => {
+                        return Ok(Default::default());
                     }
                     (_, reason) => reason,
                 },

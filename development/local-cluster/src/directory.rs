@@ -3,6 +3,7 @@
 //! Configuration, logs and faults are outside the nodes' data directories, so that a test can delete or replace
 //! a data directory and start the node again with the same command.
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{LocalClusterError, Topology};
 
 const STATE_FORMAT_VERSION: u32 = 1;
+const SECRET_NAMES_FILE_NAME: &str = "secret-names.json";
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Credentials {
@@ -124,6 +126,21 @@ impl ClusterDirectory {
 
     pub fn save_state(&self, state: &ClusterState) -> Result<(), LocalClusterError> {
         write_private_json(&self.root.join("state.json"), state)
+    }
+
+    /// The secrets that a deploy may have set from `--env` or `secrets.toml`, as opposed to `pindb secret put`.
+    pub fn load_secret_names(&self) -> Result<BTreeSet<String>, LocalClusterError> {
+        let path = self.root.join(SECRET_NAMES_FILE_NAME);
+        let contents = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(BTreeSet::new()),
+            result => result.map_err(LocalClusterError::wrap_io("read", &path))?,
+        };
+        serde_json::from_slice(&contents)
+            .map_err(|error| LocalClusterError::State { path, reason: error.to_string() })
+    }
+
+    pub fn save_secret_names(&self, names: &BTreeSet<String>) -> Result<(), LocalClusterError> {
+        write_private_json(&self.root.join(SECRET_NAMES_FILE_NAME), names)
     }
 }
 
