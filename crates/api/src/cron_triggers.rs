@@ -25,6 +25,8 @@ mod tests;
 const RECORD_PATH: &str = "application/cron-ticks";
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const STORE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a tick waits for the record that a successor may have written. It then runs, so that a slow bucket loses none.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A Unix time in milliseconds for each cron expression.
 type Ticks = BTreeMap<String, u64>;
@@ -107,6 +109,20 @@ async fn run_ticks(host: &impl CronHost) {
             finished_ticks = None;
             continue;
         };
+        let is_startable = |ticks: &Ticks, (cron, time_ms): (&String, &u64)| {
+            ticks.get(cron).is_some_and(|finished_ms| time_ms > finished_ms) && !running_crons.contains(cron)
+        };
+        // A leader that was paused or cut off may not know its successor yet.
+        if let Some(ticks) = &mut finished_ticks
+            && due_ticks.iter().any(|tick| is_startable(ticks, tick))
+        {
+            if let Ok(Ok(record)) = tokio::time::timeout(REFRESH_TIMEOUT, host.read_ticks()).await {
+                *ticks = merge_ticks(&record, ticks);
+            }
+            if host.list_due_ticks().is_none() {
+                continue;
+            }
+        }
         if finished_ticks.is_none() && !due_ticks.is_empty() {
             match host.read_ticks().await {
                 Ok(_) if Mutation::IgnoreTickRecord.is_active() => finished_ticks = Some(Ticks::new()),

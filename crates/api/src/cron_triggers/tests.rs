@@ -158,6 +158,15 @@ async fn only_the_latest_tick_of_an_outage_runs() {
     assert_eq!(simulation.cluster.lock().started_ticks, [1, 5, 6]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_leader_that_is_unaware_of_its_successor_skips_the_recorded_tick() {
+    let simulation = Simulation::start(0, 0.0);
+    simulation.advance_to(1, 30_000).await;
+    simulation.cluster.lock().record.insert(CRON.to_owned(), 2 * TICK_INTERVAL_MS);
+    simulation.advance_to(3, 30_000).await;
+    assert_eq!(simulation.cluster.lock().started_ticks, [1, 3]);
+}
+
 #[test]
 fn record_of_the_first_format_is_read() {
     let record: TickRecord =
