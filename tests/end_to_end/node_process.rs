@@ -125,3 +125,18 @@ async fn a_restart_of_all_nodes_recovers_without_one_relay_role_and_one_readable
     assert!(run_sql("SELECT value FROM items").await.contains("stored"));
     assert_eq!(cluster.get_metric("node-5", "pindb_relay_disk_failed").await, 1.0);
 }
+
+#[tokio::test]
+async fn a_relay_without_its_catalogs_counts_a_corruption() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5"]).await;
+    assert_eq!(cluster.get_metric("node-2", "pindb_relay_corruptions_total").await, 0.0);
+    let directory = cluster.get_node("node-2").data_directory.join("relay");
+    wait_until("a data file exists", async || directory.join("data-0000").exists().then_some(())).await;
+    cluster.stop_process("node-2", Signal::KILL).await;
+    for name in ["catalog-a", "catalog-b"] {
+        std::fs::remove_file(directory.join(name)).unwrap();
+    }
+    cluster.start_process("node-2");
+    cluster.wait_until_ready("node-2").await;
+    assert_eq!(cluster.get_metric("node-2", "pindb_relay_corruptions_total").await, 1.0);
+}

@@ -93,7 +93,7 @@ impl DiskLog {
             let mut recorded_ends = Vec::from_iter(watermarks.read_acknowledged_end()?);
             recorded_ends.extend(synced_ends.iter().map(|end| end.file_end));
             let Replay { mut state, mut contents, has_copied_data_file } =
-                replay_files(&*disk, catalog.unwrap_or_default(), &recorded_ends).await?;
+                replay_files(&*disk, catalog, &recorded_ends).await?;
             let has_own_run =
                 |runs: &Vec<RunProgress>| runs.iter().any(|run| contents.boot_ids.contains(&run.boot_id));
             if published_runs.as_ref().is_none_or(has_own_run) {

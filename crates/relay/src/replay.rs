@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 
 use pindb_protocol::{BatchIndex, BootId, LogId};
 
-use crate::catalog::{Catalog, format_file_name, read_whole_file};
+use crate::catalog::{Catalog, DATA_FILE_PREFIX, format_file_name, read_whole_file};
 use crate::mirror::{MarkerState, read_marker, restore_frames};
 use crate::state::{DataFile, State};
 use crate::watermarks::FileEnd;
@@ -37,11 +37,16 @@ pub(crate) struct Replay {
 /// behind a torn frame.
 pub(crate) async fn replay_files(
     disk: &dyn Disk,
-    catalog: Catalog,
+    catalog: Option<Catalog>,
     recorded_ends: &[FileEnd],
 ) -> io::Result<Replay> {
     let mut state = State::default();
     let (mut corruption, mut has_copied_data_file) = (None, false);
+    // The first catalog is durable before the first data file is created.
+    if catalog.is_none() && disk.list_files()?.iter().any(|name| name.starts_with(DATA_FILE_PREFIX)) {
+        corruption = Some("both copies of the catalog are missing or damaged".to_owned());
+    }
+    let catalog = catalog.unwrap_or_default();
     // The end of the previous file, if the catalog did not confirm it.
     let mut unconfirmed_end_offset = None;
     for description in catalog.files {
