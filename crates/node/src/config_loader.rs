@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use toml::{Table, Value};
 
 use crate::NodeConfig;
+use crate::tracing_variables::list_tracing_overrides;
 
 /// The keys whose values must not appear in process arguments.
 pub const SECRET_KEYS: [&str; 7] = [
@@ -15,13 +16,6 @@ pub const SECRET_KEYS: [&str; 7] = [
     "object_store.second.secret_access_key",
     "object_store.third.secret_access_key",
     "tracing.headers",
-];
-/// OpenTelemetry's variables, and the keys that they set unless they are empty. A `PINDB_` variable replaces their value.
-const STANDARD_VARIABLES: [(&str, &str); 4] = [
-    ("OTEL_EXPORTER_OTLP_ENDPOINT", "tracing.endpoint"),
-    ("OTEL_EXPORTER_OTLP_HEADERS", "tracing.headers"),
-    ("OTEL_SERVICE_NAME", "tracing.service_name"),
-    ("OTEL_TRACES_SAMPLER_ARG", "tracing.sample_fraction"),
 ];
 
 #[derive(Debug, thiserror::Error)]
@@ -49,9 +43,7 @@ impl NodeConfig {
         let environment_overrides = std::env::vars_os().filter_map(|(name, value)| {
             Some(format!("{}={}", parse_variable_name(name.to_str()?)?, value.display()))
         });
-        let standard_overrides = STANDARD_VARIABLES.iter().filter_map(|(name, key)| {
-            Some(format!("{key}={}", std::env::var(name).ok().filter(|value| !value.is_empty())?))
-        });
+        let standard_overrides = list_tracing_overrides(|name| std::env::var(name).ok()).into_iter();
         let overrides = standard_overrides.chain(environment_overrides).chain(overrides.iter().cloned());
         Self::parse_table(table, &overrides.collect::<Vec<_>>())
     }
@@ -62,7 +54,7 @@ impl NodeConfig {
         Ok(config)
     }
 
-    fn parse_table(mut table: Table, overrides: &[String]) -> Result<Self, ConfigError> {
+    pub(crate) fn parse_table(mut table: Table, overrides: &[String]) -> Result<Self, ConfigError> {
         let defaults = Value::try_from(Self::default()).expect("the default configuration is valid TOML");
         let has_three_buckets =
             table.get("object_store").is_some_and(|section| section.get("second").is_some());

@@ -26,6 +26,7 @@ mod startup;
 mod stopped_upgrade;
 mod supersession;
 mod trace_export;
+mod tracing_variables;
 mod version_records;
 
 pub use allocator::{Allocator, disable_huge_pages};
