@@ -83,9 +83,18 @@ fn create_tls_config(config: &SecurityConfig, authority_pem: &str) -> anyhow::Re
 }
 
 impl OwnerProxy {
-    pub fn new(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<Self> {
+    /// For `forwarding_url`, see [`SecurityConfig::load_certified_key`].
+    pub fn new(
+        config: &SecurityConfig,
+        authority: &ClusterAuthority,
+        forwarding_url: Option<String>,
+    ) -> anyhow::Result<Self> {
         let (security, authority_pem) = (config.clone(), authority.get_certificate_pem());
         let create_client = move || {
+            // Listeners that refuse the files keep the previous certificate, whose issuer must stay trusted.
+            if security.certificate_file.is_some() {
+                security.load_certified_key(forwarding_url.as_deref())?;
+            }
             let mut connector = HttpConnector::new_with_resolver(OwnerResolver);
             connector.enforce_http(false);
             connector.set_nodelay(true);

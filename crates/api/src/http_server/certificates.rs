@@ -9,6 +9,7 @@ use arc_swap::ArcSwap;
 use axum::http::Uri;
 use pindb_client::{parse_certificates, strip_byte_order_marks};
 use pindb_transport::{ClusterAuthority, IssuedCertificate};
+use rustls::client::verify_server_name;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
@@ -72,25 +73,59 @@ impl ResolvesServerCert for CurrentCertificate {
     }
 }
 
+fn parse_host(url: &str) -> anyhow::Result<String> {
+    let uri: Uri = url.parse().with_context(|| format!("the node's URL {url:?} is invalid"))?;
+    let host = uri.host().with_context(|| format!("the node's URL {url:?} has no host"))?;
+    Ok(host.trim_matches(['[', ']']).to_owned())
+}
+
+fn check_certificate_name(certificate: &CertificateDer<'_>, url: &str) -> anyhow::Result<()> {
+    let host = parse_host(url)?;
+    verify_server_name(&certificate.try_into()?, &host.as_str().try_into()?).with_context(|| {
+        format!(
+            "security.certificate_file does not name {host}, so other nodes could not forward requests to {url}; add that \
+             name to the certificate, or set node.advertise_url to one that it has"
+        )
+    })
+}
+
+impl SecurityConfig {
+    /// Reads `certificate_file` and `private_key_file`, which must match. The certificate must be valid for the host of
+    /// `forwarding_url`, at which other nodes verify it.
+    pub(crate) fn load_certified_key(&self, forwarding_url: Option<&str>) -> anyhow::Result<CertifiedKey> {
+        let (certificate_file, private_key_file) =
+            (self.certificate_file.as_ref().zip(self.private_key_file.as_ref()))
+                .context("set both security.certificate_file and security.private_key_file")?;
+        let key = create_certified_key(IssuedCertificate {
+            chain: read_certificate_file(certificate_file)?,
+            private_key: std::fs::read(private_key_file)
+                .map_err(pem::Error::Io)
+                .and_then(|pem| PrivateKeyDer::from_pem_slice(&strip_byte_order_marks(&pem)))
+                .context("cannot read security.private_key_file")?,
+        })?;
+        if let Some(url) = forwarding_url {
+            check_certificate_name(key.end_entity_cert()?, url)?;
+        }
+        Ok(key)
+    }
+}
+
+/// For `forwarding_url`, see [`SecurityConfig::load_certified_key`].
 pub fn create_tls_acceptor(
     config: &SecurityConfig,
     authority: &ClusterAuthority,
     url: &str,
+    forwarding_url: Option<String>,
 ) -> anyhow::Result<TlsAcceptor> {
-    let key = match (config.certificate_file.clone(), config.private_key_file.clone()) {
-        (Some(certificate_file), Some(private_key_file)) => load_on_certificate_change(config, move || {
-            create_certified_key(IssuedCertificate {
-                chain: read_certificate_file(&certificate_file)?,
-                private_key: std::fs::read(&private_key_file)
-                    .map_err(pem::Error::Io)
-                    .and_then(|pem| PrivateKeyDer::from_pem_slice(&strip_byte_order_marks(&pem)))
-                    .context("cannot read security.private_key_file")?,
-            })
-        })?,
-        _ => {
-            let uri: Uri = url.parse().with_context(|| format!("the node's URL {url:?} is invalid"))?;
-            let host = uri.host().with_context(|| format!("the node's URL {url:?} has no host"))?;
-            let names = [host.trim_matches(['[', ']']), "localhost", "127.0.0.1"].map(String::from);
+    let key = match config.certificate_file {
+        Some(_) => {
+            let security = config.clone();
+            load_on_certificate_change(config, move || {
+                security.load_certified_key(forwarding_url.as_deref())
+            })?
+        }
+        None => {
+            let names = [parse_host(url)?.as_str(), "localhost", "127.0.0.1"].map(String::from);
             Arc::new(ArcSwap::from_pointee(create_certified_key(authority.issue_certificate(names.into())?)?))
         }
     };
@@ -101,4 +136,50 @@ pub fn create_tls_acceptor(
         .with_cert_resolver(Arc::new(CurrentCertificate(key)));
     tls_config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     Ok(Arc::new(tls_config).into())
+}
+
+#[cfg(test)]
+mod tests {
+    use base64::prelude::*;
+
+    use super::*;
+    use crate::OwnerProxy;
+
+    fn write_pem_file(path: PathBuf, label: &str, content: &[u8]) -> Option<PathBuf> {
+        let text =
+            format!("-----BEGIN {label}-----\n{}\n-----END {label}-----\n", BASE64_STANDARD.encode(content));
+        std::fs::write(&path, text).unwrap();
+        Some(path)
+    }
+
+    #[test]
+    fn listeners_and_forwarding_accept_the_same_certificates() {
+        let directory = tempfile::tempdir().unwrap();
+        let authority = ClusterAuthority::from_secret("0123456789abcdef").unwrap();
+        let [issued, other] =
+            [(); 2].map(|()| authority.issue_certificate(vec!["localhost".into()]).unwrap());
+        for (private_key, url, expected_error) in [
+            (&issued.private_key, "https://localhost:7400", None),
+            (&issued.private_key, "https://127.0.0.1:7400", Some("does not name 127.0.0.1")),
+            (&other.private_key, "https://localhost:7400", Some("security.private_key_file")),
+        ] {
+            let config = SecurityConfig {
+                certificate_file: write_pem_file(directory.path().join("a"), "CERTIFICATE", &issued.chain[0]),
+                private_key_file: write_pem_file(
+                    directory.path().join("b"),
+                    "PRIVATE KEY",
+                    private_key.secret_der(),
+                ),
+                ..Default::default()
+            };
+            for error in [
+                create_tls_acceptor(&config, &authority, url, Some(url.into())).err(),
+                OwnerProxy::new(&config, &authority, Some(url.into())).err(),
+            ] {
+                let message = error.map(|error| error.to_string());
+                assert_eq!(message.is_some(), expected_error.is_some(), "{message:?}");
+                assert!(message.unwrap_or_default().contains(expected_error.unwrap_or_default()));
+            }
+        }
+    }
 }
