@@ -349,3 +349,19 @@ async fn a_path_that_a_proxy_has_decoded_is_refused() {
     assert!(status == 404 && body.to_string().contains("~base64url"), "{body}");
     assert_eq!(victim.read::<u64>("countNotes", ()).await.unwrap(), 1);
 }
+
+#[tokio::test]
+async fn requests_and_failures_of_the_worker_reach_the_alerted_metrics() {
+    let source = r#"export class Empty extends Entity {}
+        export default { fetch: (request) => new Response("", { status: Number(request.url.slice(-3)) }) };"#;
+    let source = format!(r#"import {{ Entity }} from "pindb:runtime"; {source}"#);
+    let cluster = TestCluster::start_with_source(&source, &["--nodes", "4"]).await;
+    let get_metric = async |name| cluster.get_metric("node-1", name).await;
+    let initial_error_count = get_metric("pindb_http_errors_total").await;
+    let url = cluster.get_node("node-1").public_url.as_ref().unwrap();
+    for status in [200, 404, 429, 500, 504] {
+        assert_eq!(cluster.http.get(format!("{url}/{status}")).send().await.unwrap().status(), status);
+    }
+    assert_eq!(get_metric("pindb_http_errors_total").await - initial_error_count, 3.0);
+    assert_eq!(get_metric("pindb_request_duration_seconds_count").await, 5.0);
+}

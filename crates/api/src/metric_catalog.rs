@@ -127,11 +127,11 @@ define_catalog! {
 
     Counter pindb_forwarded_requests_total: "Requests that this node forwarded to an owner.";
     Counter pindb_forwarding_path_failures_total: "Times that this node chose another path for its calls to an owner.";
-    Counter pindb_http_errors_total{code}: "Error responses, by error code.";
+    Counter pindb_http_errors_total{code}: "Error responses, by error code. The public listener's 429 and 5xx count too.";
     Counter pindb_http_refused_connections_total: "Connections, WebSockets and forwarded streams that were refused at http.max_connections.";
     Counter pindb_http_stalled_connections_total: "Client connections that were closed because they did not read their responses or finish a WebSocket message.";
     Gauge pindb_node_message_bytes: "The memory of requests in progress and of unsent output, bounded by its share of node.memory_mib.";
-    Histogram pindb_request_duration_seconds: "The duration of the entity requests that this node received, forwarding included.";
+    Histogram pindb_request_duration_seconds: "The duration of the entity requests and Worker requests that this node received, forwarding included.";
 
     Gauge pindb_javascript_heap_bytes: "The size of all JavaScript heaps, bounded by its share of node.memory_mib.";
     Gauge pindb_javascript_instances: "JavaScript instances in memory.";

@@ -17,13 +17,13 @@ use hyper::ext::{Protocol, ReasonPhrase};
 use hyper::upgrade::OnUpgrade;
 use pindb_flow_control::MemoryCharge;
 use pindb_runtime::{BodyError, CallError, ErrorCode, MessageBody, WorkerRequest, WorkerResponse};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::quota::QuotaShare;
 use super::revocable_body::{BodyGuard, create_revocable_body};
 use super::{Client, PublicServer};
 use crate::draining_body::DrainingBody;
-use crate::routes::{create_upgrade_headers, spawn_web_socket};
+use crate::routes::{REQUEST_DURATION, count_error, create_upgrade_headers, spawn_web_socket};
 
 /// A body of a known length up to this is read before the Worker starts, which saves it a turn.
 const MAX_BUFFERED_BODY_BYTES: u64 = 64 << 10;
@@ -112,12 +112,23 @@ fn select_status(error: &CallError) -> StatusCode {
     }
 }
 
+/// The code under which the alerts and the console count a response with `status` as a failure.
+fn find_failure_code(status: StatusCode) -> Option<ErrorCode> {
+    match status {
+        StatusCode::TOO_MANY_REQUESTS => Some(ErrorCode::Overloaded),
+        StatusCode::SERVICE_UNAVAILABLE => Some(ErrorCode::Unavailable),
+        StatusCode::GATEWAY_TIMEOUT => Some(ErrorCode::DeadlineExceeded),
+        _ => status.is_server_error().then_some(ErrorCode::Internal),
+    }
+}
+
 impl PublicServer {
     pub(super) async fn serve_request(
         self: Arc<Self>,
         request: Request<Incoming>,
         client: Arc<Client>,
     ) -> Response {
+        let start_time = Instant::now();
         client.request_count.send_modify(|count| *count += 1);
         let request = DrainingBody::wrap_request(request);
         let is_head = request.method() == Method::HEAD;
@@ -127,6 +138,10 @@ impl PublicServer {
             .unwrap_or_else(|status| create_error_response(status, is_head));
         let class = ["1xx", "2xx", "3xx", "4xx", "5xx"][usize::from(response.status().as_u16() / 100) - 1];
         metrics::counter!("pindb_worker_responses_total", "status" => class).increment(1);
+        REQUEST_DURATION.record(start_time.elapsed());
+        if let Some(code) = find_failure_code(response.status()) {
+            count_error(code);
+        }
         response
     }
 

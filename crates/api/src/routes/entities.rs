@@ -31,7 +31,7 @@ use crate::draining_body::ClientBody;
 use crate::node::Node;
 use crate::request_log::{RequestTimings, is_failure};
 
-static REQUEST_DURATION: LazyLock<metrics::Histogram> =
+pub(crate) static REQUEST_DURATION: LazyLock<metrics::Histogram> =
     LazyLock::new(|| metrics::histogram!("pindb_request_duration_seconds"));
 
 pub(super) fn create_routes(node: &Arc<Node>) -> Router<Arc<Node>> {

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 pub use self::activity::ClusterActivity;
 pub(crate) use self::batch::{BATCH_PATH, call_batch};
-pub(crate) use self::entities::{call_method, split_call_path};
+pub(crate) use self::entities::{REQUEST_DURATION, call_method, split_call_path};
 pub(crate) use self::entity_listing::find_first_entity;
 use self::error::ApiResult;
 pub(crate) use self::error::{ApiError, count_error};
