@@ -35,3 +35,13 @@ fixed, while one client wrote to 30 other entities.
 | 0 ms | 2 | 0.06 s, 0.04 s | 0 of 247 |
 | 30 ms | 2 | 0.13 s, 0.14 s | 0 of 244 |
 | 300 ms | 2 | 0.64 s, 1.19 s | 0 of 214 |
+
+## Kills for lack of memory
+
+A node whose budget exceeds the free memory was killed by a heap within its limit, and so was each successor. Only the last option was built.
+
+| Option | Problem |
+|---|---|
+| Name the entity where `pindb-exit` finds it | The kernel kills every process that shares the victim's memory, and so that one too. |
+| Record the entity in the bucket before its heap passes 64 MiB, and delete the record afterwards | The allocator would wait for the store. Two unrelated kills during a long job, or two failed deletions, would quarantine a healthy entity. |
+| **Refuse the growth of a large heap that the free memory cannot hold** | It misses a limit that the node cannot read, and memory that another program takes later. |

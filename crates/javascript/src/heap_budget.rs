@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use pindb_runtime::{EntityError, ErrorCode};
 
 use crate::JavaScriptConfig;
+use crate::free_memory::try_take_free_memory;
 
 static TOTAL_HEAP_BYTES: AtomicUsize = AtomicUsize::new(0);
 
@@ -47,7 +48,7 @@ impl HeapBudget {
 
     pub fn create_error(self) -> EntityError {
         let message = format!(
-            "this host's JavaScript heaps fill their share of node.memory_mib ({} MiB)",
+            "this host's JavaScript heaps fill their share of node.memory_mib ({} MiB), or its free memory",
             self.max_mib
         );
         EntityError::new(message).with_code(ErrorCode::Overloaded)
@@ -76,6 +77,11 @@ impl HeapCharge {
         // Small instances can fill the budget past the large ones' percentage. The large ones that it has admitted
         // would then all fail at their next allocation, so they may grow by another eighth.
         let is_large = matches!(heap_use, HeapUse::LargeInstance);
+        if is_large
+            && !try_take_free_memory(self.get_byte_count(), byte_count.next_multiple_of(Self::STEP_BYTES))
+        {
+            return false;
+        }
         let is_within_grant = is_large && byte_count <= self.large_grant_bytes.load(Relaxed) / 8 * 9;
         let heap_use = if is_within_grant { HeapUse::SmallInstance } else { heap_use };
         let added_bytes = byte_count.next_multiple_of(Self::STEP_BYTES) - self.get_byte_count();

@@ -13,6 +13,7 @@ mod config;
 mod crypto;
 mod dispatch;
 mod engine;
+mod free_memory;
 mod heap_budget;
 mod host;
 mod isolate;
@@ -31,6 +32,7 @@ pub use bundler::{
     BundleError, bundle_application, bundle_application_with_inputs, load_development_secrets,
 };
 pub use config::JavaScriptConfig;
+pub use free_memory::set_free_memory_reader;
 pub use heap_budget::get_total_heap_bytes;
 pub use host::set_module_clock;
 pub use pool::ISOLATE_LOST_MESSAGE;

@@ -1,7 +1,7 @@
-//! The bound on all JavaScript heaps. It applies to a process, so this test has its own.
+//! The bound on all JavaScript heaps. It applies to a process, so these tests have their own, and run one at a time.
 
 use futures::future::join_all;
-use pindb_javascript::{JavaScriptConfig, get_total_heap_bytes, load_application};
+use pindb_javascript::{JavaScriptConfig, get_total_heap_bytes, load_application, set_free_memory_reader};
 use pindb_runtime::ErrorCode;
 use pindb_runtime::testing::TestHost;
 use serde_json::json;
@@ -14,10 +14,15 @@ const SOURCE: &str = r#"import { Entity } from "pindb:runtime";
       }
       release() { this.resolve?.(); }
       ping() {}
+      fill(blockCount, blockMib) { return Array.from({ length: blockCount }, () => new Uint8Array(blockMib << 20)).length; }
     }"#;
+
+static TEST_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 #[tokio::test]
 async fn full_budget_refuses_calls_only_until_the_burst_has_ended() {
+    let _guard = TEST_LOCK.lock().await;
+    set_free_memory_reader(|| None);
     let bundle =
         json!({ "format_version": 1, "main": "index.js", "modules": { "index.js": { "source": SOURCE } } });
     let config = JavaScriptConfig { max_heap_mib: 32, max_total_heap_mib: 100, ..Default::default() };
@@ -47,4 +52,20 @@ async fn full_budget_refuses_calls_only_until_the_burst_has_ended() {
         };
         tokio::time::timeout(std::time::Duration::from_secs(60), retry_allocation).await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn a_heap_within_its_limit_does_not_exhaust_the_free_memory() {
+    let _guard = TEST_LOCK.lock().await;
+    set_free_memory_reader(|| Some((200_usize << 20).saturating_sub(get_total_heap_bytes())));
+    let bundle =
+        json!({ "format_version": 1, "main": "index.js", "modules": { "index.js": { "source": SOURCE } } });
+    let config = JavaScriptConfig { max_heap_mib: 256, max_total_heap_mib: 1024, ..Default::default() };
+    let host = TestHost::start(load_application(&serde_json::from_value(bundle).unwrap(), &config).unwrap());
+    assert_eq!(host.call_method("Test", "a", "fill", json!([1, 20])).await.unwrap(), 1);
+    for arguments in [json!([1, 220]), json!([220, 1])] {
+        let error = host.call_method("Test", "a", "fill", arguments).await.unwrap_err();
+        assert_eq!(error.code, ErrorCode::Overloaded, "{error}");
+    }
+    host.call_method("Test", "b", "ping", json!([])).await.unwrap();
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use pindb_flow_control::MemoryBudget;
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
+use sysinfo::{CGroupLimits, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use crate::NodeConfig;
 
@@ -30,15 +30,31 @@ pub(crate) fn apply_memory_budget(config: &mut NodeConfig) -> anyhow::Result<Arc
     }
     let budget = MemoryBudget::new((divide_budget(config) as usize) << 20);
     pindb_storage::set_statement_memory_budget(budget.clone());
+    pindb_javascript::set_free_memory_reader(read_free_bytes);
     Ok(budget)
+}
+
+/// Returns the machine's memory usage, and that of the process's cgroup if it has limits.
+fn read_memory_usage() -> Option<(System, Option<CGroupLimits>)> {
+    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
+    system.refresh_memory();
+    let refresh_kind = ProcessRefreshKind::nothing().without_tasks();
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, refresh_kind);
+    let limits = system.process(pid)?.cgroup_limits();
+    Some((system, limits))
+}
+
+/// The memory that the process can still take from the machine and from its cgroup. File caches count as free.
+fn read_free_bytes() -> Option<usize> {
+    let (system, limits) = read_memory_usage().filter(|(system, _)| system.total_memory() > 0)?;
+    let cgroup_bytes = limits.map_or(u64::MAX, |limits| limits.total_memory.saturating_sub(limits.rss));
+    system.available_memory().min(cgroup_bytes).try_into().ok()
 }
 
 /// The machine's memory, or the lowest limit of the process's cgroup and its ancestors if that is lower.
 fn read_memory_limit_mib() -> Option<u64> {
-    let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
-    system.refresh_memory();
-    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
-    let cgroup_bytes = system.process(pid)?.cgroup_limits().map_or(u64::MAX, |limits| limits.total_memory);
+    let (system, limits) = read_memory_usage()?;
+    let cgroup_bytes = limits.map_or(u64::MAX, |limits| limits.total_memory);
     let cgroups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
     let inherited_bytes =
         read_inherited_limit_bytes(Path::new("/sys/fs/cgroup"), &cgroups).unwrap_or(u64::MAX);
@@ -112,5 +128,6 @@ mod tests {
             );
         }
         assert!(read_memory_limit_mib().unwrap() > 256);
+        assert!(read_free_bytes().unwrap() > 64 << 20);
     }
 }
