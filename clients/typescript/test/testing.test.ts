@@ -16,6 +16,7 @@ interface Recorder {
   readClocks(): number[];
   repeatAlarm(log: string, name: string, intervalMs: number, count: number): void;
   runOverlappingTimers(): void;
+  recordLater(delayMs: number): void;
   sleepDurably(delayMs: number): string;
   sendMessages(name: string, delayMs: number): void;
   sendEarlyMessage(name: string, timeMs: number): void;
@@ -94,6 +95,20 @@ test("timers fire in the order of their times", async () => {
   await cluster.advanceTime(HOUR_MS);
   assert.deepEqual(await listEventNames("timers"), ["long", "short"]);
   await call;
+});
+
+test("background work ends at its time limit, as in real time", async () => {
+  for (const [delayMs, expected] of [
+    [20_000, ["timer", "waitUntil"]],
+    [HOUR_MS / 4, []],
+  ] as const) {
+    const name = `background-${delayMs}`;
+    await getRecorder(name).call("recordLater", delayMs);
+    const body = JSON.stringify({ delayMs, background: name });
+    await (await cluster.fetch("/", { method: "POST", body })).text();
+    await cluster.advanceTime(HOUR_MS);
+    assert.deepEqual((await listEventNames(name)).sort(), expected);
+  }
 });
 
 test("a call that sleeps on another entity ends only when its time has come", async () => {

@@ -245,6 +245,10 @@ impl PartitionSource for PartitionArchive {
             && self.reader.is_entity_on_disk(key, max_content_bytes)
     }
 
+    fn estimate_restore_bytes(&self, key: &EntityKey) -> u64 {
+        self.reader.estimate_restore_bytes(key)
+    }
+
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
         let (reader, owned_key) = (self.reader.clone(), key.clone());
         let archive = &self.reader.archive;

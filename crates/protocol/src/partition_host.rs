@@ -106,6 +106,11 @@ pub trait PartitionSource: Send + Sync + 'static {
     /// Whether a restore of the entity would read only the local disk, and decompress at most `max_content_bytes`.
     fn is_entity_on_disk(&self, key: &EntityKey, max_content_bytes: u64) -> bool;
 
+    /// The memory that `restore_entity` takes at its peak. It reads nothing.
+    fn estimate_restore_bytes(&self, key: &EntityKey) -> u64 {
+        self.get_metadata(key).map_or(0, |metadata| u64::from(metadata.page_count) * crate::PAGE_BYTES as u64)
+    }
+
     /// Restores the latest archived sequence. An entity that was never written has no pages.
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>>;
 

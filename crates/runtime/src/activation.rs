@@ -18,15 +18,12 @@ use crate::idempotency::RestoredKeys;
 use crate::job::{Job, RequestJob};
 use crate::partition::Partition;
 use crate::purge::MAX_CONCURRENT_PURGES;
+use crate::restore_queue::{MAX_RESTORES, MAX_RESTORES_DURING_PREFETCH, RestoreTarget};
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::StoredEntity;
 use crate::{CallError, ErrorCode, Operation};
 
-/// Restores of single entities in one partition while its prefetch runs. If every entity is called at once, the
-/// prefetch serves most of them sooner than a request for each would, and within the object store's request limit.
-pub(crate) const MAX_RESTORES_DURING_PREFETCH: usize = 4;
-const MAX_RESTORES: usize = 32;
 /// An entity with this many waiting jobs is restored without a permit, and ahead of other activations.
 pub(crate) const BUSY_JOB_COUNT: usize = 8;
 /// With fewer idle cores than this, a prefetch pauses while first calls wait. Its own priority is low, but it also
@@ -85,10 +82,11 @@ impl CachedCopy {
     }
 }
 
+/// Each permit bounds the memory of the results that wait for a worker.
 pub(crate) enum Restore {
-    Requested(Result<RestoredEntity, RestoreError>),
+    Requested(Result<RestoredEntity, RestoreError>, OwnedSemaphorePermit),
     Prefetched(CachedCopy, OwnedSemaphorePermit),
-    Keys(RestoredKeys),
+    Keys(RestoredKeys, OwnedSemaphorePermit),
 }
 
 /// Fills the cache with a new partition's databases while it has room, at a low CPU priority. Those on the local disk are
@@ -99,11 +97,11 @@ pub(crate) async fn prefetch_partition(partition: Arc<Partition>) {
     // once if that is delayed.
     let mut withheld_count = MAX_RESTORES - MAX_RESTORES_DURING_PREFETCH;
     if !delay.is_zero() {
-        partition.restore_permits.add_permits(std::mem::take(&mut withheld_count));
+        partition.restores.permits.add_permits(std::mem::take(&mut withheld_count));
     }
     tokio::time::sleep(delay).await;
     _ = partition.tasks.to_background_scope().spawn(install_entities(partition.clone())).await;
-    partition.restore_permits.add_permits(withheld_count);
+    partition.restores.permits.add_permits(withheld_count);
 }
 
 /// Keeps resident memory free for the first calls to `entity_count` entities. In a virtual machine, the first touch
@@ -161,19 +159,6 @@ async fn install_entities(partition: Arc<Partition>) {
     }
 }
 
-async fn queue_restore(slot: Arc<Slot>) {
-    let _permit = slot.partition.restore_permits.acquire().await;
-    run_queued_restore(slot.clone()).await;
-}
-
-async fn run_queued_restore(slot: Arc<Slot>) {
-    if slot.is_restore_queued.swap(false, Ordering::Relaxed) {
-        slot.get_host().metrics.restores.increment(1);
-        let result = slot.partition.owned.source.restore_entity(&slot.key).await;
-        slot.enqueue(Job::Restored(Box::new(Restore::Requested(result))));
-    }
-}
-
 /// The concurrent reads with which the database of `key` may be paged in. A busy entity has no limit, because its backlog
 /// grows with each page fault.
 fn compute_page_in_concurrency(partition: &Arc<Partition>, key: &EntityKey) -> usize {
@@ -222,9 +207,6 @@ impl EntityState {
         {
             self.try_drop_database(slot);
         }
-        if self.is_restoring && self.deferred_jobs.len() == BUSY_JOB_COUNT {
-            slot.partition.tasks.spawn(run_queued_restore(slot.clone()));
-        }
         if self.stored.is_some() || self.is_restoring {
             return self.restore_keys(slot);
         }
@@ -237,8 +219,7 @@ impl EntityState {
         let restored = metadata.and_then(|_| slot.partition.owned.source.restore_cached_entity(&slot.key));
         if restored.is_none_or(|result| self.install_restored(slot, result).is_err()) {
             self.is_restoring = true;
-            slot.is_restore_queued.store(true, Ordering::Relaxed);
-            slot.partition.tasks.spawn(queue_restore(slot.clone()));
+            slot.request_restore(RestoreTarget::Database);
         }
         self.restore_keys(slot);
     }
@@ -253,7 +234,7 @@ impl EntityState {
     fn fail_restore(&mut self, slot: &Arc<Slot>, error: &CallError) {
         tracing::error!(entity = %slot.key, %error, "cannot restore the entity");
         slot.get_host().metrics.restore_failures.increment(1);
-        self.is_restoring = false;
+        (self.is_restoring, *slot.queued_restore.lock()) = (false, None);
         for job in std::mem::take(&mut self.deferred_jobs) {
             match job {
                 // A forced deletion has succeeded.
@@ -281,7 +262,7 @@ impl EntityState {
 
     pub fn finish_restore(&mut self, slot: &Arc<Slot>, restore: Restore) {
         match restore {
-            Restore::Keys(restored) if self.is_restoring => {
+            Restore::Keys(restored, _permit) if self.is_restoring => {
                 self.end_restore();
                 let result = slot.keys.lock().finish_restore(slot, &self.get_stored().metadata, restored);
                 let Err(error) = result else { return self.restore_keys(slot) };
@@ -291,7 +272,7 @@ impl EntityState {
             }
             Restore::Prefetched(copy, _permit) if self.stored.is_none() => _ = self.install_copy(slot, copy),
             // The prefetch may have overtaken this restore, and `is_restoring` may now stand for a read of deleted keys.
-            Restore::Requested(result) if self.is_restoring && self.stored.is_none() => {
+            Restore::Requested(result, _permit) if self.is_restoring && self.stored.is_none() => {
                 if let Err(error) = self.install_restored(slot, result) {
                     self.fail_restore(slot, &error);
                 }
@@ -328,7 +309,7 @@ impl EntityState {
         slot.commit_feed.lock().set_database(&copy.database, copy.metadata);
         self.stored = Some(StoredEntity::new(copy.database, copy.metadata));
         self.end_restore();
-        slot.is_restore_queued.store(false, Ordering::Relaxed);
+        *slot.queued_restore.lock() = None;
         Ok(())
     }
 }

@@ -16,7 +16,7 @@ use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
 use crate::partition::Partition;
 use crate::slot::Slot;
 
-/// A backlog of alarms enters the scheduler this many at a time, so that the restores for calls do not queue behind it.
+/// A backlog of alarms enters the scheduler this many at a time.
 const MAX_WAITING_ALARMS: usize = 16;
 /// After this long an alarm goes without a permit, so that one class's waiting alarms do not stop those of the others.
 const PERMIT_TIMEOUT: Duration = Duration::from_millis(10);

@@ -2,6 +2,7 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
+use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use futures::future::BoxFuture;
@@ -10,12 +11,14 @@ use pindb_executor::{Environment, Scheduler, TaskScope};
 use pindb_flow_control::{Flow, MemoryBudget};
 use pindb_protocol::{CpuUsage, EntityKey};
 use pindb_storage::Storage;
+use tokio::time::Instant;
 
 use crate::activation::BackgroundActivation;
 use crate::application::{Class, DeployedCode};
 use crate::handlers::HandlerTable;
 use crate::host_metrics::HostMetrics;
 use crate::instance_cache::InstanceCache;
+use crate::restore_queue::RestoreMemory;
 use crate::{CallError, ErrorCode, HostConfig, QuarantineList, Request, Response, StreamRouter};
 
 /// Each suspended turn holds a thread and an isolate. With fewer, a few endless calls would hold up their whole method.
@@ -42,6 +45,7 @@ pub(crate) struct Host {
     /// Held during each step of a broadcast or a fan-out. Its waiters are served in order.
     pub output_turn: tokio::sync::Mutex<()>,
     pub activation: BackgroundActivation,
+    pub restore_memory: RestoreMemory,
     /// A moving average.
     pub cpu_usage: Mutex<CpuUsage>,
     pub instances: InstanceCache,
@@ -55,6 +59,16 @@ pub(crate) struct Host {
 }
 
 impl Host {
+    /// How far a test has advanced the time of application code, if the node has a test clock.
+    pub fn get_test_offset(&self) -> Option<Duration> {
+        self.environment.get_test_clock().map(|clock| Duration::from_millis(clock.get_offset_ms()))
+    }
+
+    /// The time after `delay`, shifted by [`Self::get_test_offset`].
+    pub fn compute_test_time(&self, delay: Duration) -> Option<Instant> {
+        self.get_test_offset().and_then(|offset| Instant::now().checked_add(offset.saturating_add(delay)))
+    }
+
     /// Returns an identifier greater than every earlier one.
     pub fn allocate_id(&self) -> u64 {
         self.last_id.fetch_add(1, Ordering::Relaxed) + 1

@@ -107,6 +107,27 @@ impl EntityState {
         }
     }
 
+    /// Applies `host.background_work_timeout_ms` to the time of a test clock, before `job` runs. Deadlines keep the real
+    /// time, so the test's time counts only while no call runs.
+    pub fn check_test_timeout(&mut self, slot: &Arc<Slot>, job: &Job) {
+        let host = slot.get_host();
+        let (Some(offset), Some(instance)) = (host.get_test_offset(), &mut self.instance) else { return };
+        let (activity, is_completion) = (&instance.activity, matches!(job, Job::Completion(..)));
+        // A timer is judged by its due time, since one advance may pass both that and the timeout.
+        let event_time = match job {
+            Job::Completion(id, _) => activity.operations.get(id).and_then(|timer| timer.test_due_time),
+            _ => host.compute_test_time(Duration::ZERO),
+        };
+        let timeout = Duration::from_millis(host.config.background_work_timeout_ms);
+        let has_expired = event_time > Some(instance.last_deadline + instance.test_offset + timeout);
+        if has_expired && activity.calls.is_empty() && !activity.is_idle() {
+            self.end_group();
+            self.interrupt_instance(slot, crate::instance::WORK_TIMEOUT_MESSAGE);
+        } else if !is_completion || !activity.calls.is_empty() {
+            instance.test_offset = offset;
+        }
+    }
+
     /// See [`Partition::record_queued_work`].
     pub fn prepare_close(&mut self, slot: &Arc<Slot>) {
         let Some(mut instance) = self.instance.take() else { return };

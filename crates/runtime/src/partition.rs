@@ -8,12 +8,10 @@ use std::time::Duration;
 use parking_lot::{Mutex, RwLock};
 use pindb_executor::{Group, TaskScope, yield_if_long};
 use pindb_protocol::{EntityKey, LogEnded, OwnedPartition, PartitionLoad};
-use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::CallError;
-use crate::activation::MAX_RESTORES_DURING_PREFETCH;
 use crate::alarms::AlarmQueue;
 use crate::call_order::{IncomingStreams, OutgoingStreams};
 use crate::drain::Drain;
@@ -21,6 +19,7 @@ use crate::host::Host;
 use crate::idempotency::compute_key_store_base_sequence;
 use crate::messages::PartitionMessages;
 use crate::purge::PurgeQueue;
+use crate::restore_queue::RestoreQueue;
 use crate::seeded_hasher::SeededHasher;
 use crate::slot::Slot;
 
@@ -50,7 +49,7 @@ pub(crate) struct Partition {
     pub purges: PurgeQueue,
     pub incoming_streams: IncomingStreams,
     pub outgoing_streams: OutgoingStreams,
-    pub restore_permits: Semaphore,
+    pub restores: RestoreQueue,
     pub load: Mutex<PartitionLoad>,
     /// The rolling checksums of databases whose `HAS_STAGED_PAGES`, as format 1 implies it, was a false positive.
     pub unstaged_checksums: Mutex<BTreeSet<u64>>,
@@ -84,7 +83,7 @@ impl Partition {
             purges: PurgeQueue::default(),
             incoming_streams: IncomingStreams::default(),
             outgoing_streams: OutgoingStreams::default(),
-            restore_permits: Semaphore::new(MAX_RESTORES_DURING_PREFETCH),
+            restores: RestoreQueue::default(),
             load: Mutex::new(load),
             unstaged_checksums: Mutex::default(),
             drain: Arc::default(),

@@ -86,6 +86,7 @@ impl Runtime {
             ..Default::default()
         };
         let host = Arc::new(Host {
+            restore_memory: crate::restore_queue::RestoreMemory::new(&config),
             storage: Storage::new(storage_config, Some(Arc::new(PageFaultObserver)))?,
             scheduler,
             memory,

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -23,6 +23,7 @@ use crate::idempotency::IdempotencyKeys;
 use crate::interrupt::{Interruption, take_blocked_duration};
 use crate::job::Job;
 use crate::partition::Partition;
+use crate::restore_queue::QueuedRestore;
 use crate::running_job::RunningJob;
 use crate::stale_reads::CommitFeed;
 use crate::state::EntityState;
@@ -93,8 +94,7 @@ pub(crate) struct Slot {
     pub transfer_bytes: AtomicUsize,
     pub running_turn: crate::administration::RunningTurn,
     latest_slice_id: AtomicU64,
-    /// Whether a restore is needed, and no task has started it yet.
-    pub is_restore_queued: AtomicBool,
+    pub queued_restore: Mutex<Option<QueuedRestore>>,
     /// Requests since the partition's load was last measured.
     pub recent_request_count: AtomicU32,
     /// The log's throttle delay for the latest commit (R12).
@@ -119,7 +119,7 @@ impl Slot {
             transfer_bytes: AtomicUsize::new(0),
             running_turn: Default::default(),
             latest_slice_id: AtomicU64::new(0),
-            is_restore_queued: AtomicBool::new(false),
+            queued_restore: Mutex::default(),
             recent_request_count: AtomicU32::new(0),
             throttle_delay_ms: AtomicU32::new(0),
             message_delay_ms: AtomicU32::new(0),
@@ -345,6 +345,9 @@ impl Task for Slot {
             }
         }
         state.finish_slice();
+        if state.is_restoring {
+            state.schedule_restore(&self);
+        }
         let has_run = state.stored.is_some() || state.deferred_jobs.len() >= BUSY_JOB_COUNT;
         let has_resumable_job = state.has_resumable_job(&self);
         let deferred_request_flow =

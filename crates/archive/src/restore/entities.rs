@@ -71,6 +71,22 @@ impl PartitionReader {
         Ok(self.archive.run_decoder(move || entities.into_iter().map(build_entity).collect()).await)
     }
 
+    /// The stored blocks, their content and the image are in memory at once. Without the index of a dormant layer, it
+    /// assumes the largest database that is restored completely.
+    pub fn estimate_restore_bytes(&self, key: &EntityKey) -> u64 {
+        let compute_image_bytes = |page_count: u32| u64::from(page_count) * PAGE_BYTES as u64;
+        let Some(plan) = self.plan_restore(key) else { return 3 * compute_image_bytes(MAX_COMPLETE_PAGES) };
+        let blocks = &plan.query.blocks;
+        let stored_bytes: u64 = blocks.iter().map(|block| block.end - block.start).sum();
+        let content_bytes: u64 = blocks.iter().map(|block| u64::from(block.content_bytes)).sum();
+        let image_bytes = match plan.metadata {
+            Some(metadata) if plan.is_complete => compute_image_bytes(metadata.page_count),
+            Some(_) => 0,
+            None => content_bytes,
+        };
+        stored_bytes + content_bytes + image_bytes
+    }
+
     /// Restores an entity on the calling thread, if that decodes few bytes and none of them needs I/O.
     pub fn restore_cached_entity(self: &Arc<Self>, key: &EntityKey) -> Option<Result<RestoredEntity>> {
         let plan = self.plan_restore(key)?;

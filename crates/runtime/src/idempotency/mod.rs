@@ -27,7 +27,7 @@ pub(crate) use first_format::convert_first_format;
 pub(crate) use key_store::compute_key_store_base_sequence;
 pub(crate) use keys::{IdempotencyKeys, clear_unneeded_key_stores};
 pub(crate) use request_hash::{combine_hashes, hash_json_value};
-pub(crate) use restore::RestoredKeys;
+pub(crate) use restore::{RestoredKeys, restore_keys};
 pub(crate) use row::Progress;
 pub(crate) use table::{Cursor, create_table, drop_table};
 pub(crate) use transaction::KeyChanges;

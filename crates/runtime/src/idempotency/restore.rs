@@ -12,9 +12,8 @@ use super::key_store::{KeyStore, is_key_store_needed};
 use super::table::Cursor;
 use super::{Fingerprint, IdempotencyKeys};
 use crate::CallError;
-use crate::activation::Restore;
 use crate::host::Host;
-use crate::job::Job;
+use crate::restore_queue::RestoreTarget;
 use crate::slot::Slot;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
@@ -50,18 +49,17 @@ async fn restore_deleted_database(slot: &Slot, sequence: Sequence) -> Result<Res
 }
 
 /// Restores the entity's state at `sequence`, or without one its key store.
-async fn restore_keys(slot: Arc<Slot>, sequence: Option<Sequence>, time_ms: u64) {
-    let _permit = slot.partition.restore_permits.acquire().await;
+pub(crate) async fn restore_keys(slot: &Slot, sequence: Option<Sequence>, time_ms: u64) -> RestoredKeys {
     let result = match sequence {
-        Some(sequence) => restore_deleted_database(&slot, sequence).await,
+        Some(sequence) => restore_deleted_database(slot, sequence).await,
         None => slot.partition.owned.source.restore_entity(&slot.key.to_key_store()).await,
     };
-    slot.enqueue(Job::Restored(Box::new(Restore::Keys(RestoredKeys { result, time_ms }))));
+    RestoredKeys { result, time_ms }
 }
 
 impl IdempotencyKeys {
     /// Starts the next restore that the entity with `metadata` needs, and returns whether there is one. No job may run
-    /// until its [`Restore::Keys`] has been passed to [`Self::finish_restore`].
+    /// until its [`RestoredKeys`] has been passed to [`Self::finish_restore`].
     pub fn start_restore(&mut self, slot: &Arc<Slot>, metadata: &EntityMetadata) -> bool {
         if self.next_restore_step == RestoreStep::Finished {
             return false;
@@ -72,7 +70,7 @@ impl IdempotencyKeys {
                 && let Some(store) = slot.partition.owned.source.get_metadata(&slot.key.to_key_store())
                 && is_key_store_needed(host, &store, metadata.exists())
             {
-                slot.partition.tasks.spawn(restore_keys(slot.clone(), None, store.commit_time_ms));
+                slot.request_restore(RestoreTarget::Keys { sequence: None, time_ms: store.commit_time_ms });
                 return true;
             }
             self.next_restore_step = RestoreStep::DeletedDatabase;
@@ -82,7 +80,10 @@ impl IdempotencyKeys {
             // With staged pages, `sequence` is the commit that they follow, which has no database either.
             && !(metadata.page_count > 0 && self.has_deletion_marker(slot, sequence))
         {
-            slot.partition.tasks.spawn(restore_keys(slot.clone(), Some(sequence), metadata.commit_time_ms));
+            slot.request_restore(RestoreTarget::Keys {
+                sequence: Some(sequence),
+                time_ms: metadata.commit_time_ms,
+            });
             return true;
         }
         self.next_restore_step = RestoreStep::Finished;

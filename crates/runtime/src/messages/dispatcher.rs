@@ -162,6 +162,12 @@ impl Slot {
         });
     }
 
+    /// Whether the dispatcher waits for one of its steps.
+    pub fn is_stepping_dispatcher(&self) -> bool {
+        let dispatchers = self.partition.messages.dispatchers.0.lock();
+        dispatchers.get(&self.key).is_some_and(|dispatcher| dispatcher.state.lock().is_stepping)
+    }
+
     /// Makes the dispatcher look at the outbox, as when a timer is due.
     pub fn open_outbox(self: &Arc<Self>, permit: Option<OwnedSemaphorePermit>) {
         self.change_dispatcher(|state| (state.needs_step, state.permit) = (true, permit));

@@ -372,10 +372,10 @@ impl Turn for ActiveTurn<'_> {
         let sleep = pindb_executor::ApplicationSleep::new(&*self.store.slot.get_host().environment, delay);
         let operation = sleep.clone().wait().map(|()| OperationOutput::Timer);
         let task = self.register_operation(operation_id, OperationKind::Timer, operation);
-        self.activity
-            .operations
-            .entry(operation_id)
-            .and_modify(|timer| timer.due_time = Instant::now().checked_add(delay));
+        self.activity.operations.entry(operation_id).and_modify(|timer| {
+            timer.due_time = Instant::now().checked_add(delay);
+            timer.test_due_time = self.store.slot.get_host().compute_test_time(delay);
+        });
         self.store.slot.partition.tasks.spawn(task.map(move |()| drop(sleep)));
         Ok(operation_id)
     }

@@ -47,6 +47,7 @@ impl ActiveTurn<'_> {
                 abort_handle,
                 kind,
                 due_time: None,
+                test_due_time: None,
                 is_blocked: None,
                 origin_call_id: self.activity.origin_call_id,
             }),

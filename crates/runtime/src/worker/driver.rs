@@ -26,6 +26,7 @@ use crate::{
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a `scheduled` handler may run, with its background work.
 const SCHEDULED_TIMEOUT: Duration = Duration::from_secs(15 * 60);
+const TIMEOUT_MESSAGE: &str = "the handler or its waitUntil() work passed its time limit";
 /// See [`Entity::poll_reserve`].
 const RESERVATION_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const GOING_AWAY_CLOSE_CODE: u16 = 1001;
@@ -66,6 +67,8 @@ pub(super) struct Driver {
     /// While a response's body is being sent. It yields an error if the client leaves first.
     body_end: Option<oneshot::Receiver<()>>,
     deadline: Option<Instant>,
+    /// `deadline` under a test clock, after which no timer is delivered.
+    test_deadline: Option<Instant>,
     /// It ends with the response, or else with the handler.
     span: Option<Span>,
 }
@@ -97,13 +100,16 @@ impl Driver {
             responder: None,
             body_end: None,
             deadline: None,
+            test_deadline: None,
             span,
         }
     }
 
     /// Runs the handler. A failure is logged, and is the response unless one has been sent.
     pub async fn run(mut self, arguments: String, responder: Option<Responder>) -> Result<(), CallError> {
-        self.deadline = responder.is_none().then(|| Instant::now() + SCHEDULED_TIMEOUT);
+        if responder.is_none() {
+            self.start_timeout(SCHEDULED_TIMEOUT);
+        }
         self.responder = responder;
         let mut task = TrackedTask::new(&*self.host.environment);
         let result = self.run_turns(arguments, &mut task).await;
@@ -127,6 +133,14 @@ impl Driver {
             .is_some()
         {}
         result
+    }
+
+    /// Keeps an earlier deadline.
+    fn start_timeout(&mut self, timeout: Duration) {
+        if self.deadline.is_none() {
+            (self.deadline, self.test_deadline) =
+                (Some(Instant::now() + timeout), self.host.compute_test_time(timeout));
+        }
     }
 
     fn get_instance(&mut self) -> &mut Instance {
@@ -193,7 +207,7 @@ impl Driver {
                 return Ok(());
             }
             if self.responder.is_none() && !is_responding {
-                self.deadline.get_or_insert_with(|| Instant::now() + BACKGROUND_TIMEOUT);
+                self.start_timeout(BACKGROUND_TIMEOUT);
             }
             let waiting_call_count = task.has_test_clock().then(|| self.count_waiting_calls()).flatten();
             input = task.wait_for(waiting_call_count, self.wait_for_input()).await?;
@@ -230,11 +244,15 @@ impl Driver {
         let has_client_left = tokio::select! {
             biased;
             Some(completion) = invocation.futures.next(), if self.deadline.is_none_or(|time| Instant::now() < time) => {
-                let completion = completion.filter(|(id, _)| invocation.operations.remove(id).is_some());
-                return Ok(completion.map(|(operation_id, output)| Input::Completion(operation_id, output)));
+                let Some((operation_id, output)) = completion else { return Ok(None) };
+                let Some(operation) = invocation.operations.remove(&operation_id) else { return Ok(None) };
+                if self.test_deadline.is_some_and(|deadline| operation.test_due_time > Some(deadline)) {
+                    return Err(create_failure(TIMEOUT_MESSAGE));
+                }
+                return Ok(Some(Input::Completion(operation_id, output)));
             }
             Some(()) = OptionFuture::from(self.deadline.map(tokio::time::sleep_until)) => {
-                return Err(create_failure("the handler or its waitUntil() work passed its time limit"));
+                return Err(create_failure(TIMEOUT_MESSAGE));
             }
             Some(request) = self.socket_events.recv() => match request {
                 SocketRequest::Event(event) => return Ok(Some(Input::Socket(event))),

@@ -38,6 +38,8 @@ pub(super) enum SocketRequest {
 pub(super) struct PendingOperation {
     pub abort_handle: AbortHandle,
     pub kind: OperationKind,
+    /// Set for a timer under a test clock. See [`Host::compute_test_time`].
+    pub test_due_time: Option<tokio::time::Instant>,
 }
 
 pub struct Invocation {
@@ -205,7 +207,7 @@ impl Invocation {
         }
         let (operation_id, (abort_handle, registration)) =
             (OperationId(self.allocate_id()), AbortHandle::new_pair());
-        self.operations.insert(operation_id, PendingOperation { abort_handle, kind });
+        self.operations.insert(operation_id, PendingOperation { abort_handle, kind, test_due_time: None });
         let operation = Abortable::new(operation, registration);
         self.futures.push(operation.map(move |output| Some((operation_id, output.ok()?))).boxed());
         Ok(operation_id)

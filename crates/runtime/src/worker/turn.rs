@@ -100,7 +100,12 @@ impl Turn for Invocation {
 
     fn start_timer(&mut self, delay: Duration) -> Result<OperationId, EntityError> {
         let sleep = ApplicationSleep::new(&*self.host.environment, delay);
-        self.start_operation(OperationKind::Timer, sleep.wait().map(|()| OperationOutput::Timer))
+        let operation_id =
+            self.start_operation(OperationKind::Timer, sleep.wait().map(|()| OperationOutput::Timer))?;
+        self.operations
+            .entry(operation_id)
+            .and_modify(|timer| timer.test_due_time = self.host.compute_test_time(delay));
+        Ok(operation_id)
     }
 
     fn start_task(&mut self, task: BoxFuture<'static, TaskOutput>) -> Result<OperationId, EntityError> {

@@ -27,6 +27,7 @@ mod purges;
 mod queries;
 mod random_faults;
 mod read_errors;
+mod restore_queue;
 mod sql_batches;
 mod sql_differential;
 mod sql_streams;

@@ -58,6 +58,10 @@ export class Recorder extends Entity<Env> {
     this.recordEvent("short");
   }
 
+  recordLater(delayMs: number): void {
+    setTimeout(() => this.recordEvent("timer"), delayMs);
+  }
+
   async sleepDurably(delayMs: number): Promise<string> {
     await this.ctx.step("begin", () => this.recordEvent("begin"));
     await this.ctx.step("sleep", () => sleep(delayMs));
@@ -89,8 +93,12 @@ export class Recorder extends Entity<Env> {
 
 export default {
   /** Sleeps for `delayMs` itself, and then as long on the entity that the path names. */
-  async fetch(request: Request, env: Env): Promise<Response> {
-    const { delayMs } = (await request.json()) as { delayMs: number };
+  async fetch(request: Request, env: Env, ctx: { waitUntil(work: Promise<void>): void }): Promise<Response> {
+    const { delayMs, background } = (await request.json()) as { delayMs: number; background?: string };
+    if (background !== undefined) {
+      ctx.waitUntil(sleep(delayMs).then(() => env.Recorder.getByName(background).recordEvent("waitUntil")));
+      return new Response("accepted");
+    }
     await sleep(delayMs);
     return new Response(await env.Recorder.getByName(new URL(request.url).pathname).sleepDurably(delayMs));
   },
