@@ -1439,7 +1439,7 @@ components:
       name: Pindb-Max-Staleness-Ms
       in: header
       schema: { type: integer, minimum: 0 }
-      description: Makes the request read-only, and lets it miss the writes of this many milliseconds. The response's Pindb-Served-By names the node that ran it.
+      description: Makes the request read-only, and lets it miss the writes of this many milliseconds. Except in a batch, the response's Pindb-Served-By names the node that ran it.
     MinSequence:
       name: Pindb-Min-Sequence
       in: header

@@ -291,3 +291,11 @@ async fn calls_to_one_entity_keep_their_order_through_moves_and_a_failover() {
     });
     tokio::join!(inject_faults, futures::future::join_all(senders));
 }
+
+#[tokio::test]
+async fn a_batch_of_stale_reads_names_no_serving_node() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let request = list_senders(&cluster)[0](&[create_call("a", "countValues", json!([]))]);
+    let response = request.header("Pindb-Max-Staleness-Ms", "10").send().await.unwrap();
+    assert_eq!((response.status().as_u16(), response.headers().get("pindb-served-by")), (200, None));
+}

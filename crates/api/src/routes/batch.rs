@@ -24,7 +24,7 @@ use pindb_runtime::{ErrorCode, Operation, TraceParent};
 use tokio::task::unconstrained;
 
 use self::parser::{BatchCall, parse_calls};
-use super::entities::{create_call_operation, execute_at_position, is_logged, set_serving_node};
+use super::entities::{create_call_operation, execute_at_position, is_logged};
 use super::error::{ApiError, ApiResult};
 use super::extractors::{Caller, ClientId, EntityTarget, limit_timeout_ms};
 use super::request_body::RequestBody;
@@ -97,7 +97,6 @@ pub(crate) fn call_batch(
         }
         template.client_id = client_id;
         let body = RequestBody::read(body, node).await?.bytes;
-        let is_stale_read = template.max_staleness_ms.is_some();
         let batch = Batch { node: node.clone(), template, identity, startup_delay };
         let calls = parse_calls(&body)?;
         let order = BatchOrder::new(node.context.environment.generate_random(), calls.len());
@@ -126,9 +125,6 @@ pub(crate) fn call_batch(
             response
         };
         response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/x-ndjson"));
-        if is_stale_read {
-            set_serving_node(&mut response, &node.context.instance.node_id);
-        }
         Ok(response)
     }
 }

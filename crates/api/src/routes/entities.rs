@@ -282,7 +282,7 @@ async fn respond_with_operation(
     Ok(response)
 }
 
-pub(super) fn set_serving_node(response: &mut Response, node_id: &NodeId) {
+fn set_serving_node(response: &mut Response, node_id: &NodeId) {
     if let Ok(node_id) = HeaderValue::try_from(node_id.to_string()) {
         response.headers_mut().insert("pindb-served-by", node_id);
     }
