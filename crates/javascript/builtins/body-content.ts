@@ -37,11 +37,19 @@ export class Content {
   #pendingRead: { cancel: () => void; reject: (reason: unknown) => void } | undefined;
   /** The length of a streamed body, if it is known. */
   readonly length: number | undefined;
+  /** Whether the body was received or given as a stream. Its bytes may nevertheless be buffered. */
+  isFromStream: boolean;
 
-  constructor(data: HostBody, stream?: ReadableStream, length?: number) {
+  constructor(
+    data: HostBody,
+    stream?: ReadableStream,
+    length?: number,
+    isFromStream = !(data instanceof Uint8Array),
+  ) {
     this.#data = data;
     this.#stream = stream;
     this.length = length;
+    this.isFromStream = isFromStream;
   }
 
   get isUsed(): boolean {
@@ -104,7 +112,7 @@ export class Content {
     this.#removeAbortListener?.();
     if (data === undefined)
       return new Content(undefined, loadModule("web/body-streams").proxyStream(this.stream), this.length);
-    const content = new Content(data, undefined, this.length);
+    const content = new Content(data, undefined, this.length, this.isFromStream);
     if (this.#signal) content.setAbortSignal(this.#signal);
     return content;
   }
@@ -112,7 +120,8 @@ export class Content {
   /** Returns the body's replacement, and its copy. */
   tee(): [Content, Content] {
     const { bytes, length } = this.requireUnused();
-    if (bytes !== undefined) return [this, new Content(bytes.slice())];
+    if (bytes !== undefined)
+      return [this, new Content(bytes.slice(), undefined, undefined, this.isFromStream)];
     const [first, second] = this.stream.tee();
     return [new Content(undefined, first, length), new Content(undefined, second, length)];
   }

@@ -1,8 +1,10 @@
 // `fetch`. A request leaves only after the writes that precede it are durable.
 
+import { getContent } from "./body.ts";
 import { selectParentSpan } from "./context.ts";
 import { host } from "./host.ts";
 import {
+  keepsResponseEncoding,
   packRequest,
   raceWithSignal,
   Request,
@@ -27,7 +29,13 @@ export async function fetch(input: Request | string, options?: RequestOptions): 
   const request = new Request(input, options);
   enterTransaction(getSession());
   const bodyErrors: unknown[] = [];
-  const packed = packRequest(request, (error) => bodyErrors.push(error));
+  const packed = Object.assign(
+    packRequest(request, (error) => bodyErrors.push(error)),
+    {
+      isBodyFromStream: getContent(request)?.isFromStream ?? false,
+      keepsEncoding: keepsResponseEncoding(request),
+    },
+  );
   packed.headers = listOutgoingHeaders(request, packed.headers);
   selectParentSpan();
   const operationId = host.startFetch(packed, request.redirect === "follow");

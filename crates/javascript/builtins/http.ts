@@ -25,6 +25,7 @@ export interface RequestOptions {
   redirect?: string;
   signal?: AbortSignal | LazySignal | null;
   cache?: string;
+  encodeResponseBody?: string;
   integrity?: string;
   cf?: object;
 }
@@ -69,6 +70,9 @@ export class LazySignal {
 /** Returns the request's signal, unless it has none that can abort. */
 export let peekSignal: (request: Request) => AbortSignal | null | undefined;
 
+/** Whether the request has the option `encodeResponseBody: "manual"`. */
+export let keepsResponseEncoding: (request: Request) => boolean;
+
 function requireOneOf(name: string, value: string, allowedValues: string[]): string {
   if (!allowedValues.includes(value))
     throw new TypeError(`${name} must be one of ${allowedValues.join(", ")}, not "${value}"`);
@@ -81,9 +85,11 @@ export class Request extends Body {
   readonly #redirect: string;
   readonly #cache: string | undefined;
   readonly #cf: object | undefined;
+  readonly #encodeResponseBody: string | undefined;
   #signal: AbortSignal | LazySignal | null | undefined;
 
   static {
+    keepsResponseEncoding = (request) => request.#encodeResponseBody === "manual";
     peekSignal = (request) =>
       request.#signal instanceof LazySignal ? request.#signal.getSignal() : request.#signal;
   }
@@ -99,6 +105,8 @@ export class Request extends Body {
       signal = original && original.#signal,
       cache = original?.cache,
       cf = original?.cf,
+      // As on workerd, it does not come from `input`.
+      encodeResponseBody = options instanceof Request ? options.#encodeResponseBody : undefined,
       integrity,
     } = convertToOptions(options);
     super(body, headers, isReceived);
@@ -111,6 +119,10 @@ export class Request extends Body {
     this.#redirect = requireOneOf("redirect", `${redirect}`.toLowerCase(), ["follow", "manual", "error"]);
     this.#cache =
       cache === undefined ? undefined : requireOneOf("cache", `${cache}`, ["no-store", "no-cache"]);
+    this.#encodeResponseBody =
+      encodeResponseBody === undefined
+        ? undefined
+        : requireOneOf("encodeResponseBody", `${encodeResponseBody}`, ["automatic", "manual"]);
     this.#cf = cf;
     this.#signal = signal;
     if (isReceived || !getContent(this) || !["GET", "HEAD"].includes(this.#method)) return;
@@ -279,7 +291,7 @@ function createReceivedOptions({
     // As on workerd, the headers of a received message are immutable.
     headers: createReceivedHeaders(headers, getSession().entityClass.isDurableObject),
     body: body
-      ? new Content(body, undefined, body instanceof Uint8Array ? undefined : (length ?? undefined))
+      ? new Content(body, undefined, body instanceof Uint8Array ? undefined : (length ?? undefined), true)
       : undefined,
   } as RequestOptions & { body?: Content };
 }

@@ -36,7 +36,9 @@ export function extractStreamContent(body: object): Content {
   if (!(body instanceof ReadableStream))
     return new Content(undefined, ReadableStream.from(body as Iterable<unknown>));
   if (body.locked || isDisturbed(body)) throw new TypeError("the stream has already been read, or is locked");
-  return contents.get(body) ?? new Content(undefined, body, streamLengths.get(body));
+  const content = contents.get(body) ?? new Content(undefined, body, streamLengths.get(body));
+  content.isFromStream = true;
+  return content;
 }
 
 /** Locks `stream`, and returns a new stream with its chunks. */

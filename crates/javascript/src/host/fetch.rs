@@ -25,6 +25,7 @@ use super::{HostObject, copy_strings};
 use crate::JavaScriptConfig;
 
 mod destinations;
+mod redirects;
 mod streamed_response;
 
 /// Large, so that unread responses do not block the others of an HTTP/2 connection.
@@ -45,7 +46,11 @@ struct FetchRequest {
     body: HostBody,
     /// The length of a streamed `body`, if it is known.
     length: Option<u64>,
+    /// Whether the application has given `body` as a stream, although it may be buffered.
+    is_body_from_stream: bool,
     follows_redirects: bool,
+    /// Whether the response's body stays encoded.
+    keeps_encoding: bool,
 }
 
 impl FetchRequest {
@@ -102,6 +107,8 @@ pub(super) fn install_functions<'js>(
         let headers = headers.iter().map(|header| copy_strings(header, &mut byte_count));
         let headers = headers.collect::<rquickjs::Result<_>>()?;
         let (body, length) = (message.get("body")?, message.get("length")?);
+        let (is_body_from_stream, keeps_encoding) =
+            (message.get("isBodyFromStream")?, message.get("keepsEncoding")?);
         if let HostBody::Bytes(bytes) = &body {
             byte_count += bytes.len();
         }
@@ -109,7 +116,16 @@ pub(super) fn install_functions<'js>(
         let kind = if matches!(method.as_str(), "GET" | "HEAD") { TaskKind::Read } else { TaskKind::Effect };
         let mut memory = with_turn(&ctx, |turn| Ok(turn.create_transfer_memory()))?;
         let request = (memory.reserve_bytes(REQUEST_OVERHEAD_BYTES + byte_count))
-            .map(|()| FetchRequest { method, url, headers, body, length, follows_redirects })
+            .map(|()| FetchRequest {
+                method,
+                url,
+                headers,
+                body,
+                length,
+                is_body_from_stream,
+                follows_redirects,
+                keeps_encoding,
+            })
             .map_err(|error| TaskError::from_refusal("the request was not sent", &error));
         let trace =
             with_turn(&ctx, |turn| Ok(turn.get_trace().map(|parent| (parent, turn.get_key().clone()))))?;
@@ -148,7 +164,11 @@ impl FetchClient {
         if let Some(client) = cached_client.get() {
             return Ok(client);
         }
-        let policy = if follows_redirects { self.filter.create_redirect_policy() } else { Policy::none() };
+        let policy = if follows_redirects {
+            redirects::protect_uploads(self.filter.create_redirect_policy())
+        } else {
+            Policy::none()
+        };
         let builder = reqwest::Client::builder()
             .redirect(policy)
             .referer(false)
@@ -197,12 +217,12 @@ impl FetchClient {
             }
         };
         let receive_response = async {
-            let response = builder.send().await.map_err(describe_failure)?;
-            // reqwest returns such a redirect instead of following it.
-            if is_streamed && request.follows_redirects && matches!(response.status().as_u16(), 307 | 308) {
-                return Err("a redirect cannot repeat a streamed request body".to_owned().into());
+            let posts_stream = request.is_body_from_stream && request.method == "POST";
+            let response = redirects::send_request(builder, posts_stream).await.map_err(describe_failure)?;
+            if request.follows_redirects {
+                redirects::check_final_response(&response, is_streamed).map_err(str::to_owned)?;
             }
-            self.receive_response(response, memory, permits, counter).await
+            self.receive_response(response, request.keeps_encoding, memory, permits, counter).await
         };
         timeout(self.timeout, receive_response).await.map_err(|_| create_timeout_error(self.timeout))?
     }
@@ -210,6 +230,7 @@ impl FetchClient {
     async fn receive_response(
         &self,
         mut response: reqwest::Response,
+        keeps_encoding: bool,
         memory: TransferMemory,
         permits: Vec<OwnedSemaphorePermit>,
         counter: ResponseCounter,
@@ -217,7 +238,7 @@ impl FetchClient {
         let (url, status, length) = (response.url().clone(), response.status(), response.content_length());
         let mut headers = std::mem::take(response.headers_mut());
         let mut chunks = response.bytes_stream().map(|chunk| chunk.map_err(describe_failure)).boxed();
-        if length != Some(0) && status != reqwest::StatusCode::PARTIAL_CONTENT {
+        if !keeps_encoding && length != Some(0) && status != reqwest::StatusCode::PARTIAL_CONTENT {
             chunks = decode_content(&mut headers, chunks);
         }
         let limit = ("javascript.max_fetch_response_mib", self.max_response_mib);

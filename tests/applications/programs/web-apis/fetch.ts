@@ -127,3 +127,38 @@ export async function replaceConnectionHeaders(origin: string): Promise<unknown[
     await listHeaders("/headers", { cache: "no-store", headers }),
   ];
 }
+
+export async function redirectUploads(origin: string): Promise<unknown[]> {
+  const upload = (method: string, status: number, body: BodyInit | null, location = "/echo"): unknown =>
+    catchError(async () => {
+      const url = `${origin}/redirect?${new URLSearchParams({ status: `${status}`, location })}`;
+      return (await fetch(url, { method, body })).status;
+    });
+  const observations: unknown[] = [];
+  for (const status of [301, 302, 303, 307, 308])
+    for (const method of ["POST", "PUT"])
+      observations.push(
+        await upload(method, status, createStream(["row"])),
+        await upload(method, status, "row"),
+      );
+  return [
+    observations,
+    await upload("POST", 301, new Response("buffered").body),
+    await upload("POST", 303, createStream(["row"]), "/redirect?status=302&location=/echo"),
+    await upload("POST", 307, createStream(["row"]), ""),
+    await upload("GET", 302, null, "http://["),
+  ];
+}
+
+export async function keepResponseEncoding(origin: string): Promise<unknown[]> {
+  const url = `${origin}/compressed?encoding=gzip`;
+  const createOptions = (encodeResponseBody: string): RequestInit => ({ encodeResponseBody }) as RequestInit;
+  const response = await fetch(url, createOptions("manual"));
+  return [
+    [response.headers.get("content-encoding"), response.headers.get("content-length")],
+    (await response.bytes()).length,
+    (await (await fetch(url, new Request(url, createOptions("manual")))).bytes()).length,
+    (await fetchText(url, createOptions("automatic"))).length,
+    catchError(() => new Request(url, createOptions("other"))),
+  ];
+}
