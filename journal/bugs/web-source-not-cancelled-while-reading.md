@@ -4,4 +4,4 @@
 - **Symptom:** `destroy()` or an abort had no effect until the source yielded another chunk.
 - **Cause:** Both iterated over the source, and an iterator's `return` waits for the pending `next`.
 - **Fix:** The adapter holds a reader and cancels it. `pipeline` puts the adapter between a web source and a stream.
-- **Test:** `observeIdleWebSources` in `node-apis.test.ts`
+- **Test:** `observeStreamAdapters` in `node-apis.test.ts`

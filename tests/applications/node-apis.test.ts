@@ -66,7 +66,7 @@ for (const [platform, runReference] of Object.entries({ "Node.js": runOnNode, wo
     });
 }
 
-for (const name of ["observeOpaqueObjects", "observeIdleWebSources"] as const)
+for (const name of ["observeOpaqueObjects", "observeStreamAdapters"] as const)
   test(`${name} gives the results of workerd`, async () => {
     assert.deepEqual(listFailures(await compareWith(runOnWorkerd, name)), []);
   });

@@ -38,8 +38,9 @@ function adaptWebSource(parameters: unknown[]): unknown[] {
   const [source, next, ...rest] = parameters;
   if (Array.isArray(source) && parameters.length <= 2 && !isDestination(next))
     return [adaptWebSource(source), ...parameters.slice(1)];
-  if (!(source instanceof ReadableStream) || !isDestination(next)) return parameters;
-  return [createWebSourceReadable(source, { objectMode: true, highWaterMark: 1 }), next, ...rest];
+  const readable = source instanceof TransformStream ? source.readable : source;
+  if (!(readable instanceof ReadableStream) || !isDestination(next)) return parameters;
+  return [createWebSourceReadable(readable, { objectMode: true, highWaterMark: 1 }), next, ...rest];
 }
 
 /** Whether `value` is a Node.js stream, a `WritableStream` or a `TransformStream`. */

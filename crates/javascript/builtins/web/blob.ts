@@ -76,12 +76,12 @@ export class Blob {
   }
 
   stream(): ReadableStream {
-    const { closeByteStream, ReadableStream, streamLengths } = loadModule("web/streams");
+    const { ReadableStream, streamLengths } = loadModule("web/streams");
     let rest = this.#bytes;
     const stream = new ReadableStream({
       type: "bytes",
       pull(controller) {
-        if (rest.length === 0) return closeByteStream(controller);
+        if (rest.length === 0) return controller.close();
         controller.enqueue(rest.slice(0, STREAM_CHUNK_BYTES));
         rest = rest.subarray(STREAM_CHUNK_BYTES);
       },

@@ -3,7 +3,7 @@
 import { Content } from "../body-content.ts";
 import { concatenateBytes } from "../body-host.ts";
 import { viewBytes } from "../host.ts";
-import { closeByteStream, isDisturbed, ReadableStream, streamLengths } from "./streams.ts";
+import { isDisturbed, ReadableStream, streamLengths } from "./streams.ts";
 
 const contents = new WeakMap<ReadableStream, Content>();
 
@@ -17,7 +17,7 @@ export function createContentStream(content: Content): ReadableStream {
         if (isCancelled) return content.cancel();
         hasChunk = Boolean(chunk?.length);
         if (hasChunk) controller.enqueue(chunk as Uint8Array<ArrayBuffer>);
-        if (hasEnded) return closeByteStream(controller);
+        if (hasEnded) return controller.close();
       }
     },
     cancel() {

@@ -4,7 +4,6 @@ import { encodeText } from "../body-host.ts";
 import { viewBytes } from "../host.ts";
 import { convertToOptions, defineTag } from "../web-idl.ts";
 import {
-  closeByteStream,
   type QueuingStrategy,
   type ReadableByteStreamController,
   ReadableStream,
@@ -68,7 +67,7 @@ export class ByteTransformStream {
           [hasDemand, demand] = [false, undefined];
           output.enqueue(bytes);
         }
-        if (isEnd) closeByteStream(output);
+        if (isEnd) output.close();
       } catch (error) {
         output.error(error);
         throw error;

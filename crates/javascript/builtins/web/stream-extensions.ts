@@ -1,6 +1,7 @@
 // Where workerd's streams depart from the Streams Standard. The package has no hooks, so this uses its private fields.
 
 import {
+  ReadableByteStreamController,
   ReadableStream,
   ReadableStreamBYOBReader,
   type ReadableStreamBYOBReaderReadOptions,
@@ -43,6 +44,17 @@ Object.defineProperty(ReadableStreamBYOBReader.prototype, "readAtLeast", {
   writable: true,
   value(this: ReadableStreamBYOBReader, min: number, view: Uint8Array): Promise<unknown> {
     return this.read(view, { min });
+  },
+});
+
+const { close: closeController } = ReadableByteStreamController.prototype;
+
+Object.assign(ReadableByteStreamController.prototype, {
+  /** Also answers a pending read into a reader's own buffer, unless the source does so at once. */
+  close(this: ReadableByteStreamController): void {
+    closeController.call(this);
+    const request = this.byobRequest;
+    if (request) queueMicrotask(() => request.view?.byteLength && request.respond(0));
   },
 });
 

@@ -32,9 +32,3 @@ Object.assign(streams.ReadableStream.prototype, {
 export function isDisturbed(stream: streams.ReadableStream): boolean {
   return Reflect.get(stream, "_disturbed") as boolean;
 }
-
-/** Also answers a pending read into a reader's own buffer, which `close` leaves to the source. */
-export function closeByteStream(controller: streams.ReadableByteStreamController): void {
-  controller.close();
-  controller.byobRequest?.respond(0);
-}

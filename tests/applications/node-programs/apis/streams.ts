@@ -95,7 +95,7 @@ export function observeStringDecoder(): Promise<Observations> {
   });
 }
 
-export function observeIdleWebSources(): Promise<Observations> {
+export function observeStreamAdapters(): Promise<Observations> {
   /** Runs `action` on a source that never yields a chunk. `pull` resolves once a read is pending. */
   async function useIdleSource(
     action: (source: never, pull: Promise<unknown>) => Promise<unknown>,
@@ -123,6 +123,13 @@ export function observeIdleWebSources(): Promise<Observations> {
       }),
     abortAdapter: () => useIdleSource((source, pull) => abortPipeline(Readable.fromWeb(source), pull)),
     abortSource: () => useIdleSource(abortPipeline),
+    abortTransform: () =>
+      abortPipeline(new TransformStream() as never, Promise.resolve()).catch((error: Error) => error.name),
+    async typedChunks() {
+      const gzip = zlib.createGzip();
+      gzip.write(Uint16Array.of(1));
+      return zlib.gunzipSync(await consumers.buffer(gzip.end(Uint16Array.of(2))));
+    },
     async completePipeline() {
       const gzip = zlib.createGzip();
       await promisify(pipelineWithCallback)(new Response("text").body as unknown as Readable, gzip);

@@ -181,3 +181,15 @@ export function reuseWrittenBuffer(): Promise<unknown[]> {
   ];
   return Promise.all(streams.map(readText));
 }
+
+export async function closeDuringOwnBufferRead(): Promise<unknown[]> {
+  const stream = new ReadableStream({
+    type: "bytes",
+    pull(controller) {
+      controller.enqueue(encode("ab"));
+      controller.close();
+    },
+  });
+  const { done, value } = await stream.getReader({ mode: "byob" }).readAtLeast(4, new Uint8Array(4));
+  return [done, value];
+}

@@ -1,7 +1,7 @@
 // The streams of `node:zlib`.
 
 import { Stream } from "../stream.ts";
-import { Buffer } from "./buffer.ts";
+import { Buffer, convertToBytes } from "./buffer.ts";
 import { checkFlushMode, type Codec, constants } from "./zlib-codec.ts";
 
 type Callback = (error?: unknown) => void;
@@ -13,7 +13,8 @@ interface NodeTransform {
   destroy(): void;
   once(type: string, listener: Callback): void;
   push(chunk: Uint8Array): boolean;
-  write(chunk: Uint8Array, callback?: Callback): boolean;
+  end(chunk?: unknown, ...parameters: unknown[]): this;
+  write(chunk: unknown, ...parameters: unknown[]): boolean;
 }
 
 const Transform = Stream.Transform as unknown as new (options: object) => NodeTransform;
@@ -24,6 +25,11 @@ const DEFAULT_BUFFER_BYTES = 64 << 10;
 
 /** The mode of each empty chunk that `flush` has written. */
 const flushModes = new WeakMap<Uint8Array, number>();
+
+/** `Transform` accepts no binary type but `Uint8Array`. */
+function convertChunk(chunk: unknown): unknown {
+  return ArrayBuffer.isView(chunk) || chunk instanceof ArrayBuffer ? convertToBytes("chunk", chunk) : chunk;
+}
 
 export class ZlibStream extends Transform {
   readonly #codec: Codec;
@@ -44,6 +50,14 @@ export class ZlibStream extends Transform {
 
   get bytesWritten(): number {
     return this.#codec.readByteCount;
+  }
+
+  override write(chunk: unknown, ...parameters: unknown[]): boolean {
+    return super.write(convertChunk(chunk), ...parameters);
+  }
+
+  override end(chunk?: unknown, ...parameters: unknown[]): this {
+    return super.end(convertChunk(chunk), ...parameters);
   }
 
   flush(mode: number | Callback = constants.Z_FULL_FLUSH, callback?: Callback): void {
