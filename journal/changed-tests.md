@@ -526,3 +526,22 @@ It is model-labelled, by a model that did not write the commit. Both tests passe
 |---|---|
 | `a_gap_in_a_synced_copy_is_refused_unless_its_segment_has_expired` | Stricter. The retention now decides the branch, so a refusal in both iterations fails. The inputs and the other assertions are unchanged. |
 | `a_synced_copy_that_lacks_a_needed_segment_directly_after_expired_ones_is_refused` | Stricter. The reconciliation alone must refuse the copy without the latest commit, and the fork of the other copy must have sequence 2. It compares only that sequence: neither the pages nor the second entity. |
+
+## 0.6.0
+
+A model that wrote none of these changes judged the first nine by reading, and the remedies that it asked for are included.
+
+| Test | Change | Reason |
+|---|---|---|
+| Five recoveries in `crates/protocol` and `crates/replication`, one in `blocked_recovery.rs` | Expect a block, then confirm it, and check the data as before. | [R7](exit-records.md) |
+| Tests of clusters that are mixed with 0.4.0 | Deleted, or moved to 0.5.0. `late_node.py` got a control, and `application_upgrade.py` counts its messages. | Such a cluster is refused. |
+| The simulation's kills | Half leave an exit record. | R7 |
+| The simulation's check of upgrades | Fails if the version rises beside an outdated node, instead of at metadata of format 2. | 0.5.0 reads that format. |
+| `a_damaged_manifest_loses_no_write_once_it_is_put_back` | The same seeds and limits, with three times as many attempts to roll a claim back. More seeds were tried first, and rejected. | Its rollbacks fell below their minimum, for a reason that was not found. |
+| `rollbacks_of_other_calls_…` | 3 rollbacks instead of 10 on a shared instance | Its restarts are bounded now. |
+| `cached_function_…`, `a_socket_handler_that_awaits_the_alarm_finishes` | Replaced by tests of the new results, with other inputs | [Instance endings](instance-endings.md) |
+| Refusals of keys, the code `damaged_data`, a fork's warning | Expect the new rules. | The changelog |
+| `statelessness.rs` | A class that passes `ctx` on shares an instance. | [Escaping handles](escaping-handles.md) |
+| The mutations `R2SkipMirror` and `R9SkipReservation` | May also show as a blocked recovery, and as P4. | The same scenarios now end with those violations. |
+| `a_late_upload_is_lost_without_…` | The command starts a second earlier, so that its transfer keeps its time. | A replacement first checks the manifests. |
+| The fleet's failing epoch records | Spare the logs' progress records, as in the other simulation. | An upload waits for that record, so no move began. |

@@ -5,3 +5,4 @@
 - **Cause:** Values were classified with `instanceof`.
 - **Fix:** They are classified by `Symbol.toStringTag`. Buffers become blobs, and classes without their contents in fields are refused.
 - **Test:** "an object of another realm is encoded or refused like this realm's".
+- **Regression:** A subclass of `Map` with a tag of its own then became `{}`, so `instanceof` is checked too.

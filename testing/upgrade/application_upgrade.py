@@ -26,7 +26,9 @@ GET_CALL_SOURCE = SOURCE.replace("FIELD", "value = 3").replace("RECEIVER", "this
 PLAIN_STEP_SOURCE = SOURCE.replace("FIELD", "value = 1").replace("RECEIVER", "this.ctx")
 DECORATOR_SOURCE = SOURCE.replace("FIELD", "@double value = 1").replace("RECEIVER", "({ step: (_, run) => run() })")
 # Nodes of both releases have these methods, however the code names its `ctx`.
-LOCAL_CONTEXT_SOURCE = SOURCE.replace("FIELD", "value = 4; receive() {}").replace(
+LOCAL_CONTEXT_SOURCE = SOURCE.replace(
+    "FIELD", "value = 4; receive() { this.ctx.storage.sql.exec('INSERT INTO entries VALUES (1)'); }"
+).replace(
     'return RECEIVER.step("read", () => this.value);',
     'const { ctx, env } = this; ctx.send(env.Ledger.getByName("b"), "receive", []); erase(ctx); return this.value;',
 ) + "function erase(ctx) { ctx.eraseResults(); }"
@@ -83,9 +85,23 @@ def check_deployments(cluster: Cluster, previous: Path, current: Path) -> None:
     check_results(cluster, 2)
     check_deploy(cluster, previous, GET_CALL_SOURCE, "is live", 3)
     check_deploy(cluster, current, LOCAL_CONTEXT_SOURCE, "is live", 4)
+    query = {"statements": [{"sql": "SELECT count(*) FROM entries"}]}
+
+    def count_messages() -> int:
+        response = cluster.send_with_retries("POST", "/v1/entities/Ledger/b/query", query).require_success()
+        return int(response["results"][0]["rows"][0][0])
+
+    wait_until(lambda: count_messages() >= 50, "the messages of senders on both releases")
+    require_condition(count_messages() == 50, f"expected 50 messages, got {count_messages()}")
     check_deploy(cluster, current, PLAIN_STEP_SOURCE, "Ledger uses ctx.step", 4)
     cluster.run_command(current, "rollback")
     check_results(cluster, 3)
+    check_deploy(cluster, current, DECORATOR_SOURCE, "is live", 2)
+    cluster.run_command(current, "deploy", "source", "--dry-run")
+    output = deploy_source(cluster, current, DECORATOR_SOURCE + "// Changed.", "--percent=50")
+    require_condition("is live on 50%" in output, f"expected a partial deployment, got {output}")
+    check_results(cluster, 2)
+    cluster.run_command(current, "deployments", "promote")
     check_deploy(cluster, current, ESCAPE_SOURCE, "is live", 5)
     for node in cluster.nodes[1:]:
         cluster.restart_node(node, current)

@@ -7,7 +7,7 @@ import signal
 import time
 from pathlib import Path
 
-from cluster import Cluster, print_progress, require_condition, start_cluster, wait_until
+from cluster import Cluster, print_progress, require_condition, retry_request, start_cluster, wait_until
 from rolling_upgrade import CURRENT_VERSION, PREVIOUS_VERSION
 
 ATTEMPT_COUNT = 5
@@ -31,6 +31,18 @@ def check_late_node(cluster: Cluster, previous: Path, current: Path) -> None:
     late_node, last_node = cluster.nodes[1], cluster.nodes[-1]
     for node in cluster.nodes[:-1]:
         cluster.restart_node(node, current)
+    # The control: once it has registered, such a node holds the version back, and serves.
+    cluster.stop_nodes([late_node])
+    shutil.rmtree(cluster.directory / late_node.node_id)
+    cluster.start_node(late_node, previous)
+    cluster.wait_until_ready(late_node)
+    cluster.restart_node(last_node, current)
+    control = {"statements": [{"sql": "CREATE TABLE control (value)"}]}
+    retry_request(lambda: cluster.send_request(late_node.port, "POST", SQL_PATH, control, "a"), "SQL").require_success()
+    time.sleep(4)
+    require_condition(cluster.read_protocol_versions() == {PREVIOUS_VERSION}, "the version rose beside node-2")
+    cluster.restart_node(last_node, previous)
+    cluster.restart_node(late_node, current)
     for _ in range(ATTEMPT_COUNT):
         cluster.stop_nodes([late_node])
         if pause_before_registration(cluster, previous):

@@ -233,6 +233,24 @@ test("the page announces a taken seat, and refuses a changed price", async (cont
   await cluster.callMethod("FareBucket/MF903:Saver", "setFare", 6400, 24);
 });
 
+test("a refresh during a slow search does not bring the earlier route back", async (context) => {
+  const page = await openPage(context, getPublicUrl(), 1440);
+  await page.route(
+    "**/LIS-FNC/offers?*",
+    async (route) => {
+      await page.waitForRequest("**/offers?*");
+      await route.continue();
+    },
+    { times: 1 },
+  );
+  await page.getByLabel("To", { exact: true }).fill("fnc");
+  await page.keyboard.press("Enter");
+  const refresh = page.waitForRequest("**/offers?*");
+  await cluster.callMethod("Flight/MF903", "holdSeat", 38, "refresh-hold", "Grace");
+  await refresh;
+  await page.getByRole("heading", { name: "MF911" }).waitFor();
+});
+
 test("the page searches other routes, and says when nothing is on sale", async (context) => {
   const page = await openPage(context, cluster.listLiveNodes()[0].public_url, 1440);
   await page.getByLabel("To", { exact: true }).fill("fnc");

@@ -176,6 +176,8 @@ async fn events_follow_their_transaction_and_commands_resume() {
         cluster.build_request("node-1", Method::POST, "/v1/entities/Ledger/a/call/emitInTwoTurns").body("[]");
     assert_eq!(send_request(request.try_clone().unwrap().header("pindb-read-only", "true")).await.0, 403);
     assert_eq!(send_request(request).await.0, 200);
+    let read = cluster.build_request("node-1", Method::POST, "/v1/changes").json(&json!({}));
+    assert_eq!(send_request(read.header("pindb-read-only", "true")).await.0, 200);
     cluster.get_entity("Ledger", "old").call::<u64>("append", (1, 1)).await.unwrap();
     let first_event = json!({ "big": 1_u64 << 63, "blob": { "$base64": "AQ==" }, "text": "é\n" });
     let appended = json!([{ "token": 1, "count": 1 }]);

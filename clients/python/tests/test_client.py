@@ -1,6 +1,7 @@
 """What only this client has, against scripted HTTP/1.1 nodes. clients/conformance covers the rest."""
 
 import asyncio
+import itertools
 import math
 import multiprocessing
 import os
@@ -271,3 +272,26 @@ def test_a_call_can_interrupt_the_submission_of_another_at_any_line() -> None:
         assert not thread.is_alive()
     assert len(results) > 5
     assert set(results) == {7}
+
+
+@pytest.mark.parametrize("line_index", range(24))
+def test_a_close_can_interrupt_another_at_any_line(line_index: int) -> None:
+    line_indexes = itertools.count()
+    with start_node(Reply()) as node:
+        client = Client(node.url, "token")
+        assert client.get_entity("Flight", "a").call("hold") == 7
+
+        def interrupt_close(frame: FrameType, event: str, _argument: object) -> Any:
+            if event == "line" and next(line_indexes) == line_index:
+                client.close()
+            is_traced = frame.f_code.co_name in ("close", "request_stop", "_wait_for_tstate_lock")
+            return interrupt_close if is_traced else None
+
+        def close_with_interruption() -> None:
+            sys.settrace(interrupt_close)
+            client.close()
+
+        thread = threading.Thread(target=close_with_interruption, daemon=True)
+        thread.start()
+        thread.join(30)
+        assert not thread.is_alive()

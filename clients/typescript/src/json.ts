@@ -36,7 +36,8 @@ function tagValue(value: unknown): unknown {
     return { $base64: base64.encode(new Uint8Array(value.buffer, value.byteOffset, value.byteLength)) };
   }
   if (typeof value === "number" && !Number.isFinite(value)) return { $float: String(value) };
-  if (OPAQUE_CLASSES.has(className)) throw new TypeError(`JSON cannot represent [object ${className}]`);
+  if (OPAQUE_CLASSES.has(className) || value instanceof Map || value instanceof Set)
+    throw new TypeError(`JSON cannot represent [object ${className}]`);
   return value;
 }
 

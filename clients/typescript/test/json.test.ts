@@ -43,7 +43,8 @@ test("the result of toJSON is encoded like any other value", () => {
 test("an object of another realm is encoded or refused like this realm's", () => {
   for (const className of ["ArrayBuffer", "SharedArrayBuffer"])
     assert.equal(encodeJson([runInNewContext(`new ${className}(1)`)]), '[{"$base64":"AA=="}]');
-  for (const value of [runInNewContext("new Map([[1, 2]])"), new Blob(["a"]), Promise.resolve(1)])
+  const taggedMap = Object.defineProperty(new Map(), Symbol.toStringTag, { value: "Cache" });
+  for (const value of [taggedMap, runInNewContext("new Map([[1, 2]])"), new Blob(["a"]), Promise.resolve(1)])
     assert.throws(() => encodeJson([value]), /JSON cannot represent/);
 });
 

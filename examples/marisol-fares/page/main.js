@@ -22,10 +22,13 @@ const getInput = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (
 let selectedOffer;
 /** @type {{ route: string, date: string } | undefined} */
 let shownSearch;
+/** @type {typeof shownSearch} */
+let latestSearch;
 let shownOffersJson = "";
 let isRefreshPending = false;
 let isBooking = false;
 let searchCount = 0;
+let shownLoadNumber = 0;
 
 const seatMap = new SeatMap(
   getElement("seat-map"),
@@ -123,7 +126,7 @@ function scheduleRefresh() {
   setTimeout(() => {
     isRefreshPending = false;
     // A failed refresh leaves the earlier offers, and a booking checks their price.
-    if (shownSearch) loadOffers(shownSearch).then(renderBookingForm, () => {});
+    if (latestSearch) loadOffers(latestSearch).then(renderBookingForm, () => {});
   }, REFRESH_DELAY_MS);
 }
 
@@ -133,11 +136,14 @@ function scheduleRefresh() {
  */
 async function loadOffers(search) {
   const { route, date } = search;
-  const searchNumber = search === shownSearch ? searchCount : ++searchCount;
+  const loadNumber = ++searchCount;
+  latestSearch = search;
   /** @type {Offer[]} */
   const offers = await callApi("GET", `routes/${encodeURIComponent(route)}/offers?date=${date}`);
   const offersJson = JSON.stringify([search, offers]);
-  if (searchNumber !== searchCount || offersJson === shownOffersJson) return;
+  if (search !== latestSearch || loadNumber < shownLoadNumber) return;
+  shownLoadNumber = loadNumber;
+  if (offersJson === shownOffersJson) return;
   const previous = route === shownSearch?.route && date === shownSearch.date ? selectedOffer : undefined;
   [shownSearch, shownOffersJson] = [search, offersJson];
 

@@ -144,8 +144,9 @@ impl fmt::Display for NodeStore {
 impl ObjectStore for NodeStore {
     async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
         tracing::trace!(%path, "put");
-        if self.bucket.are_epoch_puts_failing.load(Ordering::Relaxed) && path.as_ref().starts_with("epochs/")
-        {
+        let is_epoch_record =
+            path.as_ref().strip_prefix("epochs/").is_some_and(|name| !name.starts_with("logs/"));
+        if self.bucket.are_epoch_puts_failing.load(Ordering::Relaxed) && is_epoch_record {
             return Err(object_store::Error::Generic {
                 store: "simulated",
                 source: "500 InternalError".into(),

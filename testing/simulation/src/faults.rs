@@ -171,7 +171,12 @@ impl Injection {
         let key = world.keys[self.random.usize(..world.keys.len().min(4))].clone();
         match fault {
             Fault::Kill => {
-                process.crash();
+                // A killed container leaves no exit record.
+                if self.duration.subsec_millis().is_multiple_of(2) {
+                    process.crash()
+                } else {
+                    process.kill()
+                }
                 world.report_closed_port(&process);
                 self.restart_after_delay(&[node_index]).await;
             }

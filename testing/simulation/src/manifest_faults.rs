@@ -13,7 +13,7 @@ use crate::settings::choose;
 /// After this time an operator puts the manifest back.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(3);
 
-const ROLLBACK_POLL_INTERVAL: Duration = Duration::from_millis(300);
+const ROLLBACK_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// Overwrites random manifests and undoes claims until it is aborted.
 pub(crate) async fn inject_manifest_damage(world: Arc<World>) {

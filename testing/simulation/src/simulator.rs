@@ -205,9 +205,14 @@ impl Simulator {
             ));
             if replication.has_format_2 {
                 self.counters.lock().insert("format_2_commits", 1);
-                if let Some(index) = self.outdated_nodes.lock().first() {
+                let has_raised_version = |process: &Arc<Process>| {
+                    process.context.network.accepted_peers().get_cluster_version() == ProtocolVersion::CURRENT
+                };
+                if let Some(index) = self.outdated_nodes.lock().first()
+                    && self.list_processes().iter().any(has_raised_version)
+                {
                     self.report_violation(format!(
-                        "upgrade: a log has metadata that node-{index} cannot decode"
+                        "upgrade: new formats are in use, which node-{index} cannot decode"
                     ));
                 }
             }

@@ -63,11 +63,7 @@ async fn wait_until_registered(world: &World, node_index: usize) {
     while !is_destroyed() {
         match world.get_process(node_index).get_cluster() {
             Some(cluster) if timeout(POLL_INTERVAL, cluster.wait_until_registered()).await.is_ok() => {
-                // Only the page array host changes its format with the cluster's version.
-                if !is_destroyed()
-                    && world.settings.runtime.is_none()
-                    && world.simulator.node_versions.lock()[node_index] == PREVIOUS_VERSION
-                {
+                if !is_destroyed() && world.simulator.node_versions.lock()[node_index] == PREVIOUS_VERSION {
                     world.simulator.outdated_nodes.lock().insert(node_index);
                 }
                 return;

@@ -4,6 +4,7 @@ import asyncio
 import queue
 import sys
 import threading
+import time
 from collections import deque
 from collections.abc import Callable, Iterator
 from contextlib import suppress
@@ -29,6 +30,7 @@ class TransportThread:
         self._process_key = get_process_key()
         self._loop: asyncio.AbstractEventLoop | None = None
         self._has_started, self._has_stopped = threading.Event(), threading.Event()
+        self._has_finished = False
         self._stop_event = asyncio.Event()
         # No lock guards these, since a signal handler or a finalizer can call the client at any point.
         self._submissions: deque[tuple[Request[Any], _ResultHandler]] = deque()
@@ -70,8 +72,8 @@ class TransportThread:
         """Fail the unfinished requests and close the connections, without waiting for that."""
         # A forked child has neither the thread nor the ownership of the connections. At interpreter
         # shutdown the thread has stopped.
-        if not sys.is_finalizing() and get_process_key() == self._process_key and not self._stop_message:
-            self._stop_message = CLIENT_CLOSED_MESSAGE
+        if not sys.is_finalizing() and get_process_key() == self._process_key:
+            self._stop_message = self._stop_message or CLIENT_CLOSED_MESSAGE
             self._schedule_callback(self._stop_event.set)
 
     def close(self) -> None:
@@ -82,7 +84,9 @@ class TransportThread:
             # The thread goes on while other clients share its loop.
             self._has_stopped.wait()
         else:
-            self._thread.join()
+            # A signal handler can interrupt another call, and neither `join` nor `wait` is reentrant.
+            while not self._has_finished and threading.current_thread() is not self._thread:
+                time.sleep(0.001)
 
     def _take_submissions(self) -> Iterator[tuple[Request[Any], _ResultHandler]]:
         with suppress(IndexError):
@@ -131,3 +135,5 @@ class TransportThread:
             self._fail_submissions()
             self._has_started.set()
             self._has_stopped.set()
+        finally:
+            self._has_finished = True

@@ -241,8 +241,14 @@ impl FromRequestParts<Arc<Node>> for EntityTarget {
 
 /// Whether the route never writes, or obeys [`EntityTarget::is_read_only`].
 fn can_be_read_only(parts: &Parts) -> bool {
-    const OTHER_PATHS: [&str; 5] =
-        [super::BATCH_PATH, "/v1/query", "/v1/logs/query", "/v1/deployments/check", "/v1/deployments/trial"];
+    const OTHER_PATHS: [&str; 6] = [
+        super::BATCH_PATH,
+        "/v1/changes",
+        "/v1/query",
+        "/v1/logs/query",
+        "/v1/deployments/check",
+        "/v1/deployments/trial",
+    ];
     match get_entity_route(parts) {
         Some("call" | "sql" | "query") => true,
         Some("websocket") => false,

@@ -264,7 +264,7 @@ async fn rollbacks_of_other_calls_restart_the_steps_of_a_shared_instance_only_tw
         let host = kind.start_host_with_config(&members, config);
         let count_runs = |rollback_count: usize| if kind.is_shared() { rollback_count + 1 } else { 1 };
         let (result, ()) = tokio::join!(biased; pay_order(&host, "a"), async {
-            for rollback_count in 0..2 {
+            for rollback_count in 0..if kind.is_shared() { 2 } else { 9 } {
                 wait_for_log(&host, count_runs(rollback_count)).await;
                 call_method(&host, "a", "fail").await.unwrap_err();
             }

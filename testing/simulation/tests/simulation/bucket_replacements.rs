@@ -380,7 +380,7 @@ async fn record_late_upload(are_rounds_slow: bool) -> bool {
             |index, path, time| {
                 delay_upload(index, path, time) + 9 * u64::from(path == "identity" && time > 1)
             },
-            |_, path, _| 8 * u64::from(path.contains("partitions/")),
+            |_, path, time| 8 * u64::from(path.contains("partitions/") && time > 1),
         ],
         false => [delay_upload, |_, _, _| 0],
     };
@@ -398,8 +398,13 @@ async fn record_late_upload(are_rounds_slow: bool) -> bool {
         process.has_crashed.store(true, Ordering::Relaxed);
     };
     let replace_bucket = async {
-        sleep(Duration::from_secs(2)).await;
-        command.replace_bucket(2, async { Ok(()) }, |_| {}).await.unwrap();
+        // The check of the survivors' manifests has no delay, and the transfer begins after two seconds.
+        sleep(Duration::from_secs(1)).await;
+        let check_capabilities = async {
+            sleep(Duration::from_secs(1)).await;
+            Ok(())
+        };
+        command.replace_bucket(2, check_capabilities, |_| {}).await.unwrap();
     };
     future::join(record_upload, replace_bucket).await;
     connect_store(&buckets, random, [(1.0, 0.0), (0.0, 0.0), (0.0, 0.0)])

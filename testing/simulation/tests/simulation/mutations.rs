@@ -16,7 +16,7 @@ use crate::standbys::*;
 const CASES: &[(Mutation, fn(), &str)] = &[
     (Mutation::R1ConfirmBeforeQuorum, whole_cluster_loses_power, "P1"),
     (Mutation::R2AcknowledgeBeforeSync, bug_02_duplicate_arrives_before_the_first_copy_is_synced, "R2"),
-    (Mutation::R2SkipMirror, last_frame_is_damaged_on_every_relay_that_acknowledged_it, "P1"),
+    (Mutation::R2SkipMirror, last_frame_is_damaged_on_every_relay_that_acknowledged_it, "P1 liveness"),
     (Mutation::R2SkipAcknowledgedEnd, data_file_is_replaced_on_every_relay_that_acknowledged_a_write, "P1"),
     (Mutation::R3ReuseBatchIndexes, three_relays_are_unreachable, "R3"),
     (Mutation::R4IgnoreBootIds, relays_forget_the_seal_in_a_restart_before_the_old_owner_wakes, "P1 P2"),
@@ -36,7 +36,7 @@ const CASES: &[(Mutation, fn(), &str)] = &[
     (Mutation::R8CloseAnyEnsemble, recovery_of_a_replaced_ensemble_resumes_after_later_writes, "P1"),
     (Mutation::R9SkipLeaseWait, log_is_sealed_while_its_owner_holds_a_fresh_lease, "R9"),
     (Mutation::R9ExceedAnnouncedLease, firewall_closes_the_port_of_an_owner_that_holds_a_lease, "R9"),
-    (Mutation::R9SkipReservation, claim_is_rolled_back_after_its_owner_has_acknowledged_a_write, "P1"),
+    (Mutation::R9SkipReservation, claim_is_rolled_back_after_its_owner_has_acknowledged_a_write, "P1 P4"),
     (Mutation::R10TrimBeforeRecording, owner_and_two_most_advanced_relays_are_destroyed, "R10"),
     (
         Mutation::R11AssumeFailedPutApplied,

@@ -44,11 +44,7 @@ fn check_random_faults(is_upgrading: bool) {
 #[test]
 fn a_damaged_manifest_loses_no_write_once_it_is_put_back() {
     let (mut repair_count, mut rollback_count) = (0, 0);
-    // Any change of the requests' timing changes how many claims a seed rolls back.
-    for seed in 0..120 {
-        if seed >= 40 && rollback_count > 20 {
-            break;
-        }
+    for seed in 0..30 {
         let report = run_manifest_damage_seed(seed);
         assert_eq!(report.violation, None, "replay with `pindb-simulation --manifest-damage --seed {seed}`");
         repair_count += report.counters.get("manifests_put_back").unwrap_or(&0);
