@@ -6,5 +6,5 @@
 - **Fix:** A public socket's messages are charged like public bodies. An owner does not know who reads a socket, so any backlog of over 16 KiB leaves the same
   eighth free.
 - **Cost:** A socket with a backlog is closed from five eighths of the request share on, instead of three quarters.
-- **Test:** `incomplete_public_messages_leave_memory_for_large_calls` in tests/end_to_end/memory_budget.rs, and `socket_backlogs_leave_space_for_large_calls` in
+- **Test:** `a_public_message_leaves_space_for_large_calls` in crates/api/src/web_socket_codec/tests.rs, and `socket_backlogs_leave_space_for_large_calls` in
   crates/flow-control.

@@ -19,6 +19,7 @@ mod http_api;
 mod idempotency_keys;
 mod local_cluster;
 mod main_job;
+mod memory_budget;
 mod messages;
 mod node_process;
 mod overload;

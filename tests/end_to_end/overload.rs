@@ -393,13 +393,13 @@ async fn a_node_limits_its_calls_to_an_owner_that_does_not_reply_in_time() {
     wait_until("every call succeeds", async || (send_calls(30_000).await == [200; 200]).then_some(())).await;
 }
 
-fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+pub(crate) fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
     [&(payload.len() as u32).to_be_bytes()[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload]
         .concat()
 }
 
 /// Returns the HEADERS and DATA frames of `request`, whose header values must be shorter than 127 bytes.
-fn encode_call(request: &reqwest::Request, stream_id: u32) -> Vec<u8> {
+pub(crate) fn encode_call(request: &reqwest::Request, stream_id: u32) -> Vec<u8> {
     let (path, token) = (request.url().path().as_bytes(), request.headers()["authorization"].as_bytes());
     // The HPACK block has the indexes of `POST` and `http`, a literal path and a literal `authorization`.
     let block =

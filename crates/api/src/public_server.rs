@@ -23,6 +23,7 @@ use crate::node_queries::NodeQuery;
 
 mod exchange;
 mod quota;
+mod request_limits;
 mod resettable_socket;
 mod revocable_body;
 

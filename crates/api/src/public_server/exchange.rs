@@ -16,12 +16,15 @@ use hyper::body::{Body as _, Incoming};
 use hyper::ext::{Protocol, ReasonPhrase};
 use hyper::upgrade::OnUpgrade;
 use pindb_flow_control::MemoryCharge;
-use pindb_runtime::{BodyError, CallError, ErrorCode, MessageBody, WorkerRequest, WorkerResponse};
+use pindb_runtime::{
+    BodyError, CallError, ErrorCode, MessageBody, WorkerRequest, WorkerResponse, detach_small_chunk,
+};
 use tokio::time::{Instant, timeout};
 
 use super::quota::QuotaShare;
+use super::request_limits::{check_head_size, read_small_body};
 use super::revocable_body::{BodyGuard, create_revocable_body};
-use super::{Client, PublicServer};
+use super::{Client, PublicServer, STREAM_WINDOW_BYTES};
 use crate::draining_body::DrainingBody;
 use crate::routes::{REQUEST_DURATION, count_error, create_upgrade_headers, spawn_web_socket};
 
@@ -153,6 +156,7 @@ impl PublicServer {
         let (node, address) = (&self.node, active_request.client.address);
         let share = self.requests.try_acquire(address).ok_or(StatusCode::TOO_MANY_REQUESTS)?;
         let (mut parts, body) = request.into_parts();
+        check_head_size(&parts)?;
         if parts.version == Version::HTTP_2 {
             active_request.stream_share =
                 Some(self.connections.try_acquire(address).ok_or(StatusCode::TOO_MANY_REQUESTS)?);
@@ -167,7 +171,7 @@ impl PublicServer {
         let body = match parts.method {
             _ if properties.upgrade.is_some() => MessageBody::Empty,
             Method::CONNECT => return Err(StatusCode::NOT_IMPLEMENTED),
-            _ => self.convert_request_body(body, is_too_large.clone()).await?,
+            _ => self.convert_request_body(body, parts.version, is_too_large.clone()).await?,
         };
         let (body, body_guard) = match body {
             MessageBody::Stream(stream, length) => {
@@ -221,25 +225,32 @@ impl PublicServer {
     async fn convert_request_body(
         &self,
         body: DrainingBody<Incoming>,
+        version: Version,
         is_too_large: Arc<AtomicBool>,
     ) -> Result<MessageBody, StatusCode> {
         let (max_bytes, read_timeout) =
             (self.node.http_config.public_max_body_mib << 20, self.get_read_timeout());
-        let length = body.size_hint().exact();
+        let (length, mut charge) = (body.size_hint().exact(), self.node.memory.charge_bytes(0));
         match length {
             Some(0) => return Ok(MessageBody::Empty),
             Some(byte_count) if byte_count > max_bytes as u64 => return Err(StatusCode::PAYLOAD_TOO_LARGE),
             Some(..=MAX_BUFFERED_BODY_BYTES) => {
-                let body =
-                    timeout(read_timeout, body.collect()).await.map_err(|_| StatusCode::REQUEST_TIMEOUT)?;
-                return Ok(MessageBody::Bytes(body.map_err(|_| StatusCode::BAD_REQUEST)?.to_bytes()));
+                let bytes = timeout(read_timeout, read_small_body(body, charge)).await;
+                return bytes.map_err(|_| StatusCode::REQUEST_TIMEOUT)?.map(MessageBody::Bytes);
             }
             _ => {}
         }
-        let chunks = Limited::new(body, max_bytes).into_data_stream().map_err(move |error| {
-            is_too_large.store(error.is::<LengthLimitError>(), Ordering::Relaxed);
-            BodyError::new(format!("cannot read the request's body: {error}"))
-        });
+        // The client may fill its window whether or not the Worker reads.
+        if version == Version::HTTP_2 && !charge.try_add_public_bytes(STREAM_WINDOW_BYTES as usize) {
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
+        }
+        let chunks = Limited::new(body, max_bytes).into_data_stream().map_ok(detach_small_chunk).map_err(
+            move |error| {
+                _ = &charge;
+                is_too_large.store(error.is::<LengthLimitError>(), Ordering::Relaxed);
+                BodyError::new(format!("cannot read the request's body: {error}"))
+            },
+        );
         let read_chunk = move |mut chunks: pindb_runtime::BodyStream| async move {
             let chunk = timeout(read_timeout, chunks.try_next()).await;
             let chunk =
