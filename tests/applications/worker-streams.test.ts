@@ -146,6 +146,19 @@ testOnBothNodes("a disconnect during a streamed response aborts both signals", a
   await waitForValue(room, "entity aborted");
 });
 
+test("concurrent disconnects during streamed responses each abort the Worker's signal", async () => {
+  const disconnectClients = async (): Promise<void> => {
+    for (let index = 0; index < 12; index++) {
+      const room = `room-${++roomCount}`;
+      const response = await sendRequest(`${publicUrl}/listen/${room}/listening-events`);
+      await once(response, "data");
+      response.destroy();
+      await waitForValue(room, "Worker aborted");
+    }
+  };
+  await Promise.all(Array.from({ length: 16 }, disconnectClients));
+});
+
 for (const route of ["listening-poll", "checking-poll"]) {
   testOnBothNodes(`a disconnect before the response aborts the signal of ${route}`, async (url, room) => {
     const request = startRequest(`${url}/forward/${room}/${route}`).on("error", () => undefined);

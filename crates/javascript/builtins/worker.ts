@@ -5,7 +5,7 @@ import { getContent } from "./body.ts";
 import { env, findWorkerHandler, namespaces } from "./classes.ts";
 import { AbortController, isSignalObserved } from "./events.ts";
 import { host, loadModule } from "./host.ts";
-import { METHODS, packResponse, requireResponse, Response, unpackRequest } from "./http.ts";
+import { isStreamed, METHODS, packResponse, requireResponse, Response, unpackRequest } from "./http.ts";
 import { WORKER_CLASS } from "./namespace.ts";
 import { addBackgroundWork, type EntityClass } from "./session.ts";
 import { setInterval } from "./timers.ts";
@@ -59,9 +59,10 @@ function invokeHandler(name: string, event: unknown): unknown {
   return handler?.[name](event, env, context);
 }
 
-function sendResponse(response: Response): void {
+/** `onCancel` runs if the client cancels the stream of the body. */
+function sendResponse(response: Response, onCancel?: () => void): void {
   if (response.webSocket) return loadModule("web-socket").sendWorkerSocket(response, response.webSocket);
-  const { status, statusText, headers, body, length } = packResponse(response);
+  const { status, statusText, headers, body, length } = packResponse(response, onCancel);
   workerHost.sendResponse(status, statusText, headers, body, length);
 }
 
@@ -76,7 +77,10 @@ class WorkerInstance {
     const response = requireResponse(await invokeHandler("fetch", request));
     // A disconnect cancels the response's body without the instance.
     getContent(response)?.removeAbortSignal(signal);
-    sendResponse(response);
+    const hasStreamedBody = isStreamed(response);
+    sendResponse(response, () => this.abort());
+    // An idle instance can be replaced before the driver's own call, and its listeners with it.
+    if (hasStreamedBody) this.waitForAbort();
   }
 
   waitForAbort(): void {
