@@ -545,3 +545,4 @@ A model that wrote none of these changes judged the first nine by reading, and t
 | The mutations `R2SkipMirror` and `R9SkipReservation` | May also show as a blocked recovery, and as P4. | The same scenarios now end with those violations. |
 | `a_late_upload_is_lost_without_…` | The command starts a second earlier, so that its transfer keeps its time. | A replacement first checks the manifests. |
 | The fleet's failing epoch records | Spare the logs' progress records, as in the other simulation. | An upload waits for that record, so no move began. |
+| The mutations of three buckets | The search covers 300 seeds instead of 100. | `Q2AcceptUnconditionally` showed in 3 of 200 seeds, none below 100. |

@@ -28,8 +28,9 @@ A start copies the record into a list of 32 runs, since the next exit overwrites
 
 ## Snapshots of every relay
 
-They equal a cluster's power loss, unless the archive is ahead of them. Three tails that end before the archived index would prove a rollback, if a tail were exact. It is not: archived batches are deleted file by
-file, and a former member can keep an old tail. So the recovery blocks only if no tail reaches the index, and three are not empty. A false block remains possible, after a power loss of every member, and costs one confirmation.
+They equal a cluster's power loss, unless the archive is ahead of them. Three tails that end before the archived index would prove a rollback, if a tail were exact. It was not: archived batches are deleted file by
+file, in any order. I took the false block for rare, and a tester provoked it with plain writes. So a relay now records the archived indexes of its last 31 logs before it recycles a file, and reports the higher of that and
+its tail. A former member can still have an old tail, so the recovery blocks only if no tail reaches the index, and three are not empty. The evidence lasts until those relays restart again.
 
 ## The model
 

@@ -127,6 +127,17 @@ async fn a_restart_of_all_nodes_recovers_without_one_relay_role_and_one_readable
 }
 
 #[tokio::test]
+async fn a_node_without_the_host_role_deletes_its_disk_cache() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5"]).await;
+    let directory = cluster.get_node("node-2").data_directory.join("archive-cache");
+    assert!(directory.exists());
+    cluster.stop_process("node-2", Signal::KILL).await;
+    let mut command = create_node_command(&cluster, "node-2");
+    let _process = command.args(["--set", "node.roles=relay"]).stderr(Stdio::null()).spawn().unwrap();
+    wait_until("the cache is deleted", async || (!directory.exists()).then_some(())).await;
+}
+
+#[tokio::test]
 async fn a_relay_without_its_catalogs_counts_a_corruption() {
     let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "5"]).await;
     assert_eq!(cluster.get_metric("node-2", "pindb_relay_corruptions_total").await, 0.0);

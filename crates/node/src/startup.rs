@@ -186,10 +186,15 @@ pub(crate) async fn start_node(
     let context = NodeContext { instance, site: address.site, network, environment, tasks };
     refuse_forwarded_requests(&context);
 
+    let cache_directory = data_directory.join("archive-cache");
     if has_role(Role::Host) {
-        LocalCacheDisk::open(&data_directory.join("archive-cache"))
+        LocalCacheDisk::open(&cache_directory)
             .and_then(|disk| archive.attach_disk_cache(disk))
             .context("cannot open the archive's disk cache")?;
+    } else if cache_directory.exists() {
+        // Nothing would remove erased data from it.
+        std::fs::remove_dir_all(&cache_directory)
+            .context("cannot delete the disk cache of the former host role")?;
     }
     let runtime = has_role(Role::Host).then(|| {
         Runtime::start(

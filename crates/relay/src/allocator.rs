@@ -65,7 +65,7 @@ impl Allocator {
     async fn recycle_files(&self, log: &DiskLog) -> io::Result<()> {
         let (mut recycled_files, mut surplus_files) = (Vec::new(), Vec::new());
         let tick = log.tick_count.load(Ordering::Relaxed);
-        {
+        let archived_indexes = {
             let state = &mut *log.state.lock();
             let mut spare_bytes = state.get_writable_bytes();
             recycled_files.extend(state.take_overdue_spare_files(tick));
@@ -84,8 +84,15 @@ impl Allocator {
                     surplus_files.push(file);
                 }
             }
+            let has_files = !recycled_files.is_empty() || !surplus_files.is_empty();
+            (std::mem::take(&mut state.has_unrecorded_index) || has_files)
+                .then(|| state.archived_indexes.clone())
+        };
+        let has_files = !recycled_files.is_empty() || !surplus_files.is_empty();
+        if let Some(indexes) = archived_indexes {
+            log.watermarks.record_archived_indexes(&indexes, has_files).await?;
         }
-        if recycled_files.is_empty() && surplus_files.is_empty() {
+        if !has_files {
             return Ok(());
         }
         let (mut ready_files, mut outdated_files) = (Vec::new(), Vec::new());

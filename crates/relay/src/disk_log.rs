@@ -108,6 +108,8 @@ impl DiskLog {
                 .detect_copied_boots(&contents.boot_ids, is_rolled_back, has_copied_data_file)
                 .await?;
             contents.exited_boot_ids = watermarks.read_exited_boots(&contents.boot_ids)?;
+            state.archived_indexes = watermarks.read_archived_indexes()?;
+            contents.archived_indexes = state.archived_indexes.iter().copied().collect();
             state.erasure_tick_count = limits.erasure_tick_count;
             let expired_count = contents.boot_ids.len().saturating_sub(MAX_BOOT_COUNT - 1);
             let boot_ids = [&contents.boot_ids[expired_count..], &[boot_id]].concat();
@@ -186,6 +188,12 @@ impl DiskLog {
     pub fn trim_log(&self, log_id: LogId, through_index: BatchIndex) {
         self.state.lock().trim_log(log_id, through_index);
         self.allocator_signal.notify_one();
+    }
+
+    /// Like [`Self::trim_log`], and also keeps `archived_index` for [`DiskContents::archived_indexes`].
+    pub fn trim_archived_batches(&self, log_id: LogId, archived_index: BatchIndex) {
+        self.state.lock().set_archived_index(log_id, archived_index);
+        self.trim_log(log_id, archived_index);
     }
 
     /// Reads consecutive synced batches from the start of `indexes`. It stops at the first one that is missing,

@@ -24,6 +24,8 @@ pub struct DiskContents {
     /// The stored batches of each log, possibly with some that were trimmed. A corrupt disk keeps those that
     /// were written before the damaged frame.
     pub logs: BTreeMap<LogId, RangeInclusive<BatchIndex>>,
+    /// Lower bounds for the logs that were trimmed last.
+    pub archived_indexes: BTreeMap<LogId, BatchIndex>,
 }
 
 pub(crate) struct Replay {
@@ -106,6 +108,7 @@ pub(crate) async fn replay_files(
         boot_ids: catalog.boot_ids,
         copied_boot_ids: Vec::new(),
         exited_boot_ids: Vec::new(),
+        archived_indexes: BTreeMap::new(),
         logs: state.locations.get_last_ranges(),
     };
     for (&log_id, range) in &contents.logs {

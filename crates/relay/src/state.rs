@@ -8,6 +8,7 @@ use pindb_protocol::{BatchIndex, LogId};
 use crate::batch_locations::BatchLocations;
 use crate::catalog::{CATALOG_BYTES, FileDescription, MAX_FILE_COUNT};
 use crate::frame::{Entry, FRAME_HEADER_BYTES, FramePosition};
+use crate::watermarks::MAX_ARCHIVED_INDEX_COUNT;
 use crate::{DiskFile, SECTOR_BYTES, StoredBatch};
 
 pub(crate) const MIN_FILE_BYTES: u64 = 1 << 20;
@@ -79,6 +80,9 @@ pub(crate) struct State {
     /// The size of the files that the limits still allow.
     pub growth_bytes: u64,
     pub has_failed: bool,
+    /// The logs that were trimmed last, oldest first.
+    pub archived_indexes: Vec<(LogId, BatchIndex)>,
+    pub has_unrecorded_index: bool,
     /// See [`DiskLimits::erasure_tick_count`].
     pub erasure_tick_count: u64,
 }
@@ -127,6 +131,15 @@ impl State {
         log.batch_count += 1;
         log.last_index = log.last_index.max(batch.index);
         self.queue.push_back(batch);
+    }
+
+    pub fn set_archived_index(&mut self, log_id: LogId, index: BatchIndex) {
+        let previous = self.archived_indexes.extract_if(.., |(id, _)| *id == log_id).next();
+        if self.archived_indexes.len() == MAX_ARCHIVED_INDEX_COUNT {
+            self.archived_indexes.remove(0);
+        }
+        self.archived_indexes.push((log_id, previous.map_or(index, |(_, previous)| previous.max(index))));
+        self.has_unrecorded_index = true;
     }
 
     pub fn trim_log(&mut self, log_id: LogId, through_index: BatchIndex) {

@@ -8,7 +8,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut};
-use pindb_protocol::{BootId, Mutation};
+use pindb_protocol::{BatchIndex, BootId, LogId, Mutation};
 use serde::{Deserialize, Serialize};
 
 use crate::catalog::MAX_ENCODED_CATALOG_BYTES;
@@ -24,6 +24,9 @@ const PUBLICATION_OFFSET: usize = ORIGIN_OFFSET + SECTOR_BYTES;
 /// The latest runs whose exit records were found. Unused values are 0.
 const EXITED_BOOTS_OFFSET: usize = PUBLICATION_OFFSET + SECTOR_BYTES;
 const MAX_EXITED_BOOT_COUNT: usize = 32;
+/// Pairs of a log and its archived index. Unused values are 0.
+const ARCHIVED_INDEXES_OFFSET: usize = EXITED_BOOTS_OFFSET + SECTOR_BYTES;
+pub(crate) const MAX_ARCHIVED_INDEX_COUNT: usize = 31;
 /// In another page than the origin, which is rarely written.
 pub(crate) const EXIT_OFFSET: usize = ORIGIN_OFFSET + 4096 + SECTOR_BYTES;
 /// Written alternately, so that a torn write leaves the record of the last acknowledged frame.
@@ -113,6 +116,27 @@ impl Watermarks {
         let values: [_; MAX_EXITED_BOOT_COUNT] =
             std::array::from_fn(|index| boot_ids.get(index).map_or(0, |boot_id| boot_id.0));
         self.write_record(EXITED_BOOTS_OFFSET, values)
+    }
+
+    pub fn read_archived_indexes(&self) -> io::Result<Vec<(LogId, BatchIndex)>> {
+        let values = self.read_record::<{ 2 * MAX_ARCHIVED_INDEX_COUNT }>(ARCHIVED_INDEXES_OFFSET)?;
+        let pairs = values.iter().flat_map(|values| values.chunks(2)).filter(|pair| pair[1] > 0);
+        Ok(pairs.map(|pair| (LogId(pair[0]), BatchIndex(pair[1]))).collect())
+    }
+
+    /// Files are recycled in any order, so a log's last batch can go while an earlier one stays. Without this record,
+    /// that tail would look like an old snapshot's (R7).
+    pub async fn record_archived_indexes(
+        &self,
+        indexes: &[(LogId, BatchIndex)],
+        is_synced: bool,
+    ) -> io::Result<()> {
+        let mut values = [0; 2 * MAX_ARCHIVED_INDEX_COUNT];
+        for (pair, (log_id, index)) in values.chunks_mut(2).zip(indexes) {
+            pair.copy_from_slice(&[log_id.0, index.0]);
+        }
+        self.write_record(ARCHIVED_INDEXES_OFFSET, values)?;
+        if is_synced { self.file.sync_data().await } else { Ok(()) }
     }
 
     /// Returns the valid records. Each is a lower bound.

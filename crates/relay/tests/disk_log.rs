@@ -867,3 +867,23 @@ async fn trimmed_batches_leave_the_files_within_two_erasure_intervals() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_log_whose_last_file_was_recycled_first_keeps_its_archived_index() {
+    let disk = MemoryDisk::new(64 * MIB);
+    let mut run = Run::start(disk.clone(), 1).await;
+    run.store_batch(create_batch(LogId(8), 1, 10)).await;
+    for index in 1..=2 {
+        run.store_batch(create_batch(LOG_ID, index, 600_000)).await;
+    }
+    run.store_batch(create_batch(LogId(9), 1, 600_000)).await;
+    run.log.trim_archived_batches(LOG_ID, BatchIndex(2));
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    drop(run);
+    for boot_id in [2, 3] {
+        disk.lose_power(|| 0);
+        let contents = Run::start(disk.clone(), boot_id).await.contents.clone();
+        assert_eq!(contents.logs[&LOG_ID], BatchIndex(1)..=BatchIndex(1));
+        assert_eq!(contents.archived_indexes[&LOG_ID], BatchIndex(2));
+    }
+}

@@ -117,7 +117,12 @@ impl RelayService {
         let has_last_run = published_runs
             .is_none_or(|runs| runs.iter().any(|run| contents.boot_ids.last() == Some(&run.boot_id)));
         tasks.spawn(run_publisher(archive.clone(), instance.node_id.clone(), disk_log.clone(), has_last_run));
-        let logs = contents.logs.iter().map(|(&log_id, range)| (log_id, *range.end())).collect();
+        let get_archived_index = |log_id| contents.archived_indexes.get(log_id).copied().unwrap_or_default();
+        let logs = contents
+            .logs
+            .iter()
+            .map(|(log_id, range)| (*log_id, get_archived_index(log_id).max(*range.end())))
+            .collect();
         let pindb_relay::DiskContents { boot_ids, copied_boot_ids, exited_boot_ids, .. } = contents;
         let contents = DiskContents { boot_ids, logs };
         let mut core = RelayCore::new(config.protocol, instance, contents, environment.get_monotonic_time());
@@ -204,7 +209,9 @@ impl Relay {
             RelayAction::Store { log_id, batch: Batch { index, payload } } => {
                 self.disk_log.append_batch(StoredBatch { log_id, index, payload });
             }
-            RelayAction::Trim { log_id, archived_index } => self.disk_log.trim_log(log_id, archived_index),
+            RelayAction::Trim { log_id, archived_index } => {
+                self.disk_log.trim_archived_batches(log_id, archived_index)
+            }
             RelayAction::DropLog { log_id } => {
                 self.manifests.lock().remove(&log_id);
                 self.prepared_tails.lock().remove(&log_id);

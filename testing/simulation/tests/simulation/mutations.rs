@@ -168,7 +168,7 @@ fn each_broken_rule_of_three_buckets_is_caught_by_a_random_seed() {
         Q5TrustEmptiedBucket,
     ] {
         Mutation::set_active(Some(mutation));
-        let violation = (0..100).find_map(|seed| Some((seed, run_bucket_seed(seed, false).violation?)));
+        let violation = (0..300).find_map(|seed| Some((seed, run_bucket_seed(seed, false).violation?)));
         println!("{mutation:?}: {violation:?}");
         missed.extend(violation.is_none().then_some(mutation));
     }
