@@ -92,6 +92,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
 | | [quarantine](quarantine.md) | Attributing a crash to an entity, and stopping the cascade |
 | Overload | [admission-queue](admission-queue.md) | Refusals on arrival, shares of a queue, and broadcasts in steps |
+| | [restore-queue](restore-queue.md) | Restores bounded by bytes |
 | | [flow-control](flow-control.md) | One fair queue and the memory budget |
 | | [admission](admission.md) | The earlier design: telling a burst from an overload, and what refusals cost |
 | | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
