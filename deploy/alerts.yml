@@ -64,7 +64,7 @@ groups:
         expr: max by (job) (pindb_host_quarantined_entities) > 0
         labels: { severity: page }
         annotations:
-          summary: "{{ $value }} entities have each crashed two nodes, and refuse calls until they are released."
+          summary: "{{ $value }} entities are quarantined, and refuse calls until they are released."
           runbook: docs/runbooks.md#pindbentityquarantined
 
       - alert: PindbMessagesFailing

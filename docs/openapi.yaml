@@ -1121,7 +1121,7 @@ paths:
       security: [{ token: [admin] }]
       responses:
         "200":
-          description: Every entity with a recorded crash. Two crashes quarantine it.
+          description: Every entity that is quarantined or has a recorded crash. Two crashes quarantine it.
           content:
             application/json:
               schema:
@@ -1153,6 +1153,13 @@ paths:
     parameters:
       - $ref: "#/components/parameters/Class"
       - $ref: "#/components/parameters/Name"
+    put:
+      operationId: quarantineEntity
+      summary: Stop an entity's calls, SQL, alarms, timers and incoming messages for a repair
+      security: [{ token: [admin] }]
+      responses:
+        "200": { $ref: "#/components/responses/SharedChange" }
+        default: { $ref: "#/components/responses/Error" }
     delete:
       operationId: releaseEntity
       summary: Delete an entity's recorded crashes, which ends its quarantine

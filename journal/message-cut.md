@@ -26,7 +26,7 @@ and its delay are suspended during the pause, and afterwards for as long again p
 The pause is a lease of 15 s in each host's memory, which renewals extend to at most five minutes. So a backup that dies holds messages back for 15 s, and no state is stored.
 
 The backup does not trust its list of hosts. It reads the copy's partition manifests: each log range must have ended before the pause, or belong to a log whose host has confirmed step 4, and that log
-must end no later than the reported batch. A restart, a failover or a new host during the pause fails this check, and the next of the four passes tries again. A stopped cluster passes it without any host.
+must end no later than the reported batch. The source's manifests must name no other log either, since the copy can lack a claim whose deliveries it has. A restart, a failover or a new host during the pause fails this check, and the next of the four passes tries again. A stopped cluster passes it without any host.
 
 The result is `is_message_cut` in the copy's identity, which copies of the backup inherit.
 

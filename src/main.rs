@@ -70,7 +70,7 @@ enum Command {
     Secret(secret::Arguments),
     /// Manage bearer tokens
     Token(token::Arguments),
-    /// List the entities that have crashed nodes, or release one from quarantine
+    /// List the entities that have crashed nodes, quarantine one, or release one
     Quarantine(quarantine::Arguments),
     /// List blocked recoveries, or accept a possible loss
     Recovery(recovery::Arguments),

@@ -16,9 +16,11 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// List the recorded crashes, and whether the entity of each is quarantined
+    /// List the quarantined entities and the recorded crashes
     List,
-    /// Delete an entity's recorded crashes, so that its code runs again
+    /// Stop an entity's calls, SQL, alarms, timers and incoming messages for a repair
+    Add { class: String, name: String },
+    /// End an entity's quarantine and delete its recorded crashes, so that its code runs again
     Release { class: String, name: String },
 }
 
@@ -28,12 +30,18 @@ pub async fn run(arguments: Arguments) -> anyhow::Result<()> {
         Command::List => {
             let response: Value = client.request_json(Method::GET, "/v1/quarantine", None).await?;
             let rows = response["entities"].as_array().into_iter().flatten().flat_map(|entity| {
-                entity["crashes"].as_array().into_iter().flatten().map(|crash| format_row(entity, crash))
+                let crashes = entity["crashes"].as_array().filter(|crashes| !crashes.is_empty());
+                let crashes = crashes.map_or(std::slice::from_ref(&Value::Null), Vec::as_slice);
+                crashes.iter().map(|crash| format_row(entity, crash))
             });
             print_table(
                 ["CLASS", "NAME", "QUARANTINED", "CRASH TIME", "NODE", "SIGNAL", "SQL REQUEST"],
                 rows,
             );
+        }
+        Command::Add { class, name } => {
+            let path = format_entity_path(&class, &name)? + "/quarantine";
+            report_pending_nodes(&client.request_json(Method::PUT, &path, None).await?);
         }
         Command::Release { class, name } => {
             let path = format_entity_path(&class, &name)? + "/quarantine";
@@ -47,6 +55,6 @@ fn format_row(entity: &Value, crash: &Value) -> [String; 7] {
     let [class, name, is_quarantined] =
         ["class", "name", "is_quarantined"].map(|field| format_value(&entity[field]));
     let [node, signal, is_sql] = ["node", "signal", "is_sql"].map(|field| format_value(&crash[field]));
-    let time = format_time(crash["time_ms"].as_u64().unwrap_or_default());
+    let time = crash["time_ms"].as_u64().map_or_else(|| format_value(&Value::Null), format_time);
     [class, name, is_quarantined, time, node, signal, is_sql]
 }

@@ -223,6 +223,7 @@ test("cluster operations match the description", async () => {
   for (const id of ["listDurableCalls", "listSenders", "listMessages", "retryMessages", "discardMessages"])
     await checkOperation(id);
   await checkOperation("releaseEntity", {}, 404);
+  for (const id of ["quarantineEntity", "listQuarantine", "releaseEntity"]) await checkOperation(id);
   await cluster.destroyNode(thirdNode);
   await waitUntil(
     "the status has a failover",

@@ -160,3 +160,17 @@ async fn sql_that_crashes_two_nodes_is_refused_and_its_entity_can_be_deleted() {
         cluster.build_request(list_live_nodes(&cluster)[0], Method::DELETE, "/v1/entities/Worker/a");
     assert_eq!(send_with_retries(deletion).await.0, 200);
 }
+
+#[tokio::test]
+async fn operator_quarantines_an_entity_until_its_release() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &[]).await;
+    let add_event = || build_request(&cluster, "a/call/addEvent", json!(["call"]));
+    assert_eq!(send_with_retries(add_event()).await.0, 200);
+    cluster.run_command(&["quarantine", "add", "Worker", "a"]).await.expect_success();
+    assert!(cluster.run_command(&["quarantine", "list"]).await.expect_success().contains("Worker"));
+    assert_quarantined(build_request(&cluster, "a/sql", encode_sql("DELETE FROM events"))).await;
+    cluster.run_command(&["entity", "delete", "Worker", "a"]).await.expect_success();
+    assert_quarantined(add_event()).await;
+    cluster.run_command(&["quarantine", "release", "Worker", "a"]).await.expect_success();
+    assert_eq!(send_with_retries(add_event()).await.0, 200);
+}

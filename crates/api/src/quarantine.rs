@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_archive::Archive;
-use pindb_protocol::{EntityKey, NodeId};
+use pindb_protocol::{EntityKey, NodeId, ProtocolVersion};
 use pindb_runtime::{CallError, ErrorCode, QuarantineLevel, QuarantineList, RunningJob, Runtime};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,9 @@ pub(crate) struct QuarantineManifest {
 pub(crate) struct CrashedEntity {
     pub key: EntityKey,
     pub crashes: Vec<Crash>,
+    /// Whether an operator has quarantined the entity. It requires `ProtocolVersion::V5`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_manual: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,12 +44,24 @@ impl CrashedEntity {
     /// SQL stays available for repairs, unless a SQL request was running in one of the crashes.
     pub fn get_level(&self) -> Option<QuarantineLevel> {
         let has_sql_crash = self.crashes.iter().any(|crash| crash.is_sql);
-        let level = if has_sql_crash { QuarantineLevel::Sql } else { QuarantineLevel::ApplicationCode };
-        (self.crashes.len() >= QUARANTINE_CRASH_COUNT).then_some(level)
+        let level =
+            if has_sql_crash { QuarantineLevel::InternalSql } else { QuarantineLevel::ApplicationCode };
+        let crash_level = (self.crashes.len() >= QUARANTINE_CRASH_COUNT).then_some(level);
+        crash_level.max(self.is_manual.then_some(QuarantineLevel::Sql))
     }
 }
 
 impl QuarantineManifest {
+    /// Raises the version, and returns the entry of `key`, which may be new.
+    fn edit_entity(&mut self, key: &EntityKey) -> &mut CrashedEntity {
+        self.version += 1;
+        let index = self.entities.iter().position(|entity| entity.key == *key).unwrap_or_else(|| {
+            self.entities.push(CrashedEntity { key: key.clone(), crashes: Vec::new(), is_manual: false });
+            self.entities.len() - 1
+        });
+        &mut self.entities[index]
+    }
+
     pub fn apply_to(&self, runtime: Option<&Runtime>) {
         let Some(runtime) = runtime else { return };
         let levels =
@@ -55,7 +70,20 @@ impl QuarantineManifest {
     }
 }
 
-/// Deletes the recorded crashes of `key`.
+/// Keeps the data of `key` from changing until its release, except through the data tools.
+pub(crate) async fn add_entity(node: &Node, key: &EntityKey) -> Result<(), CallError> {
+    if node.context.network.accepted_peers().get_cluster_version() < ProtocolVersion::V5 {
+        let message = "an operator's quarantine needs protocol version 5; finish the upgrade first";
+        return Err(CallError::not_applied(ErrorCode::BadRequest, message));
+    }
+    let set_manual = |manifest: &mut QuarantineManifest| {
+        manifest.edit_entity(key).is_manual = true;
+        Ok(())
+    };
+    Quarantine.update_body(&node.archive, set_manual).await.map(drop)
+}
+
+/// Ends the quarantine of `key`, and deletes its recorded crashes.
 pub(crate) async fn release_entity(archive: &Archive, key: &EntityKey) -> Result<(), CallError> {
     let remove_entity = |manifest: &mut QuarantineManifest| {
         let index = manifest.entities.iter().position(|entity| entity.key == *key).ok_or_else(|| {
@@ -83,12 +111,8 @@ impl Node {
             signal,
             is_sql: job.is_sql,
         };
-        let add_crash = |QuarantineManifest { version, entities }: &mut QuarantineManifest| {
-            match entities.iter_mut().find(|entity| entity.key == *job.key) {
-                Some(entity) => entity.crashes.push(crash.clone()),
-                None => entities.push(CrashedEntity { key: job.key.clone(), crashes: vec![crash.clone()] }),
-            }
-            *version += 1;
+        let add_crash = |manifest: &mut QuarantineManifest| {
+            manifest.edit_entity(job.key).crashes.push(crash.clone());
             Ok(())
         };
         let manifest = Quarantine.update_body(&self.archive, add_crash).await?;

@@ -1,7 +1,7 @@
 //! Makes a backup a consistent cut for messages between entities. See journal/message-cut.md.
 //!
 //! Every host pauses its deliveries, and then archives its log. The manifests are copied before the pause ends. The copy is a
-//! cut if each of its log ranges had ended before all that, or belongs to a host whose pause has had no gap.
+//! cut if each log range, also in the source afterwards, had ended before all that, or belongs to a host whose pause has had no gap.
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -31,6 +31,9 @@ pub(crate) struct MessageCut {
     ended_ranges: HashSet<(PartitionId, Epoch)>,
     /// The logs of the hosts whose pause has had no gap, each with a batch that precedes the end of that pause.
     paused_logs: BTreeMap<LogId, BatchIndex>,
+    /// Whether no other host had claimed a partition by the end of the copy. The copy may lack such a claim, and yet have
+    /// a receiver's checkpoint with the runs of that host's deliveries.
+    has_paused_all_owners: bool,
 }
 
 /// A pause whose hosts have all archived their logs since.
@@ -128,12 +131,28 @@ impl MessageCut {
             }
             tasks.cancel();
         };
+        let check_owners = async {
+            end_pause().await;
+            let mut finished_cut = cut.take();
+            finished_cut.check_owners(source).await;
+            cut.replace(finished_cut);
+        };
         let result = source
-            .copy_objects_with_hooks(target, IDENTITY_PATH, report_progress, begin_pause, end_pause())
+            .copy_objects_with_hooks(target, IDENTITY_PATH, report_progress, begin_pause, check_owners)
             .await;
         // An error skips the hook.
         end_pause().await;
         result.map(|()| cut.into_inner())
+    }
+
+    /// Follows the copy of the manifests and the end of the pause.
+    async fn check_owners(&mut self, source: &Archive) {
+        let is_paused = |range: &LogRange| {
+            self.ended_ranges.contains(&(range.partition, range.epoch))
+                || self.paused_logs.contains_key(&range.log_id)
+        };
+        self.has_paused_all_owners =
+            read_ranges(source).await.is_ok_and(|ranges| ranges.iter().all(is_paused));
     }
 
     /// Whether no delivery crosses the reconciled `copy`.
@@ -151,7 +170,7 @@ impl MessageCut {
                 return Ok(false);
             }
         }
-        Ok(true)
+        Ok(self.has_paused_all_owners)
     }
 }
 
@@ -176,4 +195,37 @@ pub async fn find_message_risk(
 ) -> anyhow::Result<Option<String>> {
     let identity = read_identity(copy).await?.context("the copy's identity was deleted")?;
     Ok(describe_crossing_deliveries(&identity, report))
+}
+
+#[cfg(test)]
+mod tests {
+    use pindb_executor::SeededEnvironment;
+    use pindb_protocol::PlacementGroup;
+
+    use super::*;
+
+    fn create_archive() -> Archive {
+        let (store, environment) = (object_store::memory::InMemory::new(), SeededEnvironment::new(0));
+        Archive::new(Arc::new(store), Default::default(), Arc::new(environment), TaskScope::new())
+    }
+
+    #[tokio::test]
+    async fn a_claim_that_the_copy_lacks_prevents_a_cut_unless_its_host_was_paused() {
+        let (source, copy, log_id) = (create_archive(), create_archive(), LogId(7));
+        let partition = PartitionId { group: PlacementGroup::DEFAULT, first_hash: 0, last_hash: u64::MAX };
+        let (epoch, first_batch) = (Epoch(1), BatchIndex(1));
+        let manifest = PartitionManifest {
+            epoch,
+            ownership: Ownership::Owned { node_id: "new".into(), log_id },
+            log_ranges: vec![LogRange { partition, epoch, log_id, first_batch, last_batch: None }],
+            ..PartitionManifest::new(partition)
+        };
+        source.create_partition_manifest(manifest).await.unwrap();
+        for is_paused in [false, true] {
+            let mut cut = MessageCut::default();
+            cut.paused_logs.extend(is_paused.then_some((log_id, first_batch)));
+            cut.check_owners(&source).await;
+            assert_eq!(cut.is_consistent(&copy).await.unwrap(), is_paused);
+        }
+    }
 }

@@ -139,7 +139,7 @@ define_error_codes! {
     AlreadyExists = "already_exists", 409;
     /// Existing entities would miss a migration of the deployment, or become unusable.
     IncompatibleDeployment = "incompatible_deployment", 400;
-    /// Nodes crashed twice while they ran the entity, and no operator has released it.
+    /// An operator has quarantined the entity, or nodes crashed twice while they ran it.
     Quarantined = "quarantined", 422;
     /// The owner cannot tell whether a request of a SQL stream has already run.
     StreamExpired = "stream_expired", 400;

@@ -1,4 +1,4 @@
-//! Refuses to run the code of entities that have crashed nodes. `pindb-api` stores and distributes their list.
+//! Refuses to run the code of entities that have crashed nodes or are being repaired. `pindb-api` distributes their list.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,12 +11,14 @@ use crate::slot::Slot;
 use crate::{CallError, ErrorCode, Runtime};
 
 /// What a quarantine refuses. Each level includes the one before it.
-#[derive(Clone, Copy, PartialEq, PartialOrd)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum QuarantineLevel {
     /// Calls, alarms, timers, WebSocket events and pending migrations.
     ApplicationCode,
-    /// SQL requests from clients.
+    /// SQL requests from clients, and the queueing of the entity's `ctx.send` timers. So its data no longer changes.
     Sql,
+    /// Changes of the message tables, such as receipts.
+    InternalSql,
 }
 
 #[derive(Default)]
@@ -38,8 +40,8 @@ impl Host {
             return Ok(());
         }
         let message = format!(
-            "the entity {key} is quarantined, because nodes crashed twice while they ran it; its data is kept, and \
-             `pindb quarantine release` lets it run again"
+            "the entity {key} is quarantined, by an operator or because nodes crashed twice while they ran it; its \
+             data is kept, and `pindb quarantine release` lets it run again"
         );
         Err(CallError::not_applied(ErrorCode::Quarantined, message))
     }

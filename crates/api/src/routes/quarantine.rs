@@ -1,9 +1,9 @@
-//! Lists the entities that were running in crashes, and releases them from quarantine.
+//! Lists the entities that were running in crashes, and begins or ends a quarantine.
 
 use std::sync::Arc;
 
 use axum::extract::State;
-use axum::routing::{delete, get};
+use axum::routing::{get, put};
 use axum::{Json, Router};
 use serde_json::{Value, json};
 
@@ -17,7 +17,7 @@ use crate::shared_manifest::SharedManifest::Quarantine;
 pub(super) fn create_routes() -> Router<Arc<Node>> {
     Router::new()
         .route("/v1/quarantine", get(list_entities))
-        .route("/v1/entities/{class}/{name}/quarantine", delete(release_entity))
+        .route("/v1/entities/{class}/{name}/quarantine", put(add_entity).delete(release_entity))
 }
 
 async fn list_entities(State(node): State<Arc<Node>>, _: Administrator) -> ApiResult<Json<Value>> {
@@ -32,6 +32,17 @@ async fn list_entities(State(node): State<Arc<Node>>, _: Administrator) -> ApiRe
         })
     });
     Ok(Json(json!({ "entities": entities.collect::<Vec<_>>() })))
+}
+
+async fn add_entity(
+    State(node): State<Arc<Node>>,
+    _: Administrator,
+    target: EntityTarget,
+) -> ApiResult<Json<Value>> {
+    apply_shared_change(node.clone(), Quarantine, async move {
+        quarantine::add_entity(&node, &target.key).await.map(|()| json!({}))
+    })
+    .await
 }
 
 async fn release_entity(

@@ -54,7 +54,7 @@ impl DamageReports {
     pub(super) async fn select_buckets(&self, buckets: &BucketSet, path: &Path) -> Vec<Bucket> {
         let comparison = self.0.lock().get_mut(path).map(|report| {
             let start_comparison = || {
-                let (buckets, path) = (buckets.clone(), path.clone());
+                let (reports, buckets, path) = (self.clone(), buckets.clone(), path.clone());
                 let (sender, receiver) = tokio::sync::oneshot::channel();
                 // It outlasts the timeout of the read that starts it, and no read waits for the repair.
                 tokio::spawn(async move {
@@ -62,10 +62,20 @@ impl DamageReports {
                     let reads = responsive_buckets.map(|bucket| download_copy(bucket, &path));
                     let copies =
                         future::join_all(Vec::from_iter(reads)).await.into_iter().flatten().flatten();
-                    let comparison = Comparison::new(&path, copies.collect());
-                    _ = sender.send(comparison.get_damage_flags());
+                    let mut comparison = Comparison::new(&path, copies.collect());
+                    let flags = comparison.get_damage_flags();
+                    _ = sender.send(flags);
                     for problem in comparison.repair_copies(&path).await {
                         tracing::error!(problem, "the copies of an object differ");
+                    }
+                    // A repaired copy is usable at once. Any other is tried again later, since it may be repaired elsewhere.
+                    let has_damaged_copy = comparison.get_damage_flags().contains(&true);
+                    drop(comparison);
+                    if has_damaged_copy {
+                        tokio::time::sleep(COMPARISON_LIFETIME).await;
+                    }
+                    if flags.contains(&true) {
+                        reports.0.lock().remove(&path);
                     }
                 });
                 receiver.map(|flags| flags.unwrap_or_default()).boxed().shared()
@@ -145,7 +155,7 @@ impl<'a> Comparison<'a> {
 
     /// Overwrites each damaged copy if the intact ones agree, and describes every difference. A repair that follows the
     /// object's deletion is like a late put (R11).
-    pub async fn repair_copies(self, path: &Path) -> Vec<String> {
+    pub async fn repair_copies(&mut self, path: &Path) -> Vec<String> {
         let are_equal = self.intact.iter().all(|(_, content)| *content == self.intact[0].1);
         let Some((source, content)) = self.intact.first().filter(|_| are_equal) else {
             let has_copies = !self.intact.is_empty() || !self.damaged.is_empty();
@@ -154,11 +164,14 @@ impl<'a> Comparison<'a> {
             return Vec::from_iter(has_copies.then_some(problem));
         };
         let mut problems = Vec::new();
-        for (bucket, _) in &self.damaged {
+        for (bucket, damaged_content) in std::mem::take(&mut self.damaged) {
             let put = async { bucket.open_objects().await?.put(path, content.clone().into()).await };
             let outcome = match apply_timeout(compute_copy_timeout(content.len() as u64), put).await {
                 Ok(_) => format!("was replaced with that of bucket {}", source.get_index()),
-                Err(error) => format!("cannot be replaced: {error}"),
+                Err(error) => {
+                    self.damaged.push((bucket, damaged_content));
+                    format!("cannot be replaced: {error}")
+                }
             };
             _ = bucket.report_error("a copy is damaged", Some(path));
             problems

@@ -128,13 +128,14 @@ impl Archive {
             ) => {
                 let dormant = DormantLayers::new(self, &leaf.checkpoint);
                 let view = View::without_runs(Versioned { version: 0, body: leaf }, dormant);
-                return match Box::pin(self.replay_history(&view, key, target, Vec::new())).await {
+                return match Box::pin(self.replay_history(&view, key, target, true, Vec::new())).await {
                     Err(error) if !matches!(error, ArchiveError::Unavailable(_)) => Err(damage),
                     result => result,
                 };
             }
             (result, _) => result?,
         };
+        let skips_damage = matches!(target, RestoreTarget::Sequence(_));
         let target = match target {
             RestoreTarget::Sequence(sequence) if sequence > latest.sequence => {
                 return Err(ArchiveError::Invalid(format!(
@@ -145,7 +146,7 @@ impl Archive {
             _ if target.includes_commit(&latest) => RestoreTarget::Sequence(latest.sequence),
             _ => target,
         };
-        self.replay_history(&view, key, target, vec![latest]).await
+        self.replay_history(&view, key, target, skips_damage, vec![latest]).await
     }
 
     /// `later_commits` has the latest commit of `key`, which only a target by time needs.
@@ -154,10 +155,11 @@ impl Archive {
         view: &View,
         key: &EntityKey,
         target: RestoreTarget,
+        skips_damage: bool,
         mut later_commits: Vec<EntityMetadata>,
     ) -> Result<(EntityMetadata, ArchivedPages)> {
         let Base { checkpoint, layers, metadata: base, snapshot } =
-            self.find_base(view, key, target, &mut later_commits).await?;
+            self.find_base(view, key, target, skips_damage, &mut later_commits).await?;
         let target = match target {
             RestoreTarget::TimeMs(time_ms) => {
                 let manifest = &view.manifest.body;
@@ -181,12 +183,14 @@ impl Archive {
     }
 
     /// The newest checkpoint that holds no commit of `key` after `target`, with its layers and the key's metadata.
-    /// The key's metadata in each newer checkpoint is added to `later_commits`.
+    /// The key's metadata in each newer checkpoint is added to `later_commits`. `skips_damage` is for a caller that names a
+    /// sequence. The others are told that the current state is damaged.
     async fn find_base<'a>(
         &self,
         view: &'a View,
         key: &EntityKey,
         target: RestoreTarget,
+        skips_damage: bool,
         later_commits: &mut Vec<EntityMetadata>,
     ) -> Result<Base<'a>> {
         let (mut base, mut dormant, mut damage) = (EntityMetadata::default(), view.dormant.clone(), None);
@@ -195,23 +199,26 @@ impl Archive {
             dormant = dormant.create_successor(self, checkpoint);
             let read_state = async {
                 let (layers, entities) = self.load_checkpoint(checkpoint).await?;
-                Ok::<_, ArchiveError>(match entities.iter().rfind(|entity| entity.0 == *key) {
-                    Some(entity) => (layers, entity.1, false),
-                    None => (layers, dormant.find_metadata(self, keys).await?[0], true),
-                })
+                if let Some(entity) = entities.iter().rfind(|entity| entity.0 == *key) {
+                    return Ok::<_, ArchiveError>((layers, entity.1, None));
+                }
+                let metadata = dormant.find_metadata(self, keys).await?[0];
+                let snapshot = match target.includes_commit(&metadata) {
+                    true => dormant.find_snapshots(self, keys).await?.remove(0),
+                    false => None,
+                };
+                Ok((layers, metadata, snapshot))
             };
-            let (layers, is_dormant);
-            (layers, base, is_dormant) = match read_state.await {
+            let (layers, snapshot);
+            (layers, base, snapshot) = match read_state.await {
                 // The segments after an earlier checkpoint lead to the same sequence.
-                Err(error) if error.is_damage() && matches!(target, RestoreTarget::Sequence(_)) => {
+                Err(error) if error.is_damage() && skips_damage => {
                     damage.get_or_insert(error);
                     continue;
                 }
                 result => result?,
             };
             if target.includes_commit(&base) {
-                let snapshot =
-                    if is_dormant { dormant.find_snapshots(self, keys).await?.remove(0) } else { None };
                 return Ok(Base { checkpoint, layers, metadata: base, snapshot });
             }
             later_commits.push(base);

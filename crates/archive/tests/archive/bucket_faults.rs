@@ -226,6 +226,26 @@ async fn a_damaged_copy_is_read_from_another_bucket_and_replaced() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_repaired_copy_is_read_during_the_outage_of_another_bucket() {
+    let (stores, buckets) = create_faulty_buckets().await;
+    let (cluster, mut model) = (create_cluster(&buckets, ArchiveConfig::default()), Model::new(1));
+    let (mut host, key) = (cluster.start_first_host(1).await, create_key(0));
+    host.append_commit(&mut model, &key, 3);
+    host.archive_tail().await;
+    let path = stores[0].list_objects("replicated/segments").await.remove(0).location;
+    assert!(stores[2].list_objects("replicated/segments").await.is_empty());
+    flip_bit(&stores[0], &path, |length| length - 20).await;
+    let restore_entity = async || {
+        cluster.create_archive().restore_entity_at(ROOT_PARTITION, &key, RestoreTarget::Latest).await
+    };
+    model.assert_current(&restore_entity().await.unwrap()).await;
+    sleep_seconds(1).await;
+    assert_eq!(stores[0].read_object(&path).await, stores[1].read_object(&path).await);
+    stores[1].state.lock().is_silent = true;
+    model.assert_current(&timeout(Duration::from_secs(30), restore_entity()).await.unwrap().unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_damaged_cell_is_reported_and_prevents_the_replacement_of_another_bucket() {
     let (stores, buckets) = create_faulty_buckets().await;
     let store = open_store(&buckets, "set");

@@ -452,7 +452,7 @@ async fn a_peek_reads_the_latest_page_from_segments_checkpoints_and_dormant_laye
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_damaged_snapshot_is_reported_with_its_entity_whose_earlier_commit_stays_readable() {
+async fn a_damaged_snapshot_is_reported_with_its_entity_whose_retained_commits_stay_readable() {
     let mut fixture = Fixture::new(create_config(10_000)).await;
     fixture.archive_commits(0..5, 2).await;
     fixture.write_entities(0..5, 3).await;
@@ -468,6 +468,9 @@ async fn a_damaged_snapshot_is_reported_with_its_entity_whose_earlier_commit_sta
         let restored =
             archive.restore_entity_at(ROOT_PARTITION, key, RestoreTarget::Sequence(first.sequence));
         assert_commit(&restored.await.unwrap(), first).await;
+        let last = entity.history.last().unwrap();
+        let restored = archive.restore_entity_at(ROOT_PARTITION, key, RestoreTarget::Sequence(last.sequence));
+        assert_commit(&restored.await.unwrap(), last).await;
     }
     assert_eq!(damaged_count, 1);
 }

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::PAGE_BYTES;
 use pindb_storage::Session;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -24,7 +23,7 @@ use crate::store::{Store, StoredEntity};
 const MAX_CHANGED_COUNT: usize = 4096;
 /// How long a deletion waits for the entity's queued messages.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_COPY_STEP_BYTES: usize = 16 << 20;
+pub(super) const MAX_COPY_STEP_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MessageSelection {
@@ -277,8 +276,7 @@ fn copy_outbox(source: &Session, store: &mut Store<'_>) -> Result<(), CallError>
     let (mut step_bytes, mut result) = (0, Ok(()));
     let mut copy_row = |row: OutboxRow| {
         outbox::insert_row(store.begin()?, &row, &mut Backlog::default()).map_sql_error(&store.session)?;
-        // The row and the entry of its replacement key can each change a page.
-        step_bytes += row.arguments.len() + 2 * PAGE_BYTES;
+        step_bytes += row.estimate_commit_bytes();
         if step_bytes >= MAX_COPY_STEP_BYTES {
             step_bytes = 0;
             store.commit_without_log()?;

@@ -4,8 +4,9 @@ use std::num::NonZeroU64;
 
 use pindb_storage::Session;
 
-use super::outbox::{self, OutboxRow};
-use super::{has_table, inbox};
+use super::administration::MAX_COPY_STEP_BYTES;
+use super::outbox::{self, Backlog, OutboxRow};
+use super::{Position, has_table, inbox};
 use crate::error::SqlResult;
 use crate::store::Store;
 use crate::{CallError, ErrorCode};
@@ -23,13 +24,14 @@ pub(crate) fn drop_inbox(session: &Session) -> rusqlite::Result<()> {
 ///
 /// A message keeps its position, so that a receiver which has run it does not run it again. A position that the entity
 /// has not reached is from another entity or cluster. It is replaced, since the receiver would ignore later messages.
+/// So is the message's id, which a later message would get too.
 pub(crate) fn adopt_outbox(
     store: &mut Store<'_>,
     is_permitted: bool,
 ) -> Result<Option<NonZeroU64>, CallError> {
-    // A timer gets a new position when it is due.
+    // The epoch of a delayed timer is unused, since the timer gets a new position when it is due.
     const SELECT: &str =
-        "SELECT * FROM _pindb_outbox WHERE state < 3 AND (epoch > ? OR position >= ?) ORDER BY position";
+        "SELECT * FROM _pindb_outbox WHERE (state < 3 AND epoch > ?) OR position >= ? ORDER BY position";
     if !has_table(store.begin()?, outbox::TABLE_NAME).map_sql_error(&store.session)? {
         return Ok(None);
     }
@@ -48,11 +50,29 @@ pub(crate) fn adopt_outbox(
     };
     outbox::visit_rows(&store.session, SELECT, [next_position.epoch, next_position.index], collect_row)
         .map_sql_error(&store.session)?;
-    rows.iter().try_for_each(|row| store.delete_message(row))?;
-    for row in rows {
-        let position = store.allocate_position()?;
-        store.insert_message(&OutboxRow { position, ..row })?;
+    change_rows(store, &rows, outbox::delete_row)?;
+    // An index can overflow into later sequences. The replacement has more commits than that, since it stores the rows.
+    for (row, index) in rows.iter_mut().zip(next_position.index..) {
+        (row.position, row.id) = (Position { index, ..next_position }, index);
     }
-    store.commit_without_log()?;
+    change_rows(store, &rows, outbox::insert_row)?;
     Ok(message_time_ms)
+}
+
+/// Commits in steps, since the limit on a commit applies without a log too.
+fn change_rows(
+    store: &mut Store<'_>,
+    rows: &[OutboxRow],
+    change_row: impl Fn(&Session, &OutboxRow, &mut Backlog) -> rusqlite::Result<()>,
+) -> Result<(), CallError> {
+    let mut step_bytes = 0;
+    for row in rows {
+        change_row(store.begin()?, row, &mut Backlog::default()).map_sql_error(&store.session)?;
+        step_bytes += row.estimate_commit_bytes();
+        if step_bytes >= MAX_COPY_STEP_BYTES {
+            step_bytes = 0;
+            store.commit_without_log()?;
+        }
+    }
+    store.commit_without_log()
 }

@@ -21,7 +21,7 @@ use crate::gate::Output;
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::Store;
-use crate::{CallError, ErrorCode, TransferMemory};
+use crate::{CallError, ErrorCode, QuarantineLevel, TransferMemory};
 
 const MAX_DELIVERIES_IN_FLIGHT: usize = 1024;
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -29,6 +29,7 @@ const MAX_BATCH_BYTES: usize = 1 << 20;
 const MESSAGE_OVERHEAD_BYTES: usize = 128;
 /// The first delay after a failed run. It doubles up to 25.6 s.
 const FAILURE_RETRY_DELAY_MS: u64 = 100;
+const QUARANTINE_POLL_INTERVAL_MS: i64 = 1000;
 const MAX_ERROR_BYTES: usize = 1024;
 /// An unreachable receiver is logged once, after about two seconds of delays.
 const LOGGED_UNANSWERED_COUNT: u32 = 8;
@@ -75,6 +76,10 @@ impl Store<'_> {
         retries.handle_clock_step(now_ms);
         if state.next_timer_ms.is_none_or(|time_ms| time_ms > now_ms) {
             return Ok((state.backlog, state.next_timer_ms));
+        }
+        // A queued timer has a new position, so it would run again after the import of an earlier export.
+        if self.slot.check_quarantine(QuarantineLevel::Sql).is_err() {
+            return Ok((state.backlog, Some(now_ms + QUARANTINE_POLL_INTERVAL_MS)));
         }
         // Timers alone never slow their sender. A postponed one is in the backlog already, which only its retry shortens.
         let retry_time_ms = retries.queue_retries(self, now_ms, max_count)?;

@@ -222,7 +222,7 @@ impl EntityState {
         slot: &Arc<Slot>,
         change: impl FnOnce(&mut crate::store::Store<'_>) -> Result<T, CallError>,
     ) -> Result<T, CallError> {
-        slot.check_quarantine(crate::QuarantineLevel::Sql)?;
+        slot.check_quarantine(crate::QuarantineLevel::InternalSql)?;
         let class = self.select_class(slot)?;
         crate::migrations::upgrade_entity_format(slot, self.get_stored())?;
         let _headroom = self.get_stored().database.allow_headroom();

@@ -2,7 +2,7 @@
 
 use std::ops::{AddAssign, SubAssign};
 
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, PAGE_BYTES};
 use pindb_storage::Session;
 use rusqlite::types::{FromSql, FromSqlError, FromSqlResult, ValueRef};
 use rusqlite::{OptionalExtension, Params, Result};
@@ -76,6 +76,11 @@ pub(super) struct OutboxRow<Text = String> {
 }
 
 impl<Text: AsRef<str>> OutboxRow<Text> {
+    /// The row and the entry of its replacement key can each change a page.
+    pub fn estimate_commit_bytes(&self) -> usize {
+        self.arguments.as_ref().len() + 2 * PAGE_BYTES
+    }
+
     fn measure_backlog(&self) -> Backlog {
         if self.state == MessageState::Delayed {
             return Backlog::default();

@@ -527,6 +527,62 @@ async fn messages_from_another_cluster_hide_no_later_message() {
     assert_eq!(read_final_log(&host, "b").await, [10, 11, 12]);
 }
 
+#[tokio::test(start_paused = true)]
+async fn an_imported_timer_shares_its_id_with_no_later_message() {
+    let original = start_mailboxes(HostConfig::default());
+    for _ in 0..5 {
+        original.run_sql("Mailbox", "a", "INSERT INTO log VALUES (0)").await.unwrap();
+    }
+    send_values(&original, &[0], HOUR_MS, None).await.unwrap();
+    let (image, host) = (export_file(&original, "a").await, start_mailboxes(HostConfig::default()));
+    resume_file(&host, "a", &image, true).await.unwrap();
+    for value in 1..10 {
+        send_values(&host, &[value], HOUR_MS, None).await.unwrap();
+    }
+    let list = run_request(&host, MessageRequest::List { limit: 100 }).await;
+    let ids = list["messages"].as_array().unwrap().iter().map(|message| message["id"].as_str().unwrap());
+    assert_eq!(std::collections::BTreeSet::from_iter(ids).len(), 10, "{list}");
+}
+
+/// The steps of "Repair a segment or a layer" in docs/runbooks.md, with due timers and messages between them.
+#[tokio::test(start_paused = true)]
+async fn the_repair_of_a_quarantined_entity_neither_loses_nor_repeats_a_message() {
+    use pindb_runtime::{QuarantineLevel, QuarantineList};
+    let host = start_mailboxes(HostConfig::default());
+    let send_value = async |sender: &str, receiver: &str, value: i64, delay_ms: u64| {
+        host.call_method("Mailbox", sender, "send", json!([receiver, [value], delay_ms, null]))
+            .await
+            .unwrap();
+    };
+    send_value("c", "a", 0, 0).await;
+    assert_eq!(read_final_log(&host, "a").await, [0]);
+    for (offset, delay_ms) in [(0, HOUR_MS), (10, 2 * HOUR_MS)] {
+        send_value("a", "a", offset + 1, delay_ms).await;
+        send_value("c", "a", offset + 2, delay_ms).await;
+        send_value("a", "b", offset + 3, delay_ms).await;
+    }
+    let levels = [(get_key("a"), QuarantineLevel::Sql)].into();
+    host.runtime.set_quarantine(QuarantineList { version: 1, levels });
+    let image = export_file(&host, "a").await;
+    let advance_clock = async |hour_count: u64| {
+        host.environment.set_wall_clock_offset_ms((hour_count * HOUR_MS) as i64);
+        tokio::time::sleep(Duration::from_secs(30)).await;
+    };
+    send_value("d", "a", 4, 0).await;
+    advance_clock(1).await;
+    assert_eq!(run_operation(&host, "a", Operation::Delete).await["deleted"], true);
+    advance_clock(2).await;
+    resume_file(&host, "a", &image, true).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [0; 0]);
+    host.runtime.set_quarantine(QuarantineList { version: 2, ..Default::default() });
+    advance_clock(3).await;
+    for (name, expected) in [("a", &[0, 1, 2, 4, 11, 12][..]), ("b", &[3, 13])] {
+        let mut values = read_final_log(&host, name).await;
+        values.sort();
+        assert_eq!(values, expected, "{name}");
+    }
+}
+
 /// Keeps a copy of each delivery.
 struct RecordingRouter(Arc<Runtime>, Arc<parking_lot::Mutex<Vec<Request>>>);
 
