@@ -15,7 +15,7 @@ wait for running handlers until a deadline. `endCallInstances` does the same for
 | End the instance without waiting | Each write fails the calls in flight. |
 | End it before the SQL runs | A read, or a write that matches no row, would fail them too. |
 | End it at any commit | A keyed read commits its key. So the batch reports whether its statements have written. |
-| Wait before, and end it after the commit (chosen) | A long poll delays the write by 5 s. |
+| Wait before, and end it after the commit (chosen) | A long poll delays the write by 5 s, and an alarm or a durable call by half of its timeout. |
 
 The wait is decided from the statements' keywords, and the end from the commit. So a wrong prediction costs time or fails calls, but loses no write.
 

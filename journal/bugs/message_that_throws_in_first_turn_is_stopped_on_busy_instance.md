@@ -4,5 +4,5 @@
 - **Symptom:** A method that threw before any write was `stopped` after one attempt, and later messages passed it, if another call was waiting.
 - **Cause:** The shared instance lived on, so its memory could hold work of the message.
 - **Fix:** The failure of an `Entity` message of which nothing has committed is a rollback, which ends the instance.
-- **Cost:** Each retry fails the shared instance's other calls, as a write before the exception always did.
+- **Cost:** Each retry restarts the shared instance's calls that have had no effect. Beside any other work the message still stops.
 - **Test:** `a_message_that_throws_on_a_busy_instance_is_retried_without_its_fields`

@@ -28,6 +28,10 @@ export class Ledger extends Entity {
     return 1;
   }
 
+  scheduleFailure(name) {
+    this.ctx.send(this.env.Ledger.getByName(name), "emitAndFail", [], { delayMs: 1 });
+  }
+
   emitAndFail() {
     this.ctx.emit("rolled back");
     throw new Error("declined");
@@ -285,6 +289,18 @@ async fn a_large_fork_is_no_deletion() {
     cluster.run_command(&["entity", "fork", "Ledger", "a", "copy"]).await.expect_success();
     let changes = wait_until("the fork's commits are archived", async || {
         let request = cluster.build_request("node-1", Method::GET, "/v1/changes?prefix=copy");
+        send_request(request).await.1["changes"].as_array().filter(|changes| changes.len() > 1).cloned()
+    })
+    .await;
+    assert!(changes.iter().all(|change| change["type"] == "commit"), "{changes:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_timer_to_an_absent_entity_is_no_deletion() {
+    let cluster = start_cluster("5", &[]).await;
+    cluster.get_entity("Ledger", "a").call::<()>("scheduleFailure", ("absent",)).await.unwrap();
+    let changes = wait_until("the timer's failures are archived", async || {
+        let request = cluster.build_request("node-1", Method::GET, "/v1/changes?prefix=absent");
         send_request(request).await.1["changes"].as_array().filter(|changes| changes.len() > 1).cloned()
     })
     .await;

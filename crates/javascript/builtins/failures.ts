@@ -44,8 +44,10 @@ function needsRollback(session: Session, failures: TurnFailures, hasRunConstruct
     if (!hasInstancePerCall && hasFailedAfterFailedWrite(cause, failures)) return true;
   }
   // Only the end of its instance makes sure that memory holds no work of a message, which its retry would repeat.
+  // The message stops instead if that would end other work halfway.
   for (const { callId } of failures.responses.keys())
-    if (host.isRetriableMessage(callId as number)) return true;
+    if (host.isRetriableMessage(callId as number))
+      return hasInstancePerCall || !host.hasOtherStartedWork(callId as number);
   return false;
 }
 

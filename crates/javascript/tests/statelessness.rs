@@ -225,7 +225,12 @@ fn step_of_a_helper_that_renames_ctx_is_located() {
             "function pay(state) { const run = state.getCall(); run.step('a', f); state.getCall().step('b', f); }",
             false,
         ),
+        ("function pay(state, name) { state.step(name, () => 1); }", true),
+        ("function pay(state, id) { state.step(`a-${id}`, f); }", true),
         ("function pay(machine) { machine.step(1); }", false),
+        ("function pay(machine) { machine.step('pay', { cents: 1 }); }", false),
+        ("function pay(world, delta, count) { world.step(1 / 60, 10); world.step(delta, count); }", false),
+        ("function pay(world) { world.step(1, () => 1); }", false),
     ] {
         let class = format_class("static durableMethods = ['run']; cache = {}; run() { pay(this.ctx); }");
         let location = load_test_class(&[("index.js", &format!("{class} {helper}"))]).plain_step_location;

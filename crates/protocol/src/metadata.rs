@@ -32,8 +32,10 @@ bitflags::bitflags! {
         const HAS_DURABLE_CALLS = 1 << 0;
         /// With `HAS_DURABLE_CALLS`: only the database knows the entity's alarm, and `alarm_time_ms` is `None`.
         const HAS_UNKNOWN_ALARM = 1 << 1;
-        /// The commit gives an empty key store its first pages. It has no meaning for an entity.
+        /// The commit gives an empty key store its first pages.
         const CREATES_KEY_STORE = 1 << 2;
+        /// The same bit in an entity's commit without pages: it only raises the sequence of a name without a database.
+        const KEEPS_ABSENT_ENTITY = 1 << 2;
         /// An unfinished import, restore or fork may have left pages beside the database's file.
         const HAS_STAGED_PAGES = 1 << 3;
         /// All pages belong to an unfinished import, restore or fork to a name that has no database.
@@ -89,6 +91,11 @@ impl EntityMetadata {
     /// The sequence of the first commit in this commit's record.
     pub fn get_first_sequence(&self) -> Sequence {
         Sequence(self.sequence.0 - u64::from(self.merged_count))
+    }
+
+    /// Whether the change feed reports this commit of an entity as a deletion. One that stages an import's pages is none.
+    pub fn is_reported_deletion(&self) -> bool {
+        self.page_count == 0 && !self.flags.contains(CommitFlags::KEEPS_ABSENT_ENTITY)
     }
 
     /// Whether this commit of `key` deletes the pages of a key store.

@@ -21,7 +21,7 @@ pub(crate) const DEPLOY_RESET_MESSAGE: &str = "the call's instance has ended, be
 const SQL_RESET_MESSAGE: &str =
     "the call's instance has ended, because a client's SQL has changed the entity's database";
 
-/// How long a client's SQL write waits for the running handlers of a shared instance.
+/// How long a client's SQL write waits for the running handlers of a shared instance, unless one is the alarm or a durable call.
 const SQL_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a move waits for running turns, after which their entities could record their queued work.
 const QUEUED_WORK_TIMEOUT: Duration = Duration::from_millis(500);
@@ -70,7 +70,11 @@ impl EntityState {
             && may_write();
         if must_wait {
             let now = Instant::now();
-            let deadline = now + SQL_DRAIN_TIMEOUT.min((request_deadline - now) / 2);
+            // These start again after the write, so regular writes would keep ending one that outlasts the wait.
+            let has_restartable_handler = activity.running_alarm.is_some()
+                || activity.calls.values().any(|call| call.durable_run.is_some());
+            let timeout = if has_restartable_handler { Duration::MAX } else { SQL_DRAIN_TIMEOUT };
+            let deadline = now + timeout.min((request_deadline - now) / 2);
             activity.sql_wait_deadline = Some(deadline);
             slot.enqueue_at(deadline, Job::CheckTimeouts);
         }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -66,6 +66,8 @@ pub(crate) struct WebSocketSender {
     max_backlog_bytes: usize,
     memory: Arc<MemoryBudget>,
     has_sent_close: bool,
+    /// See [`WebSocketInput::has_reply`].
+    has_reply: Arc<AtomicBool>,
 }
 
 pub(crate) struct OutgoingFrame(mpsc::UnboundedSender<ChargedFrame>, ChargedFrame);
@@ -123,6 +125,18 @@ impl WebSockets {
 
     pub fn get_state(&mut self, socket_id: WebSocketId) -> Option<&mut WebSocketState> {
         self.0.get_mut(&socket_id).map(|(_, state)| state)
+    }
+
+    /// Whether the end of the instance would close a socket. See [`WebSocketState::ends_with_instance`].
+    pub fn has_instance_socket(&self) -> bool {
+        self.0.values().any(|(_, state)| state.ends_with_instance)
+    }
+
+    /// Follows the commit of a frame that a handler of the socket has sent to it.
+    pub fn record_reply(&self, socket_id: WebSocketId) {
+        if let Some((sender, _)) = self.0.get(&socket_id) {
+            sender.has_reply.store(true, Ordering::Relaxed);
+        }
     }
 
     /// Reserves room for `frame`, or replaces it with a close frame if the client is too far behind.
@@ -213,6 +227,8 @@ pub struct WebSocketInput {
     close_reason: String,
     /// Greater than the `CallId` of each delivered message, and 0 before the first.
     call_id_bound: AtomicU64,
+    /// Whether the handler of the current message has sent a frame to this socket.
+    has_reply: Arc<AtomicBool>,
 }
 
 /// Carries the entity's frames to the client.
@@ -243,6 +259,7 @@ pub(crate) fn create_frame_channel(host: &Host) -> (WebSocketSender, WebSocketOu
         max_backlog_bytes: host.config.max_web_socket_backlog_kib << 10,
         memory: host.memory.clone(),
         has_sent_close: false,
+        has_reply: Arc::default(),
     };
     let source = FrameSource::Queue { frames, backlog_bytes };
     (sender, WebSocketOutput { open_result: Bytes::new(), source, charge: None, memory: host.memory.clone() })
@@ -263,6 +280,7 @@ pub(crate) async fn open_web_socket(
         close_code: ABNORMAL_CLOSE_CODE,
         close_reason: String::new(),
         call_id_bound: AtomicU64::new(0),
+        has_reply: sender.has_reply.clone(),
     };
     let open_result = input.deliver_event(WebSocketEvent::Open { url, headers }, Some(sender), 0).await?.body;
     Ok((input, WebSocketOutput { open_result, ..output }))
@@ -281,17 +299,18 @@ impl WebSocketInput {
         charge: MemoryCharge,
     ) -> Result<(), CallError> {
         let byte_count = get_message_bytes(&message).saturating_sub(charge.get_byte_count());
+        self.has_reply.store(false, Ordering::Relaxed);
         for restart_count in 0.. {
             let result = self.deliver_event(WebSocketEvent::Message(message.clone()), None, byte_count).await;
             let Err(error) = result else { break };
-            // Another handler's rollback leaves the socket open. As with a call, a handler without an effect starts again.
-            let can_restart = error.message == ROLLBACK_RESET_MESSAGE && error.outcome == Outcome::NotApplied;
-            if can_restart && restart_count < MAX_RESTART_COUNT {
+            let is_rollback =
+                [ROLLBACK_RESET_MESSAGE, CANCELLATION_MESSAGE].contains(&error.message.as_str());
+            // As with a call, a handler without an effect starts again after another handler's rollback.
+            if is_rollback && error.outcome == Outcome::NotApplied && restart_count < MAX_RESTART_COUNT {
                 continue;
             }
-            if can_restart
-                || ![ROLLBACK_RESET_MESSAGE, CANCELLATION_MESSAGE].contains(&error.message.as_str())
-            {
+            // Without a reply, only the close tells the client that its message may not have been applied.
+            if !is_rollback || !self.has_reply.load(Ordering::Relaxed) {
                 return Err(error);
             }
             tracing::warn!(entity = %self.slot.key, %error, "a WebSocket handler has ended before its completion");

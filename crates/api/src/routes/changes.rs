@@ -139,8 +139,7 @@ fn format_page(page: &ChangePage, cluster_id: &str) -> std::io::Result<Vec<u8>> 
     let mut json = Vec::with_capacity(page.changes.iter().map(|change| change.events.len() + 128).sum());
     json.extend(br#"{"changes":["#);
     for Change { key, sequence, metadata, events } in &page.changes {
-        // The commits that stage an import's pages in a new name delete nothing, although it does not exist yet.
-        let kind = if metadata.page_count > 0 { "commit" } else { "deletion" };
+        let kind = if metadata.is_reported_deletion() { "deletion" } else { "commit" };
         write!(json, r#"{{"type":"{kind}","class":"#)?;
         write_json_string(&mut json, key.class());
         json.extend(br#","name":"#);

@@ -5,7 +5,7 @@ use std::collections::HashSet;
 
 use oxc::allocator::Allocator;
 use oxc::ast::AstKind;
-use oxc::ast::ast::{BindingPattern, Expression, PropertyKey};
+use oxc::ast::ast::{Argument, BindingPattern, Expression, PropertyKey};
 use oxc::ast_visit::Visit;
 use oxc::span::{GetSpan, SourceType, Span};
 
@@ -115,6 +115,25 @@ enum SiteKind {
     Attachment,
 }
 
+/// Whether `arguments` can be a step's name and callback, and the syntax shows the type of at least one of the two.
+fn has_step_arguments(arguments: &[Argument<'_>]) -> bool {
+    let mut expressions =
+        arguments.iter().map(|argument| Some(argument.as_expression()?.get_inner_expression()));
+    let (Some(Some(name)), Some(Some(callback))) = (expressions.next(), expressions.next()) else {
+        return false;
+    };
+    let is_data = |expression: &Expression<'_>| {
+        expression.is_literal()
+            || matches!(
+                expression,
+                Expression::ObjectExpression(_)
+                    | Expression::ArrayExpression(_)
+                    | Expression::TemplateLiteral(_)
+            )
+    };
+    if name.is_string_literal() { !is_data(callback) } else { !is_data(name) && callback.is_function() }
+}
+
 struct SiteFinder {
     kind: SiteKind,
     /// `ctx`, and the variables and fields of the module that are assigned from it.
@@ -186,7 +205,7 @@ impl SiteFinder {
 
     fn find_unbound_step(&mut self, node: AstKind<'_>) {
         match node {
-            AstKind::CallExpression(call) if call.arguments.len() >= 2 => {
+            AstKind::CallExpression(call) if has_step_arguments(&call.arguments) => {
                 if let Some(callee) = as_member(&call.callee)
                     && callee.static_property_name() == Some("step")
                 {

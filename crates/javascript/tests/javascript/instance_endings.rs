@@ -26,7 +26,7 @@ const ACCOUNT_MEMBERS: &str = "balance = this.readLog()[0] ?? 0;
       this.sql.exec('UPDATE log SET value = ?', (this.balance += 5));
     }";
 
-/// The handler of the message `wait` lasts until `release()`. `mark` also has an effect before that.
+/// The handler of the message `wait` lasts until `release()`. Before that, `mark` writes and `reply` replies.
 const SOCKET_MEMBERS: &str = "released = Promise.withResolvers();
     fetch() {
       const [client, server] = Object.values(new WebSocketPair());
@@ -35,6 +35,7 @@ const SOCKET_MEMBERS: &str = "released = Promise.withResolvers();
     }
     async webSocketMessage(socket, message) {
       if (message === 'mark') this.append('marked');
+      if (message === 'reply') socket.send('started');
       if (message !== 'ping' && !this.readLog().includes('released')) await this.released.promise;
       socket.send(message);
     }
@@ -116,6 +117,25 @@ async fn sql_write_ends_a_call_that_outlasts_its_wait_only_on_a_shared_instance(
     }
 }
 
+/// The handlers outlast the 5 s that a write waits for other calls.
+#[tokio::test]
+async fn sql_write_does_not_restart_a_long_alarm_or_step() {
+    let run_handler = async |method| {
+        let host = start_shared_class(
+            "static durableMethods = ['run'];
+             async alarm() { this.append('started'); await scheduler.wait(6000); this.append('finished'); }
+             schedule() { this.ctx.storage.setAlarm(Date.now()); }
+             run() { return this.ctx.getCall().step('work', () => this.alarm()); }",
+        );
+        let (result, ()) = tokio::join!(call_method(&host, "a", method), async {
+            wait_for_log(&host, 1).await;
+            host.run_sql("Test", "a", "INSERT INTO log VALUES ('sql')").await.unwrap();
+        });
+        assert_eq!((result, read_log(&host).await), (Ok(json!(null)), json!(["started", "finished", "sql"])));
+    };
+    tokio::join!(run_handler("schedule"), run_handler("run"));
+}
+
 #[tokio::test]
 async fn sql_read_keeps_the_running_calls_although_it_stores_its_key() {
     let host = start_shared_class(TRANSFER_MEMBERS);
@@ -177,7 +197,7 @@ async fn socket_closes_only_if_an_sql_write_or_a_deploy_ends_its_handler() {
 /// A handler without an effect starts again.
 #[tokio::test]
 async fn socket_with_a_waiting_handler_outlives_the_rollback_of_another_call() {
-    for (text, first_reply) in [("wait", "wait"), ("mark", "ping")] {
+    for (text, first_reply) in [("wait", "wait"), ("reply", "started")] {
         let host = start_shared_class(SOCKET_MEMBERS);
         let (input, mut output) = open_socket(&host).await;
         let (delivery, ()) = tokio::join!(biased; input.deliver_message(create_message(text)), async {
@@ -186,7 +206,30 @@ async fn socket_with_a_waiting_handler_outlives_the_rollback_of_another_call() {
         });
         delivery.unwrap();
         input.deliver_message(create_message("ping")).await.unwrap();
-        assert_eq!(receive_frame(&mut output).await, WebSocketFrame::Message(create_message(first_reply)));
+        for reply in [first_reply, "ping"] {
+            assert_eq!(receive_frame(&mut output).await, WebSocketFrame::Message(create_message(reply)));
+        }
+    }
+}
+
+/// The connection closes the socket at a failed delivery.
+#[tokio::test]
+async fn delivery_fails_if_a_rollback_ends_a_socket_handler_that_has_not_replied_and_cannot_restart() {
+    for text in ["wait", "mark"] {
+        let host = start_shared_class(&format!(
+            "{SOCKET_MEMBERS} broadcast() {{ this.ctx.getWebSockets()[0].send('news'); }}"
+        ));
+        let (input, _output) = open_socket(&host).await;
+        input.deliver_message(create_message("ping")).await.unwrap();
+        let (delivery, ()) = tokio::join!(biased; input.deliver_message(create_message(text)), async {
+            call_method(&host, "a", "broadcast").await.unwrap();
+            call_method(&host, "a", "fail").await.unwrap_err();
+        });
+        assert_eq!(
+            delivery.map_err(|error| (error.code, error.outcome)),
+            Err((Unavailable, Unknown)),
+            "{text}"
+        );
     }
 }
 

@@ -342,3 +342,22 @@ async fn a_timer_that_fails_after_the_deadline_of_its_delivery_lets_later_messag
     }
     panic!("the second timer has not run");
 }
+
+#[tokio::test]
+async fn a_message_that_only_throws_does_not_end_a_call_that_has_written() {
+    let host = start_shared_class(&format!(
+        "{POST}
+        released = Promise.withResolvers();
+        async transfer() {{ this.append('debit'); await this.released.promise; this.append('credit'); }}
+        release() {{ this.released.resolve(); }}
+        decline() {{ throw new Error('not ready'); }}
+        run() {{ this.post('decline', [], {{ delayMs: 1 }}); }}"
+    ));
+    let (transfer, ()) = tokio::join!(call_method(&host, "a", "transfer"), async {
+        wait_for_log(&host, 1).await;
+        call_method(&host, "b", "run").await.unwrap();
+        wait_for_failure(&host).await;
+        call_method(&host, "a", "release").await.unwrap();
+    });
+    assert_eq!((transfer, read_log(&host).await), (Ok(json!(null)), json!(["debit", "credit"])));
+}

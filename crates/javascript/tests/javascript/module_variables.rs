@@ -203,6 +203,31 @@ async fn busy_entity_leaves_an_isolate_in_which_its_calls_wait_for_discarded_cod
     wait_for_success(&host, "wait").await;
 }
 
+/// The second job starts its timer in the turn that ends the first call, and outlasts its deadline by over 10 s.
+#[tokio::test]
+async fn call_that_runs_after_a_lock_is_not_reset_in_an_isolate_with_discarded_code() {
+    let host = start_shared_class(&format!(
+        "{NEIGHBOR_MEMBERS}
+         tail = Promise.resolve();
+         runJob(durationMs) {{
+           const job = async () => {{ this.append('started'); await scheduler.wait(durationMs); this.append('finished'); }};
+           return (this.tail = this.tail.then(job));
+         }}
+         fail() {{ this.append(1); throw new Error(); }}"
+    ));
+    let neighbor = add_busy_neighbor(&host).await;
+    let run_job = |duration_ms: u64, timeout_ms| {
+        let mut request = create_call_request("Test", "a", "runJob", &json!([duration_ms]));
+        request.timeout_ms = Some(timeout_ms);
+        host.execute_json(request)
+    };
+    let (_, _, third, ()) = tokio::join!(biased; run_job(50, 60_000), run_job(18_000, 2000), run_job(1, 60_000), async {
+        wait_for_log(&host, 3).await;
+        call_method(&host, &neighbor, "fail").await.unwrap_err();
+    });
+    assert_eq!(third, Ok(json!(null)));
+}
+
 /// Retries a call of `Test/a`, since an isolate is retired only from a minimum age.
 async fn wait_for_success(host: &TestHost, method: &str) -> serde_json::Value {
     let deadline = Instant::now() + Duration::from_secs(60);

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_executor::yield_if_long;
-use pindb_protocol::EntityMetadata;
+use pindb_protocol::{CommitFlags, EntityMetadata};
 use pindb_storage::PreparedCommit;
 use serde_json::json;
 use tokio::time::Instant;
@@ -102,7 +102,7 @@ impl Deletion {
             }
             Step::DeleteDatabase if self.has_database && stored.metadata.exists() => {
                 let metadata = stored.metadata;
-                state.delete_pages(slot, metadata)?;
+                state.delete_pages(slot, metadata, CommitFlags::empty())?;
                 state.disconnect_from_old_database(slot, metadata.message_time_ms.is_some());
                 slot.report_discarded_messages(self.message_count, "a deletion");
                 None
@@ -200,7 +200,9 @@ impl EntityState {
             responder.send(Err(damage.clone()));
             return None;
         };
-        if let Err(error) = responder.claim().and_then(|()| self.delete_pages(slot, metadata)) {
+        if let Err(error) =
+            responder.claim().and_then(|()| self.delete_pages(slot, metadata, CommitFlags::empty()))
+        {
             responder.send(Err(error));
             return None;
         }
@@ -271,24 +273,39 @@ impl EntityState {
 
     /// Deletes the pages that a failed replacement has left in a name without a database.
     pub(super) fn delete_staged_pages(&mut self, slot: &Arc<Slot>) -> Result<(), CallError> {
-        if self.get_stored().metadata.page_count == 0 { Ok(()) } else { self.commit_deletion_record(slot) }
+        if self.get_stored().metadata.page_count == 0 {
+            Ok(())
+        } else {
+            self.commit_deletion_record(slot, CommitFlags::empty())
+        }
     }
 
     /// Raises the sequence of a name without a database, and leaves it without pages.
-    pub fn commit_deletion_record(&mut self, slot: &Arc<Slot>) -> Result<(), CallError> {
+    pub fn commit_deletion_record(&mut self, slot: &Arc<Slot>, flags: CommitFlags) -> Result<(), CallError> {
         let metadata = self.get_stored().metadata;
         let mut keys = slot.keys.lock();
         if keys.get_key_store_metadata().is_some() {
             keys.store_deletion_marker(slot, metadata.sequence.next())?;
         }
         drop(keys);
-        self.delete_pages(slot, metadata)
+        self.delete_pages(slot, metadata, flags)
     }
 
     /// Appends the commit without pages that follows `metadata`.
-    fn delete_pages(&mut self, slot: &Arc<Slot>, metadata: EntityMetadata) -> Result<(), CallError> {
+    fn delete_pages(
+        &mut self,
+        slot: &Arc<Slot>,
+        metadata: EntityMetadata,
+        flags: CommitFlags,
+    ) -> Result<(), CallError> {
         let mut deleted = StoredEntity::new(slot.get_host().storage.create_empty(), metadata);
-        deleted.append_commit(slot, PreparedCommit::default(), None, None, Duration::ZERO)?;
+        deleted.append_commit(
+            slot,
+            PreparedCommit { flags, ..PreparedCommit::default() },
+            None,
+            None,
+            Duration::ZERO,
+        )?;
         if let Some(previous) = self.stored.replace(deleted) {
             previous.database.fail_snapshots();
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pindb_protocol::{EntityKey, Mutation};
+use pindb_protocol::{CommitFlags, EntityKey, Mutation};
 use pindb_storage::Session;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -251,7 +251,7 @@ impl EntityState {
                 self.change_tables(slot, |store| store.write_inbox_row(&origin.sender, row))?;
             } else {
                 // A row would create the entity. The higher sequence refuses each late copy too.
-                self.commit_deletion_record(slot)?;
+                self.commit_deletion_record(slot, CommitFlags::KEEPS_ABSENT_ENTITY)?;
             }
         }
         Ok(self.create_json_response(&receipt))

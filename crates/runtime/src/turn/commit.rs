@@ -7,6 +7,7 @@ use super::{ActiveTurn, claim_call};
 use crate::durable::RESUME_MARKER;
 use crate::gate::Output;
 use crate::idempotency::{Progress, finish_erasure};
+use crate::instance::CallKind;
 use crate::read_only::InstanceAccess;
 use crate::{CallError, EntityError};
 
@@ -87,6 +88,11 @@ impl ActiveTurn<'_> {
                 Some(Output::Task(task))
             }
             Effect::WebSocketFrame(socket_id, frame) => {
+                let origin_call =
+                    self.activity.origin_call_id.and_then(|call_id| self.activity.calls.get(&call_id));
+                if origin_call.is_some_and(|call| call.kind == CallKind::WebSocketEvent(socket_id)) {
+                    self.web_sockets.sockets.record_reply(socket_id);
+                }
                 self.web_sockets.sockets.prepare_frame(socket_id, frame).map(Output::WebSocketFrame)
             }
         });

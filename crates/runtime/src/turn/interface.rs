@@ -86,6 +86,17 @@ impl Turn for ActiveTurn<'_> {
         }
     }
 
+    fn has_other_started_work(&self, call_id: CallId) -> bool {
+        // A durable call is resumed.
+        let mut other_calls = (self.activity.calls.iter()).filter(|(other_id, call)| {
+            **other_id != call_id && call.durable_run.is_none() && !call.is_read_only
+        });
+        other_calls
+            .any(|(_, call)| call.delivery.is_some() || call.may_have_had_effect(self.activity.effect_count))
+            || self.activity.first_background_call_id.is_some()
+            || self.web_sockets.sockets.has_instance_socket()
+    }
+
     fn is_retriable_message(&self, call_id: CallId) -> bool {
         let call = self.activity.calls.get(&call_id);
         call.is_some_and(|call| {

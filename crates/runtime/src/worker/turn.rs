@@ -182,6 +182,10 @@ impl Turn for Invocation {
 
     fn set_waiting_for_constructor(&mut self, _: CallId, _: bool) {}
 
+    fn has_other_started_work(&self, _: CallId) -> bool {
+        false
+    }
+
     fn is_retriable_message(&self, _: CallId) -> bool {
         false
     }
