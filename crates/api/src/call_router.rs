@@ -372,7 +372,9 @@ impl CallRouter {
         }
         let result = match route {
             Route::Remote { node_id, .. } => {
-                Box::pin(self.forward_request(node_id, route, request, lifetime)).await
+                let can_abandon = can_abandon_attempt(request)
+                    && !position.is_some_and(BatchPosition::may_overtake_unkeyed_call);
+                Box::pin(self.forward_request(node_id, route, request, can_abandon, lifetime)).await
             }
             _ => self.execute_locally(request).await,
         };
@@ -389,7 +391,7 @@ impl CallRouter {
         lifetime: Range<Instant>,
     ) -> Result<(), CallError> {
         let mut probe = create_probe(request.key.clone(), request.timeout_ms);
-        match self.forward_request(owner, route, &mut probe, lifetime).await {
+        match self.forward_request(owner, route, &mut probe, true, lifetime).await {
             Err(error) if needs_other_route(&error) => {
                 Err(CallError { outcome: Outcome::NotApplied, ..error })
             }
@@ -473,6 +475,7 @@ impl CallRouter {
         owner: &NodeId,
         route: &Route,
         request: &mut Request,
+        can_abandon: bool,
         Range { start: arrival_time, end: deadline }: Range<Instant>,
     ) -> CallResult {
         let _credit = self.credits.acquire_credit(owner, request)?;
@@ -501,7 +504,7 @@ impl CallRouter {
         let exchange = self.send_payload(recipient, payload, request.call_depth, deadline);
         // A paused or isolated owner never replies, so the wait ends once it has been replaced.
         let replacement = async {
-            if can_abandon_attempt(request) {
+            if can_abandon {
                 self.cluster.wait_until_route_changes(&request.key, route, arrival_time).await;
             } else {
                 self.wait_until_owner_is_replaced(&request.key, route).await;

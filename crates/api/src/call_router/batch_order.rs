@@ -98,6 +98,17 @@ impl BatchPosition {
         })
     }
 
+    /// Whether this call's attempt can write, and follows a pending call without a key. That one could not be repeated after
+    /// an abandoned attempt, whose outcome is unknown.
+    pub(super) fn may_overtake_unkeyed_call(&self) -> bool {
+        let calls = &self.batch.state.lock().calls;
+        calls[self.index].is_writing
+            && calls[..self.index]
+                .iter()
+                .rev()
+                .any(|call| self.is_pending_call(call) && call.key_hash.is_none())
+    }
+
     pub(super) fn end_attempt(&self, result: &CallResult) {
         self.update_call(|call| {
             call.has_run |= result
@@ -209,6 +220,21 @@ mod tests {
         assert_eq!(positions[2].list_later_calls(false), None);
         lose_reply(3);
         assert_eq!(positions[0].was_overtaken().now_or_never(), Some(true));
+    }
+
+    #[test]
+    fn a_keyed_attempt_is_awaited_only_while_an_earlier_call_without_a_key_is_pending() {
+        let (batch, mut requests) = (BatchOrder::new(0, 4), ["b", "a", "a", "a"].map(create_write));
+        requests[2..].iter_mut().for_each(|request| request.idempotency_key = Some("key".into()));
+        let [_other, unkeyed, _keyed, last] = requests.each_ref().map(|request| {
+            let position = batch.add_call(&request.key);
+            position.begin_routing(request);
+            position.begin_routed_attempt(request);
+            position
+        });
+        assert!(last.may_overtake_unkeyed_call());
+        drop(unkeyed);
+        assert!(!last.may_overtake_unkeyed_call());
     }
 
     #[test]
