@@ -9,6 +9,7 @@ import {
   constants,
   type IncomingHttpHeaders,
 } from "node:http2";
+import { connect as connectSocket } from "node:net";
 import { join } from "node:path";
 import { json as readJson, text as readText } from "node:stream/consumers";
 import { after, test } from "node:test";
@@ -94,6 +95,28 @@ testOnBothNodes(
   },
 );
 
+testOnBothNodes("a body with a declared trailer stays readable after the response", async (url, room) => {
+  // Node's HTTP client would close the connection after the response, and so end the body.
+  const socket = connectSocket(Number(new URL(url).port), new URL(url).hostname);
+  const head = `POST /later/${room} HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\nTrailer: X-Sum\r\n\r\n`;
+  socket.write(`${head}4\r\nseat\r\n0\r\nX-Sum: 1\r\n\r\n`);
+  assert.match(String(await once(socket, "data")), /^HTTP\/1.1 202/);
+  await releaseRoom(room);
+  await waitForValue(room, 4);
+  socket.destroy();
+});
+
+for (const method of ["GET", "HEAD"]) {
+  testOnBothNodes(
+    `a streamed response to ${method} that has no bytes is no disconnect`,
+    async (url, room) => {
+      assert.equal(await readText(await sendRequest(`${url}/report-signal/${room}`, { method })), "");
+      await releaseRoom(room);
+      await waitForValue(room, false);
+    },
+  );
+}
+
 for (const route of ["/fixed/ROOM", "/forward/ROOM/fixed"]) {
   testOnBothNodes(`${route} is complete with its last byte, and its source ends`, async (url, room) => {
     assert.equal(await (await fetch(url + route.replace("ROOM", room))).text(), "xx");
@@ -171,6 +194,32 @@ for (const route of ["listening-poll", "checking-poll"]) {
   });
 }
 
+testOnBothNodes("a disconnect aborts the signal of an entity's handshake", async (url, room) => {
+  const request = startRequest(`${url}/forward/${room}/listening-poll`, { headers: HANDSHAKE_HEADERS });
+  request.on("error", () => undefined).end();
+  await waitForValue(room, "waiting");
+  request.destroy();
+  await waitForValue(room, "entity aborted");
+  await releaseRoom(room);
+  const response = await sendRequest(`${url}/forward/${room}-stream/listening-events`, {
+    headers: HANDSHAKE_HEADERS,
+  });
+  await once(response, "data");
+  response.destroy();
+  await waitForValue(`${room}-stream`, "entity aborted");
+});
+
+testOnBothNodes(
+  "an entity's signal aborts only the subrequests that derive a signal from it",
+  async (url, room) => {
+    const request = startRequest(`${url}/forward/${room}/subrequests`).on("error", () => undefined);
+    request.end();
+    await waitForValue(room, "waiting");
+    request.destroy();
+    await waitForValue(room, "fulfilled,fulfilled,fulfilled,rejected");
+  },
+);
+
 testOnBothNodes(
   "a request's signal fails its response's body after that has been forwarded",
   async (url, room) => {
@@ -181,6 +230,7 @@ testOnBothNodes(
 test("lengths, string chunks and the body of a GET request are those of workerd", async () => {
   const observeRequests = async (url: string): Promise<unknown[]> => {
     const results = [await readJson(await sendRequest(`${url}/lengths/a`))];
+    results.push(await readJson(await sendRequest(`${url}/framing/a`)));
     for (const path of ["/describe/a", "/forward/a/describe"])
       results.push(
         await readJson(await sendRequest(url + path, { headers: { "Content-Length": 4 } }, "seat")),
@@ -227,15 +277,22 @@ test("unread uploads, also in small frames, leave an HTTP/2 connection usable", 
 test("a node that shuts down sends the replies of the Worker's WebSockets first", async () => {
   const node = pindb.listLiveNodes().at(-1) ?? assert.fail();
   const sockets = [];
-  for (const handler of ["forward", "relay", "call"]) {
+  for (const [handler, isClosing] of [
+    ["forward", false],
+    ["relay", false],
+    ["call", false],
+    ["forward", true],
+  ] as const) {
     const room = await waitUntil("a room is on another node", async () => {
       const room = `room-${++roomCount}`;
       return (await pindb.locateEntity(`Room/${room}`)).owner === node ? undefined : room;
     });
     const client = await connectWebSocket(`${node.public_url}/${handler}/${room}/socket`);
-    client.socket.send("wait");
-    await waitForValue(room, "wait");
-    sockets.push({ room, client });
+    const gateRoom = isClosing ? "close-gate" : room;
+    client.socket.send(isClosing ? "block" : "wait");
+    if (isClosing) client.socket.close(4001);
+    await waitForValue(gateRoom, "wait");
+    sockets.push({ room: gateRoom, client, closeCode: isClosing ? 4001 : 1012 });
   }
   process.kill(node.pid, "SIGTERM");
   await waitUntil("the listener closes", () =>
@@ -245,6 +302,6 @@ test("a node that shuts down sends the replies of the Worker's WebSockets first"
     ),
   );
   await Promise.all(sockets.map(({ room }) => releaseRoom(room)));
-  for (const { client } of sockets)
-    assert.deepEqual([await client.receiveMessage(), (await client.closure)[0]], ["wait", 1012]);
+  for (const { client, closeCode } of sockets)
+    assert.deepEqual([await client.receiveMessage(), (await client.closure)[0]], ["wait", closeCode]);
 });

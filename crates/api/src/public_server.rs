@@ -7,6 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use hyper::body::Incoming;
+use hyper::header::{self, HeaderValue};
+use hyper::{Request, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use pindb_runtime::{Application, CallError};
 use serde::{Deserialize, Serialize};
@@ -139,9 +142,22 @@ impl PublicServer {
             has_unframed_response,
         });
         let (server, mut request_counts) = (self.clone(), client.request_count.subscribe());
-        let service = hyper::service::service_fn(move |request| {
+        let service = hyper::service::service_fn(move |request: Request<Incoming>| {
+            // If a response precedes the request's trailers, hyper ends that request's body only on a connection that it
+            // does not keep alive.
+            let must_close =
+                request.version() == Version::HTTP_11 && request.headers().contains_key(header::TRAILER);
             let response = server.clone().serve_request(request, client.clone());
-            async { Ok::<_, Infallible>(response.await) }
+            async move {
+                let mut response = response.await;
+                if must_close {
+                    response
+                        .headers_mut()
+                        .entry(header::CONNECTION)
+                        .or_insert(HeaderValue::from_static("close"));
+                }
+                Ok::<_, Infallible>(response)
+            }
         });
         let mut builder = hyper_util::server::conn::auto::Builder::new(TokioExecutor::new());
         builder.http1().max_buf_size(MAX_HEADER_BYTES);

@@ -6,6 +6,7 @@ import { host } from "./host.ts";
 import {
   keepsResponseEncoding,
   packRequest,
+  peekSignal,
   raceWithSignal,
   Request,
   type RequestOptions,
@@ -41,7 +42,8 @@ export async function fetch(input: Request | string, options?: RequestOptions): 
   const operationId = host.startFetch(packed, request.redirect === "follow");
   let reply;
   try {
-    reply = await raceWithSignal(waitForOperation(operationId), request.signal, createCanceller(operationId));
+    const [result, signal] = [waitForOperation(operationId), peekSignal(request)];
+    reply = await (signal ? raceWithSignal(result, signal, createCanceller(operationId)) : result);
   } catch (error) {
     throw bodyErrors.length > 0 ? bodyErrors[0] : error;
   }

@@ -58,17 +58,26 @@ export type PackedResponse = PackedMessage & {
 /** Marks the options that the host has provided. They are not validated, and their `headers` is not copied. */
 const RECEIVED = Symbol("received");
 
-/** A received request's signal, which costs nothing until it is used. `getSignal` always returns the same one. */
-export class LazySignal {
-  readonly getSignal: () => AbortSignal;
+/** The signals of entities' requests. As on workerd, they do not abort the requests that an entity sends. */
+const callerSignals = new WeakSet<AbortSignal>();
 
-  constructor(getSignal: () => AbortSignal) {
-    this.getSignal = getSignal;
+/** The signal of an entity's request, which costs nothing until it is used. */
+export class LazySignal {
+  readonly #createSignal: () => AbortSignal;
+  #signal: AbortSignal | undefined;
+
+  constructor(createSignal: () => AbortSignal) {
+    this.#createSignal = createSignal;
+  }
+
+  getSignal(): AbortSignal {
+    if (this.#signal === undefined) callerSignals.add((this.#signal = this.#createSignal()));
+    return this.#signal;
   }
 }
 
-/** Returns the request's signal, unless it has none that can abort. */
-export let peekSignal: (request: Request) => AbortSignal | null | undefined;
+/** Returns the signal that aborts the sending of `request`, if it has one. */
+export let peekSignal: (request: Request) => AbortSignal | undefined;
 
 /** Whether the request has the option `encodeResponseBody: "manual"`. */
 export let keepsResponseEncoding: (request: Request) => boolean;
@@ -90,8 +99,10 @@ export class Request extends Body {
 
   static {
     keepsResponseEncoding = (request) => request.#encodeResponseBody === "manual";
-    peekSignal = (request) =>
-      request.#signal instanceof LazySignal ? request.#signal.getSignal() : request.#signal;
+    peekSignal = (request) => {
+      const signal = request.#signal;
+      return !signal || signal instanceof LazySignal || callerSignals.has(signal) ? undefined : signal;
+    };
   }
 
   constructor(input: Request | URL | string, options?: RequestOptions) {
@@ -153,7 +164,8 @@ export class Request extends Body {
   }
 
   get signal(): AbortSignal {
-    return peekSignal(this) ?? (this.#signal = new (loadModule("events").AbortController)().signal);
+    const signal = (this.#signal ??= new (loadModule("events").AbortController)().signal);
+    return signal instanceof LazySignal ? signal.getSignal() : signal;
   }
 
   clone(): Request {
@@ -349,7 +361,7 @@ export function bufferResponse(result: unknown): unknown {
   if (result instanceof Promise) return result.then(bufferResponse);
   if (!(result instanceof Response) || !isStreamed(result)) return result;
   const { bufferBody, stubBodyHost } = loadModule("stub-fetch");
-  if (stubBodyHost.canExportRefusals()) return result;
+  if (stubBodyHost.hasProtocolV5()) return result;
   return bufferBody(packResponse(result).body as BodySource).then((bytes) => new Response(bytes, result));
 }
 

@@ -14,8 +14,7 @@ import {
   peekSignal,
   raceWithSignal,
   REDIRECT_STATUSES,
-  type Request,
-  requireResponse,
+  Request,
   type Response,
   unpackRequest,
   unpackResponse,
@@ -35,8 +34,8 @@ interface StubBodyHost {
   canExportBodies(): boolean;
   exportBody(body: PackedMessage["body"]): string;
   importBody(handle: string): BodySource;
-  /** Whether the answer to a handshake may have a `body_handle`. */
-  canExportRefusals(): boolean;
+  /** Whether every node accepts a GET request's body, and a handshake's `SIGNAL_HEADER` and `body_handle`. */
+  hasProtocolV5(): boolean;
   /** Returns a source of which a whole read takes only a part of the heap. */
   limitBufferedBody(source: BodySource): BodySource;
   /** Ending the sink aborts the signal. */
@@ -61,6 +60,9 @@ interface Handshake {
   /** Replaces `base64_body` if the body is streamed. */
   body_handle?: string;
 }
+
+/** Carries a handshake's `signalHandle`. No client can send it, because the name is invalid in HTTP and in `Headers`. */
+export const SIGNAL_HEADER = ":signal";
 
 export const stubBodyHost = host.loadExtension("stub-bodies") as StubBodyHost;
 
@@ -101,34 +103,29 @@ async function waitForReply<T>(
   }
 }
 
-/** Sends `message` with a handle through which `signal` reaches the entity until the reply. */
-function sendWithSignal(
-  message: StubMessage,
-  signal: AbortSignal,
-  send: (message: unknown) => Promise<unknown>,
-): Promise<unknown> {
+/** Calls `send` with a handle through which `signal` reaches the entity until the reply. */
+function sendWithSignal<T>(signal: AbortSignal, send: (signalHandle: string) => Promise<T>): Promise<T> {
   const [sink, signalHandle] = stubBodyHost.exportAbortSignal();
   const abort = (): void => bodyHost.endPipe(sink);
   signal.addEventListener("abort", abort);
-  return send({ ...message, signalHandle }).finally(() => {
+  return send(signalHandle).finally(() => {
     signal.removeEventListener("abort", abort);
     cancelExport(signalHandle);
   });
 }
 
 /** The signal of an entity's request. It starts an operation only once the application uses it. */
-class CallerSignal {
+export class CallerSignal {
+  readonly lazySignal = new LazySignal(() => this.#createSignal());
   #controller: AbortController | undefined;
   #isAborted = false;
   #source: BodySource | undefined;
   #watch: Content | undefined;
 
-  getSignal(): AbortSignal {
-    if (this.#controller === undefined) {
-      this.#controller = new (loadModule("events").AbortController)();
-      if (this.#isAborted) this.abort();
-      this.#readWatch();
-    }
+  #createSignal(): AbortSignal {
+    this.#controller = new (loadModule("events").AbortController)();
+    if (this.#isAborted) this.abort();
+    this.#readWatch();
     return this.#controller.signal;
   }
 
@@ -137,22 +134,37 @@ class CallerSignal {
     this.#controller?.abort(new DOMException("The client has disconnected", "AbortError"));
   }
 
-  startWatch(handle: string): void {
+  /** Follows the signal of `handle` until the handler's `result` settles, and passes its value to `convertResponse`. */
+  watchDuring(
+    result: unknown,
+    handle: string | undefined,
+    convertResponse: (response: unknown) => unknown,
+  ): unknown {
+    const promise = result as PromiseLike<unknown> | undefined;
+    if (typeof promise?.then !== "function") return convertResponse(result);
+    if (handle !== undefined) this.#startWatch(handle);
+    return promise.then(
+      (response) => {
+        this.#stopWatch();
+        return convertResponse(response);
+      },
+      (error: unknown) => {
+        this.#stopWatch();
+        throw error;
+      },
+    );
+  }
+
+  #startWatch(handle: string): void {
     this.#source = stubBodyHost.watchAbortSignal(handle);
     this.#watch = new Content(this.#source);
     if (this.#controller) this.#readWatch();
   }
 
-  stopWatch(): void {
+  #stopWatch(): void {
     this.#isAborted ||= this.#source !== undefined && bodyHost.takeReadyChunk(this.#source);
     this.#watch?.cancel();
     this.#source = this.#watch = undefined;
-  }
-
-  /** A forwarded body needs no signal, since its receiver cancels it without the instance. */
-  packResponse(value: unknown): PackedMessage {
-    if (this.#controller) getContent(requireResponse(value))?.removeAbortSignal(this.#controller.signal);
-    return packResponse(value, () => this.abort());
   }
 
   #readWatch(): void {
@@ -165,44 +177,42 @@ class CallerSignal {
   }
 }
 
-/** As in HTTP, the body alone determines `Content-Length`. */
-function setContentLength(message: PackedMessage): PackedMessage {
-  const { body } = message;
-  if (body === undefined) return message;
+/** As on workerd, a body gets `Content-Length` or `Transfer-Encoding`, unless the caller has set one of them. */
+function addFramingHeader(message: PackedMessage): PackedMessage {
+  const { body, headers } = message;
+  if (
+    body === undefined ||
+    headers.some(([name]) => name === "content-length" || name === "transfer-encoding")
+  )
+    return message;
   const length = body instanceof Uint8Array ? body.length : message.length;
-  const headers = message.headers.filter(([name]) => name !== "content-length");
-  if (length !== undefined) headers.push(["content-length", `${length}`]);
-  return { ...message, headers };
+  const header = length === undefined ? ["transfer-encoding", "chunked"] : ["content-length", `${length}`];
+  return { ...message, headers: [...headers, header] };
 }
 
 /** Runs an entity's `fetch` handler for a stub, and returns the call's result. */
 export function serveStubFetch(packed: unknown, invokeHandler: (request: Request) => unknown): unknown {
   const [message, signal] = [packed as StubMessage, new CallerSignal()];
-  const request = unpackRequest(
-    setContentLength(importMessage(message)),
-    new LazySignal(() => signal.getSignal()),
-  );
-  const result = invokeHandler(request) as PromiseLike<unknown> | undefined;
-  const exportResponse = (response: unknown): unknown =>
-    exportMessage(signal.packResponse(response), message.acceptsHandle);
-  if (typeof result?.then !== "function") return exportResponse(result);
-  if (message.signalHandle !== undefined) signal.startWatch(message.signalHandle);
-  return result.then(
-    (response) => {
-      signal.stopWatch();
-      return exportResponse(response);
-    },
-    (error: unknown) => {
-      signal.stopWatch();
-      throw error;
-    },
+  const request = unpackRequest(addFramingHeader(importMessage(message)), signal.lazySignal);
+  return signal.watchDuring(invokeHandler(request), message.signalHandle, (response) =>
+    exportMessage(
+      packResponse(response, () => signal.abort()),
+      message.acceptsHandle,
+    ),
   );
 }
 
 async function openWebSocket(className: string, name: string, request: Request): Promise<Response> {
   const { url, headers } = packRequest(request);
-  const operationId = loadModule("worker").workerHost.openEntitySocket(className, name, url, headers);
-  const reply = waitForOperation<string>(operationId).then((json) => JSON.parse(json) as Handshake);
+  let operationId = 0;
+  const sendHandshake = async (headers: string[][]): Promise<Handshake> => {
+    operationId = loadModule("worker").workerHost.openEntitySocket(className, name, url, headers);
+    return JSON.parse(await waitForOperation<string>(operationId)) as Handshake;
+  };
+  const signal = stubBodyHost.hasProtocolV5() ? peekSignal(request) : undefined;
+  const reply = signal
+    ? sendWithSignal(signal, (handle) => sendHandshake([...headers, [SIGNAL_HEADER, handle]]))
+    : sendHandshake(headers);
   const handshake = await waitForReply(reply, request, (result) => result.body_handle);
   const webSocket = handshake.status === 101 ? loadModule("web-socket").createSocket({ operationId }) : null;
   let body: PackedMessage["body"];
@@ -224,13 +234,19 @@ export async function fetchFromEntity(
   const { entityClass } = getSession();
   if (entityClass.name === WORKER_CLASS && request.headers.get("upgrade")?.toLowerCase() === "websocket")
     return openWebSocket(className, name, request);
+  // The `Request` constructor of an older node throws for such a body.
+  if (getContent(request) && ["GET", "HEAD"].includes(request.method) && !stubBodyHost.hasProtocolV5())
+    request = new Request(request, { body: null });
   const acceptsHandle = !isRepeatable && stubBodyHost.canExportBodies();
   const message = exportMessage({ ...packRequest(request), acceptsHandle }, acceptsHandle);
   const signal = acceptsHandle ? peekSignal(request) : undefined;
   // Without an await, the call keeps its position among the caller's other calls.
   let reply: Promise<unknown>;
   if (message instanceof Promise) reply = message.then(send);
-  else reply = signal ? sendWithSignal(message, signal, send) : send(message);
+  else
+    reply = signal
+      ? sendWithSignal(signal, (signalHandle) => send({ ...message, signalHandle }))
+      : send(message);
   const result = await waitForReply(reply as Promise<StubMessage>, request, ({ bodyHandle }) => bodyHandle);
   const response = unpackResponse({ ...importMessage(result), url: request.url }, request);
   if (

@@ -141,6 +141,13 @@ async fn exchange_messages(
         let (is_remote, code, reason) = (input.is_remote(), closure.code, closure.reason.clone());
         if last_event == LastEvent::Close {
             input.close(code, reason);
+            let interruption = async {
+                let closure = interruption.await;
+                if is_public && closure.is_shutdown() {
+                    sleep(DRAIN_TIMEOUT).await;
+                }
+                closure
+            };
             let reply = tokio::select! {
                 reply = send_frames(&mut writer, &mut output, &mut pings) => Some(reply),
                 () = sleep(WebSocketConnection::CLOSE_HANDLER_TIMEOUT), if !is_remote => None,

@@ -25,7 +25,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
     host.define("canExportBodies", |ctx: Ctx<'js>| {
         use_turn(&ctx, |turn| turn.get_stream_router().is_some())
     })?;
-    host.define("canExportRefusals", |ctx: Ctx<'js>| {
+    host.define("hasProtocolV5", |ctx: Ctx<'js>| {
         use_turn(&ctx, |turn| {
             turn.get_stream_router().is_some_and(|router| router.get_cluster_version() >= ProtocolVersion::V5)
         })

@@ -66,6 +66,8 @@ pub(super) struct Driver {
     responder: Option<Responder>,
     /// While a response's body is being sent. It yields an error if the client leaves first.
     body_end: Option<oneshot::Receiver<()>>,
+    /// HTTP drops the body of a response to HEAD, or of length 0, without reading it. That is no disconnect.
+    pub is_body_omitted: bool,
     deadline: Option<Instant>,
     /// `deadline` under a test clock, after which no timer is delivered.
     test_deadline: Option<Instant>,
@@ -99,6 +101,7 @@ impl Driver {
             socket_events,
             responder: None,
             body_end: None,
+            is_body_omitted: false,
             deadline: None,
             test_deadline: None,
             span,
@@ -233,6 +236,7 @@ impl Driver {
         if let MessageBody::Stream(stream, length) = response.body {
             let (sender, receiver) = oneshot::channel();
             self.body_end = Some(receiver);
+            self.is_body_omitted |= length == Some(0);
             response.body = MessageBody::Stream(report_end(stream, length, sender), length);
         }
         _ = responder.send(Ok(response));
@@ -261,7 +265,7 @@ impl Driver {
                     return Ok(None);
                 }
             },
-            Some(result) = OptionFuture::from(self.body_end.as_mut()) => result.is_err(),
+            Some(result) = OptionFuture::from(self.body_end.as_mut()) => result.is_err() && !self.is_body_omitted,
             Some(()) = OptionFuture::from(self.responder.as_mut().map(Responder::closed)) => true,
             () = self.wakeup.0.notified() => {
                 let operation_id = OperationId(invocation.allocate_id());

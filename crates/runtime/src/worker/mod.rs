@@ -96,9 +96,10 @@ impl Runtime {
         let trace = TraceParent::from_header(find_traceparent).select_trace();
         let span = Span::start_call(trace, SpanKind::Server, WORKER_CLASS, "fetch")
             .map(|span| span.with_http_method(&method));
-        let arguments = serde_json::to_string(&(method, url, headers)).map_err(EntityError::from)?;
+        let arguments = serde_json::to_string(&(&method, url, headers)).map_err(EntityError::from)?;
         let (sender, receiver) = oneshot::channel();
-        let driver = Driver::new(self.host.clone(), &*worker, "fetch", body, client_id, span);
+        let mut driver = Driver::new(self.host.clone(), &*worker, "fetch", body, client_id, span);
+        driver.is_body_omitted = method == "HEAD";
         Ok((Box::pin(async move { _ = driver.run(arguments, Some(sender)).await }), receiver))
     }
 

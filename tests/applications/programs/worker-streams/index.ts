@@ -37,7 +37,7 @@ async function describeBody(request: Request): Promise<Response> {
   return Response.json([request.headers.get("content-length"), await request.text()]);
 }
 
-export class Room extends DurableObject {
+export class Room extends DurableObject<Env> {
   append(value: unknown): void {
     this.ctx.storage.kv.put("values", [...this.list(), value]);
   }
@@ -93,12 +93,40 @@ export class Room extends DurableObject {
         while (!request.signal.aborted) await scheduler.wait(20);
         this.append("entity aborted");
         return new Response();
+      case "subrequests": {
+        const aborted = new Promise((resolve) => request.signal.addEventListener("abort", resolve));
+        this.append("waiting");
+        await aborted;
+        const room = this.env.ROOM.getByName("subrequest-target");
+        const url = new URL("/describe/a", request.url);
+        const results = await Promise.allSettled([
+          room.fetch("http://room/", request.clone()),
+          room.fetch("http://room/", { signal: request.signal }),
+          fetch(url, { signal: request.signal }),
+          room.fetch("http://room/", { signal: AbortSignal.any([request.signal]) }),
+        ]);
+        this.append(results.map(({ status }) => status).join());
+        return new Response();
+      }
+      case "framing":
+        await request.arrayBuffer();
+        return Response.json(
+          ["content-length", "transfer-encoding"].map((name) => request.headers.get(name)),
+        );
       default:
         return describeBody(request);
     }
   }
 
   override async webSocketMessage(socket: WebSocket, message: string): Promise<void> {
+    // The close event would otherwise run during the wait, and close the socket before the reply.
+    if (message === "block")
+      return this.ctx.blockConcurrencyWhile(async () => {
+        const gate = this.env.ROOM.getByName("close-gate");
+        await gate.append("wait");
+        await gate.waitForRelease();
+        socket.send("wait");
+      });
     this.append(message);
     if (message === "wait") await this.waitForRelease();
     socket.send(message);
@@ -147,6 +175,23 @@ const HANDLERS: Record<string, Handler> = {
     const bodies = ["scan", createStream(), ...createStream().tee()];
     const responses = bodies.map((body) => room.fetch("http://room/", { method: "PUT", body }));
     return Response.json(await Promise.all(responses.map(async (response) => (await response).json())));
+  },
+  async framing(_, room) {
+    const results = [];
+    for (const headers of [
+      {},
+      { "Content-Length": "9" },
+      { "Transfer-Encoding": "chunked" },
+    ] as HeadersInit[])
+      for (const body of [null, "scan", new Blob(["scan"]).stream().pipeThrough(new TransformStream())])
+        results.push(
+          await (await room.fetch("http://room/framing", { method: "PUT", headers, body })).json(),
+        );
+    return Response.json(results);
+  },
+  "report-signal"(request, room, ctx) {
+    ctx.waitUntil(room.waitForRelease().then(() => room.append(request.signal.aborted)));
+    return new Response(new Blob([request.method === "HEAD" ? "x" : ""]).stream());
   },
   async "abort-forwarded"(_, room) {
     const controller = new AbortController();
