@@ -120,7 +120,11 @@ export class Request extends Body {
       encodeResponseBody = options instanceof Request ? options.#encodeResponseBody : undefined,
       integrity,
     } = convertToOptions(options);
+    const optionsContent = options instanceof Request ? getContent(options) : undefined;
+    const isFromStream = optionsContent?.isFromStream ?? false;
     super(body, headers, isReceived);
+    // `options.body` is a stream also if that request has a buffered body.
+    if (optionsContent) optionsContent.isFromStream = isFromStream;
     if (integrity) rejectFeature("the option integrity");
     const hasSignal = signal !== undefined && signal !== null;
     if (hasSignal && !(signal instanceof LazySignal || signal instanceof loadModule("events").AbortSignal))

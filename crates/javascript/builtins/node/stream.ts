@@ -13,14 +13,26 @@ interface NodeReadable extends AsyncIterable<unknown> {
   push(chunk: unknown): boolean;
 }
 
-function createWebSourceReadable(source: ReadableStream, options?: object): NodeReadable {
+/** In a pipeline, a `null` chunk is an error, and the end of `source` releases its lock. */
+function createWebSourceReadable(
+  source: ReadableStream,
+  options?: object,
+  isInPipeline = false,
+): NodeReadable {
   const reader = source.getReader();
   const readable = new (Readable as unknown as new (options: object) => NodeReadable)({
     ...options,
     read(): void {
       reader
         .read()
-        .then(({ done, value }) => readable.push(done ? null : value))
+        .then(({ done, value }) => {
+          if (isInPipeline && done) reader.releaseLock();
+          if (isInPipeline && value === null)
+            throw Object.assign(new TypeError("a Node.js stream cannot receive a null chunk"), {
+              code: "ERR_STREAM_NULL_VALUES",
+            });
+          readable.push(done ? null : value);
+        })
         .catch((error: unknown) => readable.destroy(error));
     },
     destroy(reason: unknown, callback: (error: unknown) => void): void {
@@ -39,12 +51,13 @@ function adaptWebSource(parameters: unknown[]): unknown[] {
   if (Array.isArray(source) && parameters.length <= 2 && !isDestination(next))
     return [adaptWebSource(source), ...parameters.slice(1)];
   const readable = source instanceof TransformStream ? source.readable : source;
-  if (!(readable instanceof ReadableStream) || !isDestination(next)) return parameters;
-  return [createWebSourceReadable(readable, { objectMode: true, highWaterMark: 1 }), next, ...rest];
+  // A web destination accepts `null`, which a `Readable` cannot carry.
+  if (!(readable instanceof ReadableStream) || !isDestination(next) || !("pipe" in next)) return parameters;
+  return [createWebSourceReadable(readable, { objectMode: true, highWaterMark: 1 }, true), next, ...rest];
 }
 
 /** Whether `value` is a Node.js stream, a `WritableStream` or a `TransformStream`. */
-function isDestination(value: unknown): boolean {
+function isDestination(value: unknown): value is object {
   return (
     typeof value === "object" &&
     value !== null &&
@@ -62,7 +75,8 @@ for (const owner of [Stream, promises]) {
 export const { pipeline } = Stream;
 
 // The package lacks the conversions to and from web streams.
-Readable.fromWeb = createWebSourceReadable;
+Readable.fromWeb = (source: ReadableStream, options?: object): unknown =>
+  createWebSourceReadable(source, options);
 
 Readable.toWeb = (source: NodeReadable, options?: { strategy?: QueuingStrategy }): ReadableStream => {
   const iterator = source[Symbol.asyncIterator]();

@@ -125,6 +125,24 @@ export function observeStreamAdapters(): Promise<Observations> {
     abortSource: () => useIdleSource(abortPipeline),
     abortTransform: () =>
       abortPipeline(new TransformStream() as never, Promise.resolve()).catch((error: Error) => error.name),
+    tuning: () =>
+      [{ memLevel: 9 }, { level: 9, strategy: 3 }, { level: null as never }, { level: NaN }].map((options) =>
+        zlib.inflateSync(zlib.deflateSync("text", options)).toString(),
+      ),
+    async nullChunks() {
+      const chunks: unknown[] = [];
+      const createSource = (): Readable => ReadableStream.from([1, null, 2]) as never;
+      const source = createSource();
+      await pipeline(source, new WritableStream({ write: (chunk) => void chunks.push(chunk) }) as never);
+      const destination = new Writable({
+        objectMode: true,
+        write: (_chunk, _encoding, callback) => callback(),
+      });
+      const errorCode = await pipeline(createSource(), destination).catch(
+        (error: { code: string }) => error.code,
+      );
+      return [chunks, (source as unknown as ReadableStream).locked, errorCode];
+    },
     async typedChunks() {
       const gzip = zlib.createGzip();
       gzip.write(Uint16Array.of(1));

@@ -147,6 +147,10 @@ export async function redirectUploads(origin: string): Promise<unknown[]> {
     await upload("POST", 303, createStream(["row"]), "/redirect?status=302&location=/echo"),
     await upload("POST", 307, createStream(["row"]), ""),
     await upload("GET", 302, null, "http://["),
+    await catchError(async () => {
+      const url = `${origin}/redirect?status=302&location=/echo`;
+      return (await fetch(url, new Request(url, { method: "POST", body: "row" }))).status;
+    }),
   ];
 }
 

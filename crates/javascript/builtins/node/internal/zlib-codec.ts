@@ -22,6 +22,7 @@ export const constants = {
   Z_DEFAULT_CHUNK: 16 << 10,
 };
 
+/** `memLevel` and `strategy` are ignored, since they change only the size of the output. */
 export interface ZlibOptions {
   chunkSize?: number;
   dictionary?: unknown;
@@ -30,8 +31,6 @@ export interface ZlibOptions {
   info?: boolean;
   level?: number;
   maxOutputLength?: number;
-  memLevel?: number;
-  strategy?: number;
   windowBits?: number;
 }
 
@@ -51,6 +50,16 @@ const DEFAULT_LEVEL = 6;
 
 export function checkFlushMode(name: string, mode: unknown): number {
   return checkInteger(name, mode, constants.Z_NO_FLUSH, constants.Z_FINISH);
+}
+
+/** `null` and `NaN` select an option's default. */
+function omitUnsetOptions(options: ZlibOptions | undefined): ZlibOptions {
+  const result: Record<string, unknown> = {};
+  for (const name in options) {
+    const value = options[name as keyof ZlibOptions];
+    if (value !== null && !Number.isNaN(value)) result[name] = value;
+  }
+  return result;
 }
 
 export class Codec {
@@ -73,13 +82,9 @@ export class Codec {
       finishFlush = constants.Z_FINISH,
       flush = constants.Z_NO_FLUSH,
       level = constants.Z_DEFAULT_COMPRESSION,
-      memLevel = constants.Z_DEFAULT_MEMLEVEL,
-      strategy = constants.Z_DEFAULT_STRATEGY,
       windowBits = constants.Z_DEFAULT_WINDOWBITS,
-    } = options ?? {};
+    } = omitUnsetOptions(options);
     if (dictionary !== undefined) rejectValue("dictionary", "undefined", "set");
-    if (compresses && memLevel !== constants.Z_DEFAULT_MEMLEVEL) rejectValue("memLevel", "8", memLevel);
-    if (compresses && strategy !== constants.Z_DEFAULT_STRATEGY) rejectValue("strategy", "0", strategy);
     checkInteger("level", level, -1, 9);
     const detectsWindow = !compresses && !windowBits;
     if (!detectsWindow) checkInteger("windowBits", windowBits, compresses && format === "gzip" ? 9 : 8, 15);
