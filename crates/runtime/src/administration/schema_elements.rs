@@ -137,11 +137,22 @@ fn determine_affinity(declared_type: &str) -> &'static str {
     }
 }
 
+/// Whether SQLite reads `token` as a string if it is a column's whole default.
+fn is_identifier(token: &str) -> bool {
+    const KEYWORDS: [&str; 6] =
+        ["null", "true", "false", "current_time", "current_date", "current_timestamp"];
+    let is_word =
+        token.starts_with(|first: char| first.is_alphabetic() || first == '_') && !token.contains('\'');
+    token.starts_with(['"', '`', '[']) || (is_word && !KEYWORDS.contains(&token.to_lowercase().as_str()))
+}
+
 /// Gives one spelling to the literals that a column with `affinity` stores as the same value.
 fn simplify_default(tokens: &[&str], affinity: &str) -> String {
     let value = match tokens {
-        ["(", inner @ .., ")"] if !inner.contains(&")") => return simplify_default(inner, affinity),
-        [token] if token.starts_with('"') => format!("'{}'", unquote_name(token).replace('\'', "''")),
+        ["(", inner @ .., ")"] if split_token_list(tokens).1.is_empty() => {
+            return simplify_default(inner, affinity);
+        }
+        [token] if is_identifier(token) => format!("'{}'", unquote_name(token).replace('\'', "''")),
         [token] if token.eq_ignore_ascii_case("true") => "1".into(),
         [token] if token.eq_ignore_ascii_case("false") => "0".into(),
         _ => simplify_tokens(tokens),

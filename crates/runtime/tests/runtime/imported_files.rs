@@ -126,6 +126,24 @@ async fn a_migrated_table_needs_its_affinities_and_defaults_and_has_nothing_furt
 }
 
 #[tokio::test]
+async fn a_default_may_be_an_identifier_or_have_further_parentheses() {
+    for (migrated_default, imported_default, is_accepted) in [
+        ("'Open'", "Open", true),
+        ("'Open'", "[Open]", true),
+        ("'open'", "Open", false),
+        ("(unixepoch())", "((unixepoch()))", true),
+        ("((1) + (2))", "(((1) + (2)))", true),
+        ("CURRENT_DATE", "'CURRENT_DATE'", false),
+        ("CURRENT_DATE", "current_date", true),
+    ] {
+        let format_table = |default: &str| format!("CREATE TABLE t (a TEXT DEFAULT {default})");
+        let host = start_with_migrations(&[&format_table(migrated_default)]);
+        let result = import_scripts(&host, &[FILE, &format_table(imported_default)], None).await;
+        assert_eq!(result.is_ok(), is_accepted, "{imported_default}: {result:?}");
+    }
+}
+
+#[tokio::test]
 async fn a_file_needs_every_clause_of_a_table_in_any_spelling() {
     const TABLE: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY AUTOINCREMENT, seat TEXT COLLATE NOCASE, \
         state TEXT CHECK (state <> 'VOID'), fare INT UNIQUE ON CONFLICT REPLACE, \
