@@ -129,6 +129,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [local-object-store](local-object-store.md) | An S3 stand-in with atomic conditional puts |
 | | [build-and-test-time](build-and-test-time.md) | Where the builds and the tests spend their time, and which options did not help |
 | Measurement | [baseline](baseline.md) | The first working version and its figures |
+| | [cost-of-fixes-0.6.0](cost-of-fixes-0.6.0.md) | The seat hold before and after the fixes of 0.6.0 |
 | | [load-generator](load-generator.md) | The generator's own latency and biases |
 | | [release-0.2.0](release-0.2.0.md) | That version's targets, call matrix and comparison with peers |
 | | [separate-machines](separate-machines.md) | Every run of 0.3.0 against 0.2.0 on nine 2-core hosts |
