@@ -25,15 +25,31 @@ pub(crate) const MAX_RESTORES: usize = 32;
 const MAX_BACKGROUND_RESTORES: usize = MAX_RESTORES / 2;
 const MIN_RESTORE_MEMORY_MIB: u64 = 64;
 
-/// The memory of the host's restores, from their first read until their entity has installed the result. A permit is 1 KiB.
+/// The memory of the host's restores, from their first read until their entity has installed the result.
 pub(crate) struct RestoreMemory {
-    permits: Arc<Semaphore>,
-    capacity_kib: u32,
+    object_store_pool: MemoryPool,
+    /// For restores that read only the local disk, which must not wait for a stalled object store.
+    disk_pool: MemoryPool,
 }
 
 impl RestoreMemory {
     pub fn new(config: &HostConfig) -> Self {
         let capacity_mib = (config.get_cache_mib() / 4).max(MIN_RESTORE_MEMORY_MIB);
+        Self {
+            object_store_pool: MemoryPool::new(capacity_mib),
+            disk_pool: MemoryPool::new(capacity_mib / 2),
+        }
+    }
+}
+
+/// A permit is 1 KiB.
+struct MemoryPool {
+    permits: Arc<Semaphore>,
+    capacity_kib: u32,
+}
+
+impl MemoryPool {
+    fn new(capacity_mib: u64) -> Self {
         let capacity_kib = u32::try_from(capacity_mib << 10).unwrap_or(u32::MAX);
         Self { permits: Arc::new(Semaphore::new(capacity_kib as usize)), capacity_kib }
     }
@@ -102,11 +118,12 @@ impl Slot {
         *self.queued_restore.lock() = Some(QueuedRestore { target, priority: None });
     }
 
-    /// Returns the key of the database that the queued restore reads.
-    fn get_queued_restore_key(&self) -> Option<EntityKey> {
+    /// Returns the key of the database that the queued restore reads, and whether it reads the latest sequence.
+    fn get_queued_restore_key(&self) -> Option<(EntityKey, bool)> {
         Some(match self.queued_restore.lock().as_ref()?.target {
-            RestoreTarget::Keys { sequence: None, .. } => self.key.to_key_store(),
-            _ => self.key.clone(),
+            RestoreTarget::Keys { sequence: None, .. } => (self.key.to_key_store(), true),
+            RestoreTarget::Keys { .. } => (self.key.clone(), false),
+            RestoreTarget::Database => (self.key.clone(), true),
         })
     }
 
@@ -166,8 +183,13 @@ async fn run_restore(slot: Arc<Slot>, priority: RestorePriority, queue_time: Ins
         _ => queue.permits.acquire().await.ok(),
     };
     slot.cancel_unneeded_restore(queue_time);
-    let key = slot.get_queued_restore_key()?;
-    let memory = host.restore_memory.reserve_bytes(|| source.estimate_restore_bytes(&key)).await;
+    let (key, is_latest_sequence) = slot.get_queued_restore_key()?;
+    let pool = if is_latest_sequence && source.is_entity_on_disk(&key, u64::MAX) {
+        &host.restore_memory.disk_pool
+    } else {
+        &host.restore_memory.object_store_pool
+    };
+    let memory = pool.reserve_bytes(|| source.estimate_restore_bytes(&key)).await;
     slot.cancel_unneeded_restore(queue_time);
     let (target, start_time) = (slot.queued_restore.lock().take()?.target, Instant::now());
     let restore = match target {

@@ -95,3 +95,23 @@ async fn concurrent_restores_are_bounded_by_their_bytes() {
     assert!(join_all(calls).await.into_iter().all(|result| result.unwrap().is_ok()));
     assert!(start_time.elapsed() < 3 * RESTORE_DELAY);
 }
+
+#[tokio::test(start_paused = true)]
+async fn restores_from_the_disk_do_not_wait_for_a_stalled_object_store() {
+    let mut host = start_simulated_host(HostConfig { cache_mib: 256, ..Default::default() });
+    for index in 0..13 {
+        let sql = "CREATE TABLE blobs AS SELECT zeroblob(6000000) AS value";
+        host.run_sql("Counter", &index.to_string(), sql).await.unwrap();
+        host.archive_log();
+    }
+    host.source.set_prefetch_delay(Duration::from_secs(86_400));
+    host.fail_over();
+    host.source.set_restore_delay(Duration::from_secs(60));
+    let initial_count = host.source.get_restore_count();
+    let _stalled_calls = Vec::from_iter((0..12).map(|index| spawn_request(&host, create_read(index, 5000))));
+    run_until_idle().await;
+    assert_eq!(host.source.get_restore_count() - initial_count, 11, "one restore must wait for memory");
+    host.source.enable_disk_cache();
+    host.source.set_restore_delay(RESTORE_DELAY);
+    host.runtime.execute(create_read(12, 1000)).await.unwrap();
+}
