@@ -132,6 +132,11 @@ async fn a_node_without_the_host_role_deletes_its_disk_cache() {
     let directory = cluster.get_node("node-2").data_directory.join("archive-cache");
     assert!(directory.exists());
     cluster.stop_process("node-2", Signal::KILL).await;
+    // The public listener needs the host role.
+    let config_path = cluster.get_data_directory().join("config/node-2.toml");
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    let lines = Vec::from_iter(config.lines().filter(|line| !line.starts_with("public_listen")));
+    std::fs::write(config_path, lines.join("\n")).unwrap();
     let mut command = create_node_command(&cluster, "node-2");
     let _process = command.args(["--set", "node.roles=relay"]).stderr(Stdio::null()).spawn().unwrap();
     wait_until("the cache is deleted", async || (!directory.exists()).then_some(())).await;
