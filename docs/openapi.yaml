@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: pindb
-  version: 0.5.0
+  version: 0.6.0
   description: Every node serves this API. http-api.md explains outcomes, retries and the headers of responses.
   license: { name: Apache-2.0, identifier: Apache-2.0 }
 servers:
