@@ -546,7 +546,7 @@ A model that wrote none of these changes judged the first nine by reading, and t
 | `a_late_upload_is_lost_without_…` | The command starts a second earlier, so that its transfer keeps its time. | A replacement first checks the manifests. |
 | The fleet's failing epoch records | Spare the logs' progress records, as in the other simulation. | An upload waits for that record, so no move began. |
 | The mutations of three buckets | The search covers 300 seeds instead of 100. | `Q2AcceptUnconditionally` showed in 3 of 200 seeds, none below 100. |
-| `socket_with_a_waiting_handler_…`, `an_abandoned_attempt_can_read_but_not_write` | One row of each moved to another test, the second to an expected failure. No other model has judged these two. | Both fixes were narrowed after they had caused new bugs. |
+| `socket_with_a_waiting_handler_…`, `an_abandoned_attempt_can_read_but_not_write` | One row of each moved to another test, the second to an expected failure. A third model found the first to follow its rule, and the second weaker. | Both fixes were narrowed after they had caused new bugs. |
 | The history checker's ledger | Its seed row is constant, so no fault test covers a migration with a random value. | Such a migration gives the creation its own commit. |
 | `imported_files.rs`, `migration_history.rs` | A further column is refused, and discarded hashes are dropped. | The changelog |
 

@@ -34,5 +34,6 @@ its tail. A former member can still have an old tail, so the recovery blocks onl
 
 ## The model
 
-A restart can now have an exit record. Two undetected rollbacks beside any number of detected losses have no counterexample, and the former rule, as the flaw `CloseWithLostMember`, has one.
+A restart can now have an exit record. Two undetected rollbacks beside any number of detected losses have no counterexample in one ensemble change with three restarts, and the former rule, as the flaw `CloseWithLostMember`, has one.
+The ignored check of five changes with four restarts was stopped after 15 minutes on a busy machine, without a result.
 The simulation writes exit records at kills and before half of its power losses, and catches the mutation `R7TrustAnyExitRecord`.
