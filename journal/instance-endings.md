@@ -15,9 +15,23 @@ wait for running handlers until a deadline. `endCallInstances` does the same for
 | End the instance without waiting | Each write fails the calls in flight. |
 | End it before the SQL runs | A read, or a write that matches no row, would fail them too. |
 | End it at any commit | A keyed read commits its key. So the batch reports whether its statements have written. |
-| Wait before, and end it after the commit (chosen) | A long poll delays the write by 5 s, and an alarm or a durable call by half of its timeout. |
+| Wait before, and end it after the commit (chosen) | A long poll delays the write by 5 s. |
 
 The wait is decided from the statements' keywords, and the end from the commit. So a wrong prediction costs time or fails calls, but loses no write.
+
+### Long handlers
+
+The alarm and a durable call start again after the write, so regular writes starved them. A write and a handler that outlasts its timeout cannot both succeed.
+
+| Option | Result |
+|---|---|
+| Hold the entity for half of the write's timeout (built, then removed) | Other calls timed out, and a handler of over 15 s still starved. |
+| Let the old instance finish beside a new one | Its fields overwrite the write. |
+| End the instance only if it has read a table that the write changes | Each statement would have to record its tables, and a write to such a table has the same problem. |
+| Never end such a handler, or never twice | A step that polls for a write locks SQL out until the step's own timeout. |
+| Wait outside the entity's queue, with a grace period that doubles at each restart (chosen) | A handler of T seconds restarts at most log2(T / 20) + 2 times, and a write succeeds at the end of each period. |
+
+The period belongs to the alarm or the step, not to the entity. Otherwise overlapping durable calls, which all finish, would double it without end.
 
 ## Calls in a module-level queue
 

@@ -31,7 +31,7 @@ pub struct CallTimings {
 
 /// The times at which a request entered each phase, in microseconds since its arrival.
 pub(crate) struct PhaseClock {
-    arrival_time: Instant,
+    pub arrival_time: Instant,
     restore_start_us: AtomicU32,
     restore_end_us: AtomicU32,
     code_start_us: AtomicU32,

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
 use crate::durable::{RESUME_MARKER, create_suspension_error};
@@ -21,8 +20,6 @@ pub(crate) const DEPLOY_RESET_MESSAGE: &str = "the call's instance has ended, be
 const SQL_RESET_MESSAGE: &str =
     "the call's instance has ended, because a client's SQL has changed the entity's database";
 
-/// How long a client's SQL write waits for the running handlers of a shared instance, unless one is the alarm or a durable call.
-const SQL_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a move waits for running turns, after which their entities could record their queued work.
 const QUEUED_WORK_TIMEOUT: Duration = Duration::from_millis(500);
 
@@ -56,42 +53,12 @@ impl Partition {
 }
 
 impl EntityState {
-    /// Precedes a client's SQL. Returns true if that must wait for running handlers, and then holds new work back.
-    pub fn begin_sql_wait(
-        &mut self,
-        slot: &Arc<Slot>,
-        request_deadline: Instant,
-        may_write: impl FnOnce() -> bool,
-    ) -> bool {
-        let Some(Instance { entity, activity, .. }) = self.instance.as_deref_mut() else { return false };
-        let must_wait = self.exclusive_work.is_none()
-            && activity.has_running_handler()
-            && entity.has_shared_fields()
-            && may_write();
-        if must_wait {
-            let now = Instant::now();
-            // These start again after the write, so regular writes would keep ending one that outlasts the wait.
-            let has_restartable_handler = activity.running_alarm.is_some()
-                || activity.calls.values().any(|call| call.durable_run.is_some());
-            let timeout = if has_restartable_handler { Duration::MAX } else { SQL_DRAIN_TIMEOUT };
-            let deadline = now + timeout.min((request_deadline - now) / 2);
-            activity.sql_wait_deadline = Some(deadline);
-            slot.enqueue_at(deadline, Job::CheckTimeouts);
-        }
-        must_wait
-    }
-
-    pub fn end_sql_wait(&mut self) {
-        if let Some(instance) = &mut self.instance {
-            instance.activity.sql_wait_deadline = None;
-        }
-    }
-
     /// Follows a client's SQL write, after which a field may cache data that the database no longer has.
     pub fn end_instance_after_sql(&mut self, slot: &Arc<Slot>) {
         let has_cache =
             |instance: &Instance| instance.entity.has_shared_fields() || instance.activity.is_idle();
         if self.instance.as_deref().is_some_and(has_cache) {
+            self.start_grace_periods();
             self.interrupt_instance(slot, SQL_RESET_MESSAGE);
         }
     }

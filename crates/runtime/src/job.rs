@@ -24,7 +24,7 @@ pub(crate) struct RequestJob {
     pub call_depth: u32,
     /// Whether an outdated instance may be waiting for this call, or for a later one from the same entity.
     pub may_be_awaited: bool,
-    /// Whether [`EntityState::begin_sql_wait`] has deferred this request.
+    /// Whether the request's latest wait was [`crate::sql::HandlerWait::Blocking`].
     pub has_waited_for_handlers: bool,
     pub responder: Responder,
 }

@@ -120,6 +120,15 @@ impl Responder {
         &self.state.clock
     }
 
+    pub fn get_timeout(&self) -> Duration {
+        self.deadline - self.state.clock.arrival_time
+    }
+
+    /// Precedes a wait that delays no other request, and so is no sign of overload.
+    pub fn leave_backlog(&self) {
+        self.state.backlog_entry.mark_finished(false);
+    }
+
     pub fn get_trace(&self) -> Option<TraceContext> {
         self.state.trace
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use pindb_protocol::EntityKey;
 use pindb_runtime::ErrorCode::Unavailable;
-use pindb_runtime::Outcome::Unknown;
+use pindb_runtime::Outcome::{NotApplied, Unknown};
 use pindb_runtime::testing::{TestHost, create_sql_request};
 use pindb_runtime::{
     HostConfig, Operation, Request, SqlCommand, SqlStatement, SqlStep, SqlStreamRequest, WebSocketFrame,
@@ -132,6 +132,59 @@ async fn sql_write_does_not_restart_a_long_alarm_or_step() {
             host.run_sql("Test", "a", "INSERT INTO log VALUES ('sql')").await.unwrap();
         });
         assert_eq!((result, read_log(&host).await), (Ok(json!(null)), json!(["started", "finished", "sql"])));
+    };
+    tokio::join!(run_handler("schedule"), run_handler("run"));
+}
+
+/// The alarm and the step of `run` last until `release()`.
+const LONG_HANDLER_MEMBERS: &str = "static durableMethods = ['run'];
+    async alarm() {
+      this.append('started');
+      while (!globalThis.isReleased) await scheduler.wait(5);
+      this.append('finished');
+    }
+    schedule() { this.ctx.storage.setAlarm(Date.now()); }
+    run() { return this.ctx.getCall().step('work', () => this.alarm()); }
+    release() { globalThis.isReleased = true; }";
+
+fn create_insert_request(value: u32, timeout_ms: u64, is_stream: bool) -> Request {
+    let sql = format!("INSERT INTO log VALUES ({value})");
+    let mut request = if is_stream { create_stream_request(&[&sql]) } else { create_batch_request(&sql) };
+    request.timeout_ms = Some(timeout_ms);
+    request
+}
+
+#[tokio::test]
+async fn call_overtakes_the_sql_writes_that_wait_for_a_long_alarm_or_step() {
+    let run_handler = async |method, is_stream| {
+        let host = start_shared_class(LONG_HANDLER_MEMBERS);
+        let (result, ()) = tokio::join!(call_method(&host, "a", method), async {
+            wait_for_log(&host, 1).await;
+            let insert = |value| host.runtime.execute(create_insert_request(value, 100_000, is_stream));
+            let (first, second, release) =
+                tokio::join!(biased; insert(1), insert(2), call_method(&host, "a", "release"));
+            assert_eq!([first.err(), second.err(), release.err()], [None, None, None]);
+        });
+        assert_eq!((result, read_log(&host).await), (Ok(json!(null)), json!(["started", "finished", 1, 2])));
+    };
+    let runs = [("schedule", false), ("schedule", true), ("run", false), ("run", true)];
+    futures::future::join_all(runs.map(|(method, is_stream)| run_handler(method, is_stream))).await;
+}
+
+#[tokio::test]
+async fn sql_write_is_refused_in_the_grace_period_of_a_restarted_alarm_or_step() {
+    let run_handler = async |method| {
+        let host = start_shared_class(LONG_HANDLER_MEMBERS);
+        let insert = |value| host.runtime.execute(create_insert_request(value, 4000, false));
+        _ = tokio::join!(call_method(&host, "a", method), async {
+            wait_for_log(&host, 1).await;
+            insert(1).await.unwrap();
+        });
+        wait_for_log(&host, 3).await;
+        assert_eq!(insert(2).await.unwrap_err().outcome, NotApplied);
+        call_method(&host, "a", "release").await.unwrap();
+        insert(3).await.unwrap();
+        assert_eq!(read_log(&host).await, json!(["started", 1, "started", "finished", 3]));
     };
     tokio::join!(run_handler("schedule"), run_handler("run"));
 }

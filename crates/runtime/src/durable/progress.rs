@@ -4,10 +4,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::tables;
+use super::{DurableRun, tables};
 use crate::error::SqlResult;
 use crate::instance::PendingCall;
 use crate::slot::Slot;
+use crate::sql::GracePeriod;
 use crate::state::EntityState;
 use crate::turn::ActiveTurn;
 use crate::{CallError, CallId};
@@ -44,6 +45,8 @@ struct CallProgress {
     last_error: Option<String>,
     /// The runs that a rollback has ended since the call last stored a step.
     rollback_count: u32,
+    /// Present if a client's SQL write has ended a run since the call last stored a step.
+    grace_period: Option<GracePeriod>,
 }
 
 /// By call id. It outlives the entity's instances.
@@ -70,6 +73,15 @@ impl DurableProgress {
         }
     }
 
+    pub fn start_grace_period(&mut self, run: &DurableRun) {
+        let period = &mut self.0.entry(run.id).or_default().grace_period;
+        *period = Some(GracePeriod::start_after(*period, tokio::time::Instant::now()));
+    }
+
+    pub fn get_grace_period(&self, run: &DurableRun) -> Option<GracePeriod> {
+        self.0.get(&run.id)?.grace_period
+    }
+
     pub(super) fn get_rollback_count(&self, id: i64) -> u32 {
         self.0.get(&id).map_or(0, |progress| progress.rollback_count)
     }
@@ -77,7 +89,7 @@ impl DurableProgress {
     pub(super) fn finish_step(&mut self, id: i64, name: &str) {
         if let Some(progress) = self.0.get_mut(&id) {
             progress.pending_steps.retain(|step| step.name != name);
-            progress.rollback_count = 0;
+            (progress.rollback_count, progress.grace_period) = (0, None);
         }
     }
 

@@ -13,6 +13,7 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use super::SqlStatement;
 use super::checkpoint::Checkpoint;
+use super::handler_wait::HandlerWait;
 use super::stream_runner::{ResponseSize, StreamRunner};
 use super::stream_types::*;
 use super::transaction_control::{DeclaredTransaction, TransactionControl, parse_transaction_control};
@@ -126,17 +127,20 @@ impl EntityState {
         request: Arc<SqlStreamRequest>,
         responder: Responder,
         continuation: Continuation,
+        has_blocked: bool,
     ) {
+        if has_blocked {
+            self.end_sql_wait();
+        }
         let may_write =
             || !request.read_only && has_writing_step(&request.steps[continuation.results.len()..]);
-        if !self.begin_sql_wait(slot, responder.deadline, may_write) {
+        let Some(wait) = self.select_handler_wait(&responder, has_blocked, may_write) else {
             return self.continue_sql_stream(slot, request, responder, Some(continuation));
-        }
+        };
         let action: Action = Box::new(move |state, slot, responder| {
-            state.end_sql_wait();
-            state.continue_sql_stream(slot, request, responder, Some(continuation));
+            state.resume_sql_stream(slot, request, responder, continuation, wait == HandlerWait::Blocking);
         });
-        self.defer_job(Job::ContinueStream(action, responder), true);
+        self.wait_for_handlers(slot, Job::ContinueStream(action, responder), wait, true);
     }
 
     fn continue_sql_stream(
@@ -156,7 +160,7 @@ impl EntityState {
             Ok(StreamProgress::Finished(response)) => Ok(response),
             Ok(StreamProgress::Suspended(continuation)) => {
                 let action: Action = Box::new(move |state, slot, responder| {
-                    state.resume_sql_stream(slot, request, responder, continuation);
+                    state.resume_sql_stream(slot, request, responder, continuation, false);
                 });
                 return self.deferred_jobs.push_back(Job::ContinueStream(action, responder));
             }

@@ -168,11 +168,12 @@ impl ActiveTurn<'_> {
         if let Some(fingerprint) = call.fingerprint {
             self.activity.calls_by_key_hash.remove(&fingerprint.key_hash);
         }
-        if call.kind == CallKind::Alarm
-            && self.activity.running_alarm.take().is_some_and(|alarm| alarm.is_superseded)
-        {
-            // The next alarm may have come due, and been skipped, while this handler ran.
-            slot.partition.alarms.schedule(&slot.key, self.store.get_alarm_time_ms());
+        if call.kind == CallKind::Alarm {
+            self.store.stored.alarm_grace_period = None;
+            if self.activity.running_alarm.take().is_some_and(|alarm| alarm.is_superseded) {
+                // The next alarm may have come due, and been skipped, while this handler ran.
+                slot.partition.alarms.schedule(&slot.key, self.store.get_alarm_time_ms());
+            }
         }
         match (call.kind, error) {
             (CallKind::WebSocketOpen(socket_id), Some(_)) => self.web_sockets.sockets.remove(socket_id),
