@@ -41,6 +41,8 @@ mod web_socket;
 pub(crate) const ORIGINAL_HOST_HEADER: &str = "pindb-original-host";
 /// Names the node that answered `/healthz`.
 pub(crate) const NODE_ID_HEADER: &str = "pindb-node";
+/// A node offers this ALPN name to ask for a certificate of the cluster's authority. It is never selected, and a proxy ignores it.
+pub(crate) const NODE_PROTOCOL: &[u8] = b"pindb-node";
 const CONNECT_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(5);
 
 /// Not `reqwest`, whose URL parser would rewrite the entity names `.` and `..` and so address another entity.
@@ -83,23 +85,20 @@ fn create_tls_config(config: &SecurityConfig, authority_pem: &str) -> anyhow::Re
 }
 
 impl OwnerProxy {
-    /// For `forwarding_url`, see [`SecurityConfig::load_certified_key`].
-    pub fn new(
-        config: &SecurityConfig,
-        authority: &ClusterAuthority,
-        forwarding_url: Option<String>,
-    ) -> anyhow::Result<Self> {
+    pub fn new(config: &SecurityConfig, authority: &ClusterAuthority) -> anyhow::Result<Self> {
         let (security, authority_pem) = (config.clone(), authority.get_certificate_pem());
         let create_client = move || {
             // Listeners that refuse the files keep the previous certificate, whose issuer must stay trusted.
             if security.certificate_file.is_some() {
-                security.load_certified_key(forwarding_url.as_deref())?;
+                security.load_certified_key()?;
             }
             let mut connector = HttpConnector::new_with_resolver(OwnerResolver);
             connector.enforce_http(false);
             connector.set_nodelay(true);
             connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-            let connector = HttpsConnector::from((connector, create_tls_config(&security, &authority_pem)?));
+            let mut tls_config = create_tls_config(&security, &authority_pem)?;
+            tls_config.alpn_protocols = vec![b"http/1.1".into(), NODE_PROTOCOL.into()];
+            let connector = HttpsConnector::from((connector, tls_config));
             // Without pooled connections, a dead owner fails the connect, which is known to have had no effect.
             Ok(Client::builder(TokioExecutor::new()).pool_max_idle_per_host(0).build(connector))
         };

@@ -67,19 +67,9 @@ pub(crate) async fn start_node(
     let uses_tls = config.security.client_tls.requires_encryption(config.node.listen.ip());
     let description =
         describe_node(&config, uses_tls, client_listener.local_addr()?, peer_listener.local_addr()?);
-    // Only hosts receive forwarded requests, and `advertise_url` may name a proxy with a certificate of its own.
-    let forwarding_url = (uses_tls && has_role(Role::Host) && config.node.advertise_url.is_none())
-        .then(|| description.url.clone());
     let create_acceptor = |security: &SecurityConfig| {
         uses_tls
-            .then(|| {
-                create_tls_acceptor(
-                    security,
-                    &security.create_authority()?,
-                    &description.url,
-                    forwarding_url.clone(),
-                )
-            })
+            .then(|| create_tls_acceptor(security, &security.create_authority()?, &description.url, true))
             .transpose()
     };
     let node_id = config.node.id.as_str().into();
@@ -165,9 +155,9 @@ pub(crate) async fn start_node(
     let tls_acceptor = create_acceptor(&config.security)?;
     let public_tls_acceptor = (config.http.public_listen)
         .filter(|address| config.security.client_tls.requires_encryption(address.ip()))
-        .map(|_| create_tls_acceptor(&config.security, &authority, &description.url, forwarding_url.clone()))
+        .map(|_| create_tls_acceptor(&config.security, &authority, &description.url, false))
         .transpose()?;
-    let owner_proxy = OwnerProxy::new(&config.security, &authority, forwarding_url)?;
+    let owner_proxy = OwnerProxy::new(&config.security, &authority)?;
     archive.enable_version_records();
     let accepted_peers = create_accepted_peers(archive.clone(), instance.boot_id, tasks.clone());
     accepted_peers.raise_cluster_version(bucket_identity.protocol_version);

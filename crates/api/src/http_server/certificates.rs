@@ -9,7 +9,6 @@ use arc_swap::ArcSwap;
 use axum::http::Uri;
 use pindb_client::{parse_certificates, strip_byte_order_marks};
 use pindb_transport::{ClusterAuthority, IssuedCertificate};
-use rustls::client::verify_server_name;
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
@@ -17,6 +16,7 @@ use rustls::sign::CertifiedKey;
 use tokio_rustls::TlsAcceptor;
 
 use crate::SecurityConfig;
+use crate::owner_proxy::NODE_PROTOCOL;
 
 const RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -65,11 +65,16 @@ fn create_certified_key(certificate: IssuedCertificate) -> anyhow::Result<Certif
 }
 
 #[derive(Debug)]
-struct CurrentCertificate(Arc<ArcSwap<CertifiedKey>>);
+struct CurrentCertificate {
+    key: Arc<ArcSwap<CertifiedKey>>,
+    /// For a client that offers [`NODE_PROTOCOL`].
+    node_key: Option<Arc<CertifiedKey>>,
+}
 
 impl ResolvesServerCert for CurrentCertificate {
-    fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        Some(self.0.load_full())
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let is_node = hello.alpn().is_some_and(|mut protocols| protocols.any(|name| name == NODE_PROTOCOL));
+        Some(self.node_key.clone().filter(|_| is_node).unwrap_or_else(|| self.key.load_full()))
     }
 }
 
@@ -79,61 +84,46 @@ fn parse_host(url: &str) -> anyhow::Result<String> {
     Ok(host.trim_matches(['[', ']']).to_owned())
 }
 
-fn check_certificate_name(certificate: &CertificateDer<'_>, url: &str) -> anyhow::Result<()> {
-    let host = parse_host(url)?;
-    verify_server_name(&certificate.try_into()?, &host.as_str().try_into()?).with_context(|| {
-        format!(
-            "security.certificate_file does not name {host}, so other nodes could not forward requests to {url}; add that \
-             name to the certificate, or set node.advertise_url to one that it has"
-        )
-    })
-}
-
 impl SecurityConfig {
-    /// Reads `certificate_file` and `private_key_file`, which must match. The certificate must be valid for the host of
-    /// `forwarding_url`, at which other nodes verify it.
-    pub(crate) fn load_certified_key(&self, forwarding_url: Option<&str>) -> anyhow::Result<CertifiedKey> {
+    /// Reads `certificate_file` and `private_key_file`, which must match.
+    pub(crate) fn load_certified_key(&self) -> anyhow::Result<CertifiedKey> {
         let (certificate_file, private_key_file) =
             (self.certificate_file.as_ref().zip(self.private_key_file.as_ref()))
                 .context("set both security.certificate_file and security.private_key_file")?;
-        let key = create_certified_key(IssuedCertificate {
+        create_certified_key(IssuedCertificate {
             chain: read_certificate_file(certificate_file)?,
             private_key: std::fs::read(private_key_file)
                 .map_err(pem::Error::Io)
                 .and_then(|pem| PrivateKeyDer::from_pem_slice(&strip_byte_order_marks(&pem)))
                 .context("cannot read security.private_key_file")?,
-        })?;
-        if let Some(url) = forwarding_url {
-            check_certificate_name(key.end_entity_cert()?, url)?;
-        }
-        Ok(key)
+        })
     }
 }
 
-/// For `forwarding_url`, see [`SecurityConfig::load_certified_key`].
+/// With `serves_nodes`, other nodes get a certificate of `authority`, since `certificate_file` need not name the host of `url`.
 pub fn create_tls_acceptor(
     config: &SecurityConfig,
     authority: &ClusterAuthority,
     url: &str,
-    forwarding_url: Option<String>,
+    serves_nodes: bool,
 ) -> anyhow::Result<TlsAcceptor> {
+    let names = [parse_host(url)?.as_str(), "localhost", "127.0.0.1"].map(String::from);
+    let issued_key = Arc::new(create_certified_key(authority.issue_certificate(names.into())?)?);
     let key = match config.certificate_file {
         Some(_) => {
             let security = config.clone();
-            load_on_certificate_change(config, move || {
-                security.load_certified_key(forwarding_url.as_deref())
-            })?
+            load_on_certificate_change(config, move || security.load_certified_key())?
         }
-        None => {
-            let names = [parse_host(url)?.as_str(), "localhost", "127.0.0.1"].map(String::from);
-            Arc::new(ArcSwap::from_pointee(create_certified_key(authority.issue_certificate(names.into())?)?))
-        }
+        None => Arc::new(ArcSwap::new(issued_key.clone())),
     };
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let mut tls_config = rustls::ServerConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
         .with_no_client_auth()
-        .with_cert_resolver(Arc::new(CurrentCertificate(key)));
+        .with_cert_resolver(Arc::new(CurrentCertificate {
+            key,
+            node_key: serves_nodes.then_some(issued_key),
+        }));
     tls_config.alpn_protocols = vec![b"h2".into(), b"http/1.1".into()];
     Ok(Arc::new(tls_config).into())
 }
@@ -152,29 +142,49 @@ mod tests {
         Some(path)
     }
 
+    fn create_config(
+        directory: &Path,
+        certificate: &[u8],
+        private_key: &PrivateKeyDer<'_>,
+    ) -> SecurityConfig {
+        SecurityConfig {
+            certificate_file: write_pem_file(directory.join("a"), "CERTIFICATE", certificate),
+            private_key_file: write_pem_file(directory.join("b"), "PRIVATE KEY", private_key.secret_der()),
+            ..Default::default()
+        }
+    }
+
+    #[tokio::test]
+    async fn node_is_reachable_although_its_certificate_lacks_the_host_of_its_url() {
+        let directory = tempfile::tempdir().unwrap();
+        let authority = ClusterAuthority::from_secret("0123456789abcdef").unwrap();
+        let issued = authority.issue_certificate(vec!["shop.example".into()]).unwrap();
+        let config = create_config(directory.path(), &issued.chain[0], &issued.private_key);
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("https://{}", listener.local_addr().unwrap());
+        let (proxy, node_id) = (OwnerProxy::new(&config, &authority).unwrap(), "node-1".into());
+        for serves_nodes in [true, false] {
+            let acceptor = create_tls_acceptor(&config, &authority, &url, serves_nodes).unwrap();
+            let accept_connection =
+                async { acceptor.accept(listener.accept().await.unwrap().0).await.is_ok() };
+            let (_, is_accepted) = tokio::join!(proxy.is_node_answering(&node_id, &url), accept_connection);
+            assert_eq!(is_accepted, serves_nodes);
+        }
+    }
+
     #[test]
     fn listeners_and_forwarding_accept_the_same_certificates() {
         let directory = tempfile::tempdir().unwrap();
         let authority = ClusterAuthority::from_secret("0123456789abcdef").unwrap();
         let [issued, other] =
             [(); 2].map(|()| authority.issue_certificate(vec!["localhost".into()]).unwrap());
-        for (private_key, url, expected_error) in [
-            (&issued.private_key, "https://localhost:7400", None),
-            (&issued.private_key, "https://127.0.0.1:7400", Some("does not name 127.0.0.1")),
-            (&other.private_key, "https://localhost:7400", Some("security.private_key_file")),
-        ] {
-            let config = SecurityConfig {
-                certificate_file: write_pem_file(directory.path().join("a"), "CERTIFICATE", &issued.chain[0]),
-                private_key_file: write_pem_file(
-                    directory.path().join("b"),
-                    "PRIVATE KEY",
-                    private_key.secret_der(),
-                ),
-                ..Default::default()
-            };
+        for (private_key, expected_error) in
+            [(&issued.private_key, None), (&other.private_key, Some("security.private_key_file"))]
+        {
+            let config = create_config(directory.path(), &issued.chain[0], private_key);
             for error in [
-                create_tls_acceptor(&config, &authority, url, Some(url.into())).err(),
-                OwnerProxy::new(&config, &authority, Some(url.into())).err(),
+                create_tls_acceptor(&config, &authority, "https://localhost:7400", true).err(),
+                OwnerProxy::new(&config, &authority).err(),
             ] {
                 let message = error.map(|error| error.to_string());
                 assert_eq!(message.is_some(), expected_error.is_some(), "{message:?}");
