@@ -53,3 +53,13 @@ A client knows that no attempt ran only if no proxy can have repeated one. Behin
 - *The oldest remaining row implies the watermark.* Copies renumber the rows, and a new entity would refuse every key older than 10 minutes.
 - *Add the 10 s to the watermark instead of the lifetime.* With a lifetime below 10 s, every fresh key is refused.
 - *The `Date` header can correct the clients.* It has whole seconds, and is the clock of a proxy or of one host, not cluster time.
+
+## A raised lifetime after a key store has expired
+
+This stays open. A cleared store leaves nothing of its name, so the bound must be stored above the name.
+
+| Option | Obstacle |
+|---|---|
+| The partition manifest has its owner's lifetime, and a claim with a longer one records now minus the shorter as a floor | It is exact and needs no further request. But manifests travel in peer messages whose encoding has no optional fields, so it changes the handover's protocol. Not built. |
+| One record for the cluster, which a starting node raises | In a rolling restart, the other nodes go on clearing stores after it was written. |
+| Keep every store for a fixed minimum, and refuse older unknown keys | A short lifetime no longer erases results, and a long one refuses keys that it promises to accept. |

@@ -61,9 +61,9 @@ impl IdempotencyKeys {
         self.key_store.iter_mut().for_each(|store| store.start_page_release(slot));
     }
 
-    /// Follows the last commit of a replacement, which ends the refusal of unknown keys.
+    /// Follows the last commit of a replacement.
     pub fn finish_replacement(&mut self) {
-        (self.unstored_loss_time_ms, self.missing_keys, self.is_erasure_finished) = (None, None, false);
+        (self.missing_keys, self.is_erasure_finished) = (None, false);
         self.bucket_hints = BucketHints::default();
     }
 
@@ -83,11 +83,7 @@ impl IdempotencyKeys {
 
     /// The rows with which a commit stores the argument of [`Self::record_lost_keys`].
     pub(super) fn list_loss_rows(&self) -> Vec<ResultRow> {
-        let create_rows = |time_ms| {
-            [Fingerprint::LOST_KEYS, Fingerprint::EXPIRY_WATERMARK]
-                .map(|fingerprint| ResultRow::new(fingerprint, Progress::Started, Sequence(0), time_ms))
-        };
-        self.unstored_loss_time_ms.into_iter().flat_map(create_rows).collect()
+        self.unstored_loss_time_ms.into_iter().flat_map(create_loss_rows).collect()
     }
 
     pub(super) fn find_key_store_row(
@@ -165,6 +161,12 @@ impl IdempotencyKeys {
         }
         Ok(())
     }
+}
+
+/// The rows that record the loss of keys up to `time_ms`.
+pub(super) fn create_loss_rows(time_ms: u64) -> [ResultRow; 2] {
+    [Fingerprint::LOST_KEYS, Fingerprint::EXPIRY_WATERMARK]
+        .map(|fingerprint| ResultRow::new(fingerprint, Progress::Started, Sequence(0), time_ms))
 }
 
 /// Deletes the pages of the archived key stores that have expired or that their entity has copied. The partition's next

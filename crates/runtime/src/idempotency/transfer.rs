@@ -7,6 +7,7 @@ use std::sync::Arc;
 use pindb_protocol::{Mutation, Sequence};
 use pindb_storage::{Database, Session};
 
+use super::keys::create_loss_rows;
 use super::row::ResultRow;
 use super::table::{self, Cursor, run_in_transaction};
 use super::unknown_keys::MAX_KEY_LEAD_MS;
@@ -47,20 +48,22 @@ fn read_keys(
 /// Adds the keys of `old` that the replacement in `store` lacks. The key of a durable call that the replacement resumes is
 /// left out, because that call has yet to store its result.
 ///
-/// A replacement is how an operator repairs damage. So it succeeds without the keys that are damaged, and ends the
-/// refusal of all unknown keys. Timed keys from before the loss are still refused.
+/// A replacement is how an operator repairs damage. So it succeeds without the keys that are damaged, and records their loss.
 pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(), CallError> {
     let (slot, host) = (store.slot, store.slot.get_host());
-    let mut excluded_hashes: BTreeSet<_> = list_call_fingerprints(store.begin()?)
+    let excluded_hashes: BTreeSet<_> = list_call_fingerprints(store.begin()?)
         .map_sql_error(&store.session)?
         .iter()
         .map(|fingerprint| fingerprint.key_hash)
         .collect();
-    excluded_hashes.insert(Fingerprint::LOST_KEYS.key_hash);
-    Fingerprint::LOST_KEYS.delete_row(store)?;
-    let mut commit_rows = |rows: Vec<ResultRow>| {
+    let mut commit_rows = |mut rows: Vec<ResultRow>| {
         let session = store.begin()?;
-        for row in rows.iter().filter(|row| !excluded_hashes.contains(&row.fingerprint.key_hash)) {
+        rows.retain(|row| !excluded_hashes.contains(&row.fingerprint.key_hash));
+        for row in &mut rows {
+            if row.fingerprint == Fingerprint::LOST_KEYS && row.sequence == 0 {
+                // As in `KeyChanges::add_to_commit`.
+                row.sequence = old.metadata.sequence.next().0 as i64;
+            }
             // A restored state keeps its own results.
             table::merge_row(session, row, |own| {
                 own.body.is_empty() && own.get_time_ms() < row.get_time_ms()
@@ -81,7 +84,7 @@ pub(crate) fn copy_keys(old: &StoredEntity, store: &mut Store<'_>) -> Result<(),
                 let store_time_ms =
                     slot.keys.lock().get_key_store_metadata().map_or(0, |store| store.commit_time_ms);
                 let time_ms = old.metadata.commit_time_ms.max(store_time_ms);
-                loss_rows.push(ResultRow::create_watermark(time_ms));
+                loss_rows.extend(create_loss_rows(time_ms));
             }
             result => {
                 let rows;

@@ -161,19 +161,40 @@ async fn assert_retry_is_refused(host: &TestHost) {
     assert_error(result, ErrorCode::Unavailable, Outcome::Unknown);
 }
 
+async fn assert_refusal_lasts_for_lifetime(host: &mut TestHost) {
+    assert_retry_is_refused(host).await;
+    host.fail_over();
+    assert_retry_is_refused(host).await;
+    host.environment.set_wall_clock_offset_ms(86_402_000);
+    host.runtime.execute(create_keyed_write(1)).await.unwrap();
+}
+
 #[tokio::test]
-async fn an_import_ends_the_refusal_that_follows_damaged_keys() {
+async fn an_import_keeps_the_refusal_that_follows_damaged_keys() {
     let (mut host, source_key) = (start_host(), create_key("source"));
     host.call_method("Counter", "source", "add", json!([1])).await.unwrap();
     host.archive_log();
     let restored = host.source.restore_entity(&source_key).await.unwrap();
     lose_deleted_keys(&mut host).await;
     host.runtime.restore_database(&create_key("a"), restored, Default::default()).await.unwrap();
-    host.runtime.execute(create_keyed_write(1)).await.unwrap();
+    assert_refusal_lasts_for_lifetime(&mut host).await;
 }
 
 #[tokio::test]
-async fn a_restore_of_a_state_with_lost_keys_ends_the_refusal() {
+async fn an_import_after_a_forced_deletion_admits_no_retry() {
+    let mut host = start_host_with_remote_keys().await;
+    host.call_method("Counter", "source", "add", json!([1])).await.unwrap();
+    host.archive_log();
+    let restored = host.source.restore_entity(&create_key("source")).await.unwrap();
+    host.source.set_page_read_hook(|| Err(RestoreError::Corrupt("injected".into())));
+    host.runtime.execute(Request::new(create_key("a"), Operation::DeleteDamaged)).await.unwrap();
+    host.source.set_page_read_hook(|| Ok(()));
+    host.runtime.restore_database(&create_key("a"), restored, Default::default()).await.unwrap();
+    assert_refusal_lasts_for_lifetime(&mut host).await;
+}
+
+#[tokio::test]
+async fn a_restore_of_a_state_with_lost_keys_keeps_the_refusal() {
     let (mut host, key) = (start_host(), create_key("a"));
     lose_deleted_keys(&mut host).await;
     host.runtime.execute(create_call("add", json!([1]))).await.unwrap();
@@ -181,7 +202,7 @@ async fn a_restore_of_a_state_with_lost_keys_ends_the_refusal() {
     let restored = host.source.restore_entity(&key).await.unwrap();
     let options = ImportOptions { keeps_idempotency_keys: true, ..Default::default() };
     host.runtime.restore_database(&key, restored, options).await.unwrap();
-    host.runtime.execute(create_keyed_write(1)).await.unwrap();
+    assert_refusal_lasts_for_lifetime(&mut host).await;
 }
 
 #[tokio::test]
