@@ -95,16 +95,22 @@ testOnBothNodes(
   },
 );
 
-testOnBothNodes("a body with a declared trailer stays readable after the response", async (url, room) => {
-  // Node's HTTP client would close the connection after the response, and so end the body.
-  const socket = connectSocket(Number(new URL(url).port), new URL(url).hostname);
-  const head = `POST /later/${room} HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\nTrailer: X-Sum\r\n\r\n`;
-  socket.write(`${head}4\r\nseat\r\n0\r\nX-Sum: 1\r\n\r\n`);
-  assert.match(String(await once(socket, "data")), /^HTTP\/1.1 202/);
-  await releaseRoom(room);
-  await waitForValue(room, 4);
-  socket.destroy();
-});
+for (const [kind, header] of [
+  ["a declared", "Trailer: X-Sum\r\n"],
+  ["an undeclared", ""],
+]) {
+  testOnBothNodes(`a body with ${kind} trailer stays readable after the response`, async (url, room) => {
+    // Node's HTTP client would close the connection after the response, and so end the body.
+    const socket = connectSocket(Number(new URL(url).port), new URL(url).hostname);
+    const head = `POST /later/${room} HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n${header}\r\n`;
+    socket.write(`${head}4\r\nseat\r\n`);
+    assert.match(String(await once(socket, "data")), /^HTTP\/1.1 202/);
+    await releaseRoom(room);
+    socket.write("1\r\ns\r\n0\r\nX-Sum: 1\r\n\r\n");
+    await waitForValue(room, 5);
+    socket.destroy();
+  });
+}
 
 for (const method of ["GET", "HEAD"]) {
   testOnBothNodes(

@@ -7,9 +7,9 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use futures::FutureExt;
+use hyper::Request;
 use hyper::body::Incoming;
-use hyper::header::{self, HeaderValue};
-use hyper::{Request, Version};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use pindb_runtime::{Application, CallError};
 use serde::{Deserialize, Serialize};
@@ -18,12 +18,14 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
 
+use self::chunked_body::HeadTimer;
 use self::quota::ClientQuota;
 use self::resettable_socket::ResettableSocket;
 use crate::http_server::{ACCEPT_RETRY_INTERVAL, Connection, MAX_HEADER_BYTES, MeteredStream};
 use crate::node::Node;
 use crate::node_queries::NodeQuery;
 
+mod chunked_body;
 mod exchange;
 mod quota;
 mod request_limits;
@@ -142,25 +144,15 @@ impl PublicServer {
             has_unframed_response,
         });
         let (server, mut request_counts) = (self.clone(), client.request_count.subscribe());
-        let service = hyper::service::service_fn(move |request: Request<Incoming>| {
-            // If a response precedes the request's trailers, hyper ends that request's body only on a connection that it
-            // does not keep alive.
-            let must_close =
-                request.version() == Version::HTTP_11 && request.headers().contains_key(header::TRAILER);
-            let response = server.clone().serve_request(request, client.clone());
-            async move {
-                let mut response = response.await;
-                if must_close {
-                    response
-                        .headers_mut()
-                        .entry(header::CONNECTION)
-                        .or_insert(HeaderValue::from_static("close"));
-                }
-                Ok::<_, Infallible>(response)
-            }
-        });
+        let head_timer = HeadTimer::default();
         let mut builder = hyper_util::server::conn::auto::Builder::new(TokioExecutor::new());
-        builder.http1().max_buf_size(MAX_HEADER_BYTES);
+        builder.http1().max_buf_size(MAX_HEADER_BYTES).timer(head_timer.clone());
+        let service = hyper::service::service_fn(move |request: Request<Incoming>| {
+            server
+                .clone()
+                .serve_request(head_timer.wrap_request(request), client.clone())
+                .map(Ok::<_, Infallible>)
+        });
         (builder.http2().timer(TokioTimer::new()))
             .enable_connect_protocol()
             .max_concurrent_streams(MAX_CONCURRENT_STREAMS)

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use hyper::body::{Body as _, Incoming};
+use hyper::body::Body as _;
 use hyper::ext::{Protocol, ReasonPhrase};
 use hyper::upgrade::OnUpgrade;
 use pindb_flow_control::MemoryCharge;
@@ -21,6 +21,7 @@ use pindb_runtime::{
 };
 use tokio::time::{Instant, timeout};
 
+use super::chunked_body::RequestBody;
 use super::quota::QuotaShare;
 use super::request_limits::{check_head_size, read_small_body};
 use super::revocable_body::{BodyGuard, create_revocable_body};
@@ -128,7 +129,7 @@ fn find_failure_code(status: StatusCode) -> Option<ErrorCode> {
 impl PublicServer {
     pub(super) async fn serve_request(
         self: Arc<Self>,
-        request: Request<Incoming>,
+        request: Request<RequestBody>,
         client: Arc<Client>,
     ) -> Response {
         let start_time = Instant::now();
@@ -150,7 +151,7 @@ impl PublicServer {
 
     async fn run_worker(
         &self,
-        request: Request<DrainingBody<Incoming>>,
+        request: Request<DrainingBody<RequestBody>>,
         mut active_request: ActiveRequest,
     ) -> Result<Response, StatusCode> {
         let (node, address) = (&self.node, active_request.client.address);
@@ -224,7 +225,7 @@ impl PublicServer {
 
     async fn convert_request_body(
         &self,
-        body: DrainingBody<Incoming>,
+        body: DrainingBody<RequestBody>,
         version: Version,
         is_too_large: Arc<AtomicBool>,
     ) -> Result<MessageBody, StatusCode> {
