@@ -203,8 +203,25 @@ async fn closure_in_a_parameter_list_shares_the_parameters_with_the_body() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the closure has its own copy")]
+async fn body_sees_the_assignments_of_the_parameter_list() {
+    for (function, expected) in [
+        ("(a, b = a++) => [a, b]", [2, 1]),
+        ("(a, b = ([a] = [4])[0]) => [a, b]", [4, 4]),
+        ("(a, add = () => ++a, b = add()) => { var a; return [a, b]; }", [2, 2]),
+        ("(a, b = eval('a++')) => { var a; return [a, b]; }", [2, 1]),
+        ("function (a, b = (a = 3)) { return [a, arguments[0]]; }", [3, 1]),
+    ] {
+        assert_eq!(evaluate_body(&format!("return ({function})(1);")).await, json!(expected), "{function}");
+    }
+}
+
+#[tokio::test]
 async fn closure_in_a_parameter_list_shares_the_parameters_beside_a_direct_eval() {
-    let body = "return ((a, get = () => a) => { eval('a++'); return get(); })(1);";
-    assert_eq!(evaluate_body(body).await, 2, "the closure has its own copy");
+    for parameter in ["a = 1", "{ a } = { a: 1 }"] {
+        for statement in ["eval('a++')", "eval(''); a++", "(() => eval('a++'))()"] {
+            let body =
+                format!("return (({parameter}, get = () => a) => {{ {statement}; return [a, get()]; }})();");
+            assert_eq!(evaluate_body(&body).await, json!([2, 2]), "{body}");
+        }
+    }
 }
