@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use pindb_protocol::{EntityKey, EntityMetadata, PAGE_BYTES, RestoredEntity, RestoredPages, Sequence};
 
-use super::commit_pages::CommitPages;
+use super::commit_pages::{CommitLocation, CommitPages};
+use super::history::BaseSelection;
 use super::history_deltas::HistoryDeltas;
 use super::page_source::ArchivedPages;
 use super::pieces::{BlockSet, PieceQuery, collect_addresses};
@@ -192,9 +193,11 @@ impl PartitionReader {
             // Only the owner may read from later layers, because it has cached every page that they change.
             let (archive, layers) = (self.archive.clone(), self.get_view().layers.clone());
             let overlay = HistoryDeltas::new(archive.clone(), key.clone(), overlay);
-            let location =
+            let pages =
                 ArchivedPages::pin_layers(archive.clone(), key.clone(), metadata.page_count, layers, overlay);
-            let source = CommitPages::new(archive, self.partition, key.clone(), metadata.sequence, location);
+            let location = CommitLocation { pages, selection: BaseSelection::Newest };
+            let source =
+                CommitPages::new(archive, self.partition, key.clone(), metadata.sequence, false, location);
             return Ok(RestoredEntity { key, metadata, pages: RestoredPages::OnDemand(Arc::new(source)) });
         }
         let mut state = self.state.write();

@@ -12,7 +12,7 @@ use pindb_protocol::{
     Sequence,
 };
 
-use super::commit_pages::CommitPages;
+use super::commit_pages::{CommitLocation, CommitPages};
 use super::entities::is_restored_completely;
 use super::history_deltas::HistoryDeltas;
 use super::page_source::{ArchivedPages, visit_pages};
@@ -44,6 +44,11 @@ pub enum RestoreTarget {
 }
 
 impl RestoreTarget {
+    /// Only a caller that names a sequence reads around damage. The others are told that the current state is damaged.
+    pub(super) fn skips_damage(self) -> bool {
+        matches!(self, Self::Sequence(_))
+    }
+
     fn includes_commit(self, commit: &EntityMetadata) -> bool {
         match self {
             Self::Latest => true,
@@ -51,6 +56,19 @@ impl RestoreTarget {
             Self::TimeMs(time_ms) => commit.commit_time_ms <= time_ms,
         }
     }
+}
+
+/// The checkpoint from which a commit is replayed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum BaseSelection {
+    Newest,
+    /// It needs no layer that a later checkpoint has written, and so avoids the damage of those.
+    Oldest,
+}
+
+/// Returns the result of a second way to read data that has `damage`, or that damage if it has failed for good.
+pub(super) fn select_fallback_result<T>(damage: ArchiveError, result: Result<T>) -> Result<T> {
+    result.map_err(|error| if matches!(error, ArchiveError::Unavailable(_)) { error } else { damage })
 }
 
 /// An entity's state in one checkpoint.
@@ -74,7 +92,14 @@ impl Archive {
         key: &EntityKey,
         target: RestoreTarget,
     ) -> Result<RestoredEntity> {
-        retry_stale_read(|_| self.restore_from_history(partition, key, target)).await
+        let restore =
+            |base| retry_stale_read(move |_| self.restore_from_history(partition, key, target, base));
+        match restore(BaseSelection::Newest).await {
+            Err(error) if error.is_damage() && target.skips_damage() => {
+                select_fallback_result(error, Box::pin(restore(BaseSelection::Oldest)).await)
+            }
+            result => result,
+        }
     }
 
     async fn restore_from_history(
@@ -82,8 +107,9 @@ impl Archive {
         partition: PartitionId,
         key: &EntityKey,
         target: RestoreTarget,
+        selection: BaseSelection,
     ) -> Result<RestoredEntity> {
-        let (metadata, source) = self.locate_commit(partition, key, target).await?;
+        let (metadata, source) = self.locate_commit(partition, key, target, selection).await?;
         if let RestoreTarget::TimeMs(time_ms) = target
             && self.precedes_cluster_time(time_ms).await?
         {
@@ -99,7 +125,10 @@ impl Archive {
             visit_pages(&source, key, &metadata, |page| image.extend_from_slice(page)).await?;
             RestoredPages::Complete(image.into())
         } else {
-            let source = CommitPages::new(self.clone(), partition, key.clone(), metadata.sequence, source);
+            let location = CommitLocation { pages: source, selection };
+            let (sequence, skips_damage) = (metadata.sequence, target.skips_damage());
+            let source =
+                CommitPages::new(self.clone(), partition, key.clone(), sequence, skips_damage, location);
             RestoredPages::OnDemand(Arc::new(source))
         };
         Ok(RestoredEntity { key: key.clone(), metadata, pages })
@@ -111,6 +140,7 @@ impl Archive {
         partition: PartitionId,
         key: &EntityKey,
         target: RestoreTarget,
+        selection: BaseSelection,
     ) -> Result<(EntityMetadata, ArchivedPages)> {
         let leaf =
             self.read_leaf_manifests(partition).await?.into_iter().find(|leaf| leaf.partition.contains(key));
@@ -128,14 +158,12 @@ impl Archive {
             ) => {
                 let dormant = DormantLayers::new(self, &leaf.checkpoint);
                 let view = View::without_runs(Versioned { version: 0, body: leaf }, dormant);
-                return match Box::pin(self.replay_history(&view, key, target, true, Vec::new())).await {
-                    Err(error) if !matches!(error, ArchiveError::Unavailable(_)) => Err(damage),
-                    result => result,
-                };
+                let replay = self.replay_history(&view, key, target, true, selection, Vec::new());
+                return select_fallback_result(damage, Box::pin(replay).await);
             }
             (result, _) => result?,
         };
-        let skips_damage = matches!(target, RestoreTarget::Sequence(_));
+        let skips_damage = target.skips_damage();
         let target = match target {
             RestoreTarget::Sequence(sequence) if sequence > latest.sequence => {
                 return Err(ArchiveError::Invalid(format!(
@@ -146,7 +174,7 @@ impl Archive {
             _ if target.includes_commit(&latest) => RestoreTarget::Sequence(latest.sequence),
             _ => target,
         };
-        self.replay_history(&view, key, target, skips_damage, vec![latest]).await
+        self.replay_history(&view, key, target, skips_damage, selection, vec![latest]).await
     }
 
     /// `later_commits` has the latest commit of `key`, which only a target by time needs.
@@ -156,10 +184,11 @@ impl Archive {
         key: &EntityKey,
         target: RestoreTarget,
         skips_damage: bool,
+        selection: BaseSelection,
         mut later_commits: Vec<EntityMetadata>,
     ) -> Result<(EntityMetadata, ArchivedPages)> {
         let Base { checkpoint, layers, metadata: base, snapshot } =
-            self.find_base(view, key, target, skips_damage, &mut later_commits).await?;
+            self.find_base(view, key, target, skips_damage, selection, &mut later_commits).await?;
         let target = match target {
             RestoreTarget::TimeMs(time_ms) => {
                 let manifest = &view.manifest.body;
@@ -182,20 +211,24 @@ impl Archive {
         ))
     }
 
-    /// The newest checkpoint that holds no commit of `key` after `target`, with its layers and the key's metadata.
-    /// The key's metadata in each newer checkpoint is added to `later_commits`. `skips_damage` is for a caller that names a
-    /// sequence. The others are told that the current state is damaged.
+    /// The newest or oldest checkpoint that holds no commit of `key` after `target`, with its layers and the key's metadata.
+    /// The key's metadata in each checkpoint that is passed over is added to `later_commits`.
     async fn find_base<'a>(
         &self,
         view: &'a View,
         key: &EntityKey,
         target: RestoreTarget,
         skips_damage: bool,
+        selection: BaseSelection,
         later_commits: &mut Vec<EntityMetadata>,
     ) -> Result<Base<'a>> {
         let (mut base, mut dormant, mut damage) = (EntityMetadata::default(), view.dormant.clone(), None);
         let keys = std::slice::from_ref(key);
-        for checkpoint in view.manifest.body.iterate_checkpoints().rev().collect::<Vec<_>>() {
+        let mut checkpoints = Vec::from_iter(view.manifest.body.iterate_checkpoints());
+        if selection == BaseSelection::Newest {
+            checkpoints.reverse();
+        }
+        for checkpoint in checkpoints {
             dormant = dormant.create_successor(self, checkpoint);
             let read_state = async {
                 let (layers, entities) = self.load_checkpoint(checkpoint).await?;

@@ -10,7 +10,7 @@ use pindb_archive::{
     ArchiveConfig, CatchUpMode, LocalCacheDisk, PartitionArchive, PartitionStandby, RestoreTarget,
 };
 use pindb_protocol::partition_manifest::{LayerKind, LayerReference};
-use pindb_protocol::{PartitionSource, ProtocolVersion, RestoreError};
+use pindb_protocol::{PartitionSource, ProtocolVersion, RestoreError, RestoredPages};
 
 use crate::faulty_store::FaultyStore;
 use crate::host::{
@@ -473,6 +473,33 @@ async fn a_damaged_snapshot_is_reported_with_its_entity_whose_retained_commits_s
         assert_commit(&restored.await.unwrap(), last).await;
     }
     assert_eq!(damaged_count, 1);
+}
+
+/// The larger database is restored on demand.
+#[tokio::test(start_paused = true)]
+async fn the_last_commit_is_restored_from_segments_if_its_block_of_a_checkpoint_is_damaged() {
+    for page_count in [3, 2100] {
+        let mut fixture = Fixture::new(create_eager_config(10_000)).await;
+        fixture.model.has_full_pages = true;
+        fixture.archive_commits(0..1, 2).await;
+        fixture.write_entities(0..1, page_count).await;
+        fixture.get_source().stop();
+        for layer in fixture.get_source().get_manifest().checkpoint.layers {
+            fixture.flip_bit(&layer, 20).await;
+        }
+        let (archive, key) = (fixture.cluster.create_archive(), create_key(0));
+        let latest = archive.restore_entity_at(ROOT_PARTITION, &key, RestoreTarget::Latest).await;
+        match latest.map(|restored| restored.pages) {
+            Ok(RestoredPages::OnDemand(source)) => {
+                assert!(page_count > 3 && source.read_pages(0).await.is_err())
+            }
+            result => assert!(page_count == 3 && result.is_err()),
+        }
+        let last = fixture.model.entities[&key].history.last().unwrap();
+        let restored =
+            archive.restore_entity_at(ROOT_PARTITION, &key, RestoreTarget::Sequence(last.sequence));
+        assert_commit(&restored.await.unwrap(), last).await;
+    }
 }
 
 #[tokio::test(start_paused = true)]
