@@ -148,7 +148,7 @@ pub async fn back_up_cluster(arguments: BackupArguments) -> anyhow::Result<()> {
         accepts_damaged_history,
         "Run the command again. If that fails too, check the source with `pindb archive verify`",
     )?;
-    if let Some(risk) = find_message_risk(&copy, &report).await? {
+    if let Some(risk) = find_message_risk(&copy, Some(&report)).await? {
         eprintln!("warning: {risk}, so it needs --accept-loss");
     }
     let state = if report.problems.is_empty() {
@@ -203,19 +203,19 @@ pub async fn fork_cluster(arguments: ForkArguments) -> anyhow::Result<()> {
             Some(_) => {}
         }
         let report = fork.reconcile_copy(!arguments.no_verify, &Spinner(ProgressBar::new_spinner())).await?;
-        if let Some(report) = report {
+        if let Some(report) = &report {
             check_report(
-                &report,
+                report,
                 arguments.copy.accept_damaged_history,
                 "Make a new copy with `pindb cluster backup`, or accept the damage with --no-verify",
             )?;
-            if let Some(risk) = find_message_risk(&copy, &report).await? {
-                ensure!(
-                    arguments.copy.accept_loss,
-                    "cannot fork {copy_url}: {risk}. Use a backup that has waited for its cluster, or add --accept-loss"
-                );
-                eprintln!("warning: {risk}");
-            }
+        }
+        if let Some(risk) = find_message_risk(&copy, report.as_ref()).await? {
+            ensure!(
+                arguments.copy.accept_loss,
+                "cannot fork {copy_url}: {risk}. Use a backup that has waited for its cluster, or add --accept-loss"
+            );
+            eprintln!("warning: {risk}");
         }
         files.write_credentials(&new_secret, &fork.replace_state(!arguments.without_secrets).await?)?;
         fork.complete_fork().await?;

@@ -188,13 +188,20 @@ pub(crate) fn describe_crossing_deliveries(
     })
 }
 
-/// Like [`describe_crossing_deliveries`], for the verified `copy`.
+/// Like [`describe_crossing_deliveries`]. Without the `report` of a verification, only a cut is known to be safe.
 pub async fn find_message_risk(
     copy: &Archive,
-    report: &VerificationReport,
+    report: Option<&VerificationReport>,
 ) -> anyhow::Result<Option<String>> {
     let identity = read_identity(copy).await?.context("the copy's identity was deleted")?;
-    Ok(describe_crossing_deliveries(&identity, report))
+    Ok(match report {
+        Some(report) => describe_crossing_deliveries(&identity, report),
+        None => (!identity.is_message_cut).then(|| {
+            "messages may have been delivered while the copy was made, which a fork can lose or repeat, and --no-verify \
+             skips the search for them"
+                .into()
+        }),
+    })
 }
 
 #[cfg(test)]

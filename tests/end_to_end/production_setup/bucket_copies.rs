@@ -319,9 +319,11 @@ async fn a_message_that_circles_during_a_backup_goes_on_once_in_a_fork_of_its_co
     }
 
     let fork = "pindb cluster fork --config node.toml --bucket bookings --prefix";
-    run_script(&format!("{fork} unpaused --output-directory refused"))
-        .await
-        .expect_failure("add --accept-loss");
+    for options in ["", "--no-verify"] {
+        run_script(&format!("{fork} unpaused --output-directory refused {options}"))
+            .await
+            .expect_failure("add --accept-loss");
+    }
     run_script(&format!("PINDB_OBJECT_STORE__PREFIX=backup {backup} copy")).await.expect_success();
     run_script(&format!("{fork} copy")).await.expect_success();
     let start_fork_node = |id| spawn_node(create_node_command(directory, "pindb-fork/node.toml", id));
