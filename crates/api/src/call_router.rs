@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::TryFutureExt;
 use futures::future::{BoxFuture, Either};
 use pindb_cluster::{Cluster, Route, run_ordered_call};
 use pindb_flow_control::MemoryBudget;
@@ -30,6 +29,7 @@ use self::path_monitor::PathMonitor;
 use self::path_probes::ClusterPaths;
 use self::reply_window::ReplyWindows;
 use self::stale_reads::get_remaining_ms;
+use self::telemetry::CallSpan;
 use crate::deployments::Deployments;
 
 mod batch_order;
@@ -179,70 +179,80 @@ impl CallRouter {
         Instant::now() + Duration::from_millis(timeout_ms.unwrap_or(self.default_timeout_ms))
     }
 
-    pub fn route_request(
-        self: &Arc<Self>,
-        request: Request,
+    /// Routing may change the timeout, the trace and the staleness bound of `request`.
+    pub fn route_request<'a>(
+        self: &'a Arc<Self>,
+        request: &'a mut Request,
         forwarding: Forwarding,
         position: Option<BatchPosition>,
     ) -> impl Future<Output = CallResult> {
         self.route_with_span(request, SpanKind::Server, forwarding, position)
     }
 
-    fn route_with_span(
+    /// The futures on the way to a local entity borrow `request` and box their rare states, since a waiting call's
+    /// future is copied when it starts and has left the CPU's caches when it ends. See journal/handler-cost.md.
+    async fn route_with_span(
         self: &Arc<Self>,
-        mut request: Request,
+        request: &mut Request,
         kind: SpanKind,
         forwarding: Forwarding,
         position: Option<BatchPosition>,
-    ) -> impl Future<Output = CallResult> {
-        let is_outcome_per_key = has_stored_key(&request) && !request.is_outcome_per_request;
-        let routing = match self.start_span(&mut request, kind) {
-            Some(span) => {
-                Either::Left(Box::pin(span.run_call(self.select_path(request, forwarding, position))))
-            }
-            None => Either::Right(self.select_path(request, forwarding, position)),
+    ) -> CallResult {
+        let result = if request.trace.is_none() && request.stale_read.is_none() {
+            self.route_to_owner(request, forwarding, position).await
+        } else {
+            let span = self.start_span(request, kind);
+            Box::pin(self.route_traced_or_stale_request(request, span, forwarding, position)).await
         };
-        routing
-            .map_err(move |error| if is_outcome_per_key { error.include_earlier_requests() } else { error })
+        let is_outcome_per_key = has_stored_key(request) && !request.is_outcome_per_request;
+        result.map_err(|error| if is_outcome_per_key { error.include_earlier_requests() } else { error })
     }
 
-    fn select_path(
+    async fn route_traced_or_stale_request(
         self: &Arc<Self>,
-        request: Request,
+        request: &mut Request,
+        span: Option<CallSpan>,
         forwarding: Forwarding,
         position: Option<BatchPosition>,
-    ) -> impl Future<Output = CallResult> {
-        match request.stale_read {
-            Some(read) => Either::Left(Box::pin(self.route_stale_read(request, read, forwarding, position))),
-            None => Either::Right(self.route_to_owner(request, forwarding, position)),
+    ) -> CallResult {
+        let routing = pin!(async {
+            match request.stale_read {
+                Some(read) => self.route_stale_read(request, read, forwarding, position).await,
+                None => self.route_to_owner(request, forwarding, position).await,
+            }
+        });
+        match span {
+            Some(span) => span.run_call(routing).await,
+            None => routing.await,
         }
     }
 
     /// Most requests end with one attempt on this node, which needs none of the allocations of an ordered call.
     async fn route_to_owner(
         self: &Arc<Self>,
-        mut request: Request,
+        request: &mut Request,
         forwarding: Forwarding,
         position: Option<BatchPosition>,
     ) -> CallResult {
         let (arrival_time, route) = (Instant::now(), self.cluster.get_route(&request.key));
         request.timeout_ms.get_or_insert(self.default_timeout_ms);
-        let mut first_error = None;
-        if matches!(route, Route::Local { .. })
-            && self.find_due_route(&request).is_none()
-            && position.as_ref().is_none_or(|position| position.begin_local_attempt(&request))
+        let first_error = if matches!(route, Route::Local { .. })
+            && self.find_due_route(request).is_none()
+            && position.as_ref().is_none_or(|position| position.begin_local_attempt(request))
         {
-            let result = self.execute_locally(&request).await;
+            let result = self.execute_locally(request).await;
             position.iter().for_each(|position| position.end_attempt(&result));
             match result {
-                Err(error) if needs_other_route(&error) => first_error = Some(error),
+                Err(error) if needs_other_route(&error) => Some(error),
                 result => {
-                    return result.map_err(|error| combine_outcomes(&request, Outcome::NotApplied, error));
+                    return result.map_err(|error| combine_outcomes(request, Outcome::NotApplied, error));
                 }
             }
-        }
-        position.iter().for_each(|position| position.begin_routing(&request));
-        let request = Box::new(request);
+        } else {
+            None
+        };
+        position.iter().for_each(|position| position.begin_routing(request));
+        let request = Box::new(request.clone());
         run_ordered_call(self.clone().deliver_request(
             request,
             forwarding,
@@ -707,9 +717,7 @@ async fn execute_with_restarts(
 ) -> CallResult {
     let mut restart_count = 0;
     loop {
-        let mut attempt = request.clone();
-        attempt.timeout_ms = timeout_ms;
-        match runtime.execute(attempt).await {
+        match runtime.execute_attempt(request, timeout_ms).await {
             Err(CallError {
                 code: ErrorCode::Unavailable, outcome: Outcome::NotApplied, message, ..
             }) if [ISOLATE_LOST_MESSAGE, ROLLBACK_RESET_MESSAGE].contains(&message.as_str())
@@ -734,7 +742,8 @@ impl Router for EntityCallRouter {
         }
         Box::pin(async move {
             let (metrics, start_time) = (router.get_method_metrics(&request), Instant::now());
-            let result = router.route_with_span(request, SpanKind::Client, Forwarding::Enabled, None).await;
+            let result =
+                router.route_with_span(&mut request, SpanKind::Client, Forwarding::Enabled, None).await;
             // The sender repeats such an attempt, so it is no call of its own.
             if !result.as_ref().is_err_and(CallOrder::is_predecessor_missing) {
                 metrics.record_call(start_time.elapsed(), result.as_ref().err().map(|error| error.code));

@@ -32,6 +32,10 @@ pub(crate) struct DrainingBody<B: ClientBody> {
 }
 
 impl<B: ClientBody> DrainingBody<B> {
+    pub fn from_request(request: Request<B>) -> Self {
+        Self::wrap_request(request).into_body()
+    }
+
     pub fn wrap_request(request: Request<B>) -> Request<Self> {
         let is_withheld = request.headers().contains_key(header::EXPECT);
         request.map(|body| Self { inner: Some(body), is_withheld })

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, HttpBody};
-use axum::http::{Method, Request, header};
+use axum::http::{Request, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -20,9 +20,8 @@ use pindb_runtime::CallError;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
-use tower_service::Service;
 
-use self::admission::{ANONYMOUS_BUDGET_BYTES, is_repeatable};
+use self::admission::ANONYMOUS_BUDGET_BYTES;
 pub use self::certificates::create_tls_acceptor;
 pub(crate) use self::certificates::{load_on_certificate_change, read_certificate_file};
 pub(crate) use self::connection::{Connection, MeteredStream};
@@ -31,17 +30,13 @@ pub(crate) use self::limits::{ConnectionLimits, ConnectionPermit};
 pub use self::startup_server::StartupServer;
 pub(crate) use self::unpaced_body::UnpacedBody;
 use self::unpaced_body::buffer_body;
-use crate::draining_body::{ClientBody, DrainingBody};
 use crate::node::Node;
-use crate::request_log::{REQUEST_ID, RequestIdentity};
-use crate::routes::{
-    ApiError, BATCH_PATH, Caller, ClientId, call_batch, call_method, lacks_cluster_state, split_call_path,
-    wait_for_cluster_state,
-};
+use crate::routes::{ApiError, ApiResult, Caller};
 
 mod admission;
 mod certificates;
 mod connection;
+mod dispatch;
 mod handoff_delay;
 mod http2;
 mod limits;
@@ -151,8 +146,8 @@ impl HttpServer {
         Connection::new(client_id, self.node.memory.clone(), self.anonymous_memory.clone(), handoff_delay)
     }
 
-    fn is_anonymous<B>(&self, request: &Request<B>) -> bool {
-        Caller::authenticate(request.headers(), &self.node).is_err()
+    fn authenticate<B>(&self, request: &Request<B>) -> ApiResult<Caller> {
+        Caller::authenticate(request.headers(), &self.node)
     }
 
     async fn serve_connection(
@@ -196,9 +191,10 @@ impl HttpServer {
     ) {
         let service = hyper::service::service_fn(|request| {
             async {
-                let is_anonymous = self.is_anonymous(&request);
-                let account = if is_anonymous { &connection.anonymous } else { &connection.output }.clone();
-                let mut response = self.serve_request(request, connection, is_anonymous).await;
+                let caller = self.authenticate(&request);
+                let account =
+                    if caller.is_err() { &connection.anonymous } else { &connection.output }.clone();
+                let mut response = self.serve_request(request, connection, caller).await;
                 // The mapped body no longer knows its size.
                 if let Some(byte_count @ 1..) = response.body().size_hint().exact() {
                     response.headers_mut().insert(header::CONTENT_LENGTH, byte_count.into());
@@ -235,59 +231,6 @@ impl HttpServer {
             session.as_mut().graceful_shutdown();
             _ = session.await;
         }
-    }
-
-    /// This is no `async fn`, whose future would reserve memory for `request` twice for as long as a call waits.
-    fn serve_request(
-        &self,
-        request: Request<impl ClientBody>,
-        connection: &Connection,
-        is_anonymous: bool,
-    ) -> impl Future<Output = Response> {
-        if connection.request_count.fetch_add(1, Ordering::Relaxed) == 0 {
-            _ = connection.first_request.set(());
-        }
-        let (identity, uri) = (RequestIdentity::from_headers(request.headers()), request.uri().clone());
-        let (origins, client_id) = (&self.node.http_config.cors_origins, ClientId(connection.client_id));
-        let handoff_delay = connection.handoff_delay.take_waiting_time(request.version());
-        let is_starting = !handoff_delay.is_zero() || lacks_cluster_state(&self.node);
-        // Calls bypass the router, which would copy their path segments.
-        let is_direct = request.method() == Method::POST
-            && !is_starting
-            && (origins.is_empty() || !request.headers().contains_key(header::ORIGIN));
-        let account = (!is_anonymous && is_repeatable(&request)).then(|| connection.output.clone());
-        let request = DrainingBody::wrap_request(request);
-        let response = if is_direct && split_call_path(uri.path()).is_some() {
-            call_method(&self.node, client_id, request).map(IntoResponse::into_response).left_future()
-        } else if is_direct && uri.path() == BATCH_PATH {
-            let response = call_batch(&self.node, client_id, identity.clone(), request);
-            response.map(IntoResponse::into_response).boxed().right_future()
-        } else {
-            let route_request = |mut request: Request<Body>| {
-                request.extensions_mut().insert(identity.clone());
-                request.extensions_mut().insert(client_id);
-                request.extensions_mut().insert(self.node.clone());
-                let mut router = self.router.clone();
-                if !is_starting {
-                    return router.call(request).map(|Ok(response)| response).boxed();
-                }
-                let node = self.node.clone();
-                let response = async move {
-                    wait_for_cluster_state(&node, &mut request, handoff_delay).await?;
-                    Ok::<_, ApiError>(router.call(request).await)
-                };
-                response.map(IntoResponse::into_response).boxed()
-            };
-            crate::cors::apply_policy(origins, request.map(Body::new), route_request).right_future()
-        };
-        response.map(move |mut response| {
-            if account.is_some_and(|account| !account.has_read_space(get_buffered_bytes(&response))) {
-                response = create_memory_refusal();
-            }
-            identity.log_response(&mut response, uri.path());
-            response.headers_mut().insert(REQUEST_ID, identity.request_id);
-            response
-        })
     }
 
     async fn wait_for_closure(&self, connection: &Connection) -> Closure {

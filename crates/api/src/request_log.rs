@@ -3,10 +3,12 @@
 use std::fmt::Display;
 use std::time::{Duration, Instant};
 
-use axum::http::{HeaderMap, HeaderName, HeaderValue, StatusCode};
+use axum::http::{HeaderName, HeaderValue, StatusCode};
 use axum::response::Response;
 use parking_lot::Mutex;
 use pindb_runtime::{CallError, CallTimings};
+
+use crate::routes::{CallHeader, CallHeaders};
 
 /// An outage fails thousands of requests a second, which must not fill the disk with log lines.
 const MAX_LINES_PER_SECOND: u32 = 20;
@@ -58,10 +60,15 @@ impl RequestTimings {
 /// What identifies a request in the log.
 #[derive(Clone)]
 pub(crate) struct RequestIdentity {
-    /// The client's request id, or a new one.
-    pub request_id: HeaderValue,
+    request_id: RequestId,
     /// A copy of the W3C Trace Context header, which needs no allocation and keeps no read buffer alive.
     traceparent: Option<[u8; TRACEPARENT_BYTES]>,
+}
+
+#[derive(Clone)]
+enum RequestId {
+    Supplied(HeaderValue),
+    Generated(u64),
 }
 
 #[derive(Clone, Copy)]
@@ -104,14 +111,29 @@ fn truncate_description(text: &str) -> String {
 }
 
 impl RequestIdentity {
-    pub fn from_headers(headers: &HeaderMap) -> Self {
-        let supplied_id = headers.get(REQUEST_ID).filter(|id| id.len() <= MAX_REQUEST_ID_BYTES);
-        let mut request_id = supplied_id.cloned().unwrap_or_else(|| rand::random::<u64>().into());
+    pub fn from_headers(headers: &CallHeaders) -> Self {
+        let supplied_id =
+            headers.get(CallHeader::RequestId).value.filter(|id| id.len() <= MAX_REQUEST_ID_BYTES);
+        let request_id =
+            supplied_id.cloned().map_or_else(|| RequestId::Generated(rand::random()), RequestId::Supplied);
+        let traceparent = headers
+            .get(CallHeader::Traceparent)
+            .value
+            .and_then(|value| value.as_bytes().first_chunk().copied());
+        Self { request_id, traceparent }
+    }
+
+    /// Returns the value of the response's [`REQUEST_ID`].
+    pub fn format_request_id(&self) -> HeaderValue {
+        let mut request_id = match &self.request_id {
+            RequestId::Supplied(request_id) => request_id.clone(),
+            RequestId::Generated(number) => {
+                HeaderValue::from_str(itoa::Buffer::new().format(*number)).expect("digits are a valid value")
+            }
+        };
         // This keeps HTTP/2 from adding each id to its header table, where it would evict useful entries.
         request_id.set_sensitive(true);
-        let traceparent =
-            headers.get("traceparent").and_then(|value| value.as_bytes().first_chunk().copied());
-        Self { request_id, traceparent }
+        request_id
     }
 
     /// Logs the request if `response` has a [`LoggedError`] or [`RequestTimings`], and removes them.
@@ -130,7 +152,6 @@ impl RequestIdentity {
         error: Option<&CallError>,
         timings: Option<RequestTimings>,
     ) {
-        let request_id = self.request_id.to_str().unwrap_or_default();
         let (code, outcome) =
             error.map(|error| (error.get_client_code().as_str(), error.outcome.as_str())).unzip();
         let error = error.map(CallError::get_description);
@@ -140,7 +161,7 @@ impl RequestIdentity {
             _ if timings.is_some() => LineKind::SlowRequest,
             _ => {
                 return tracing::debug!(
-                    request_id,
+                    request_id = self.format_request_id().to_str().unwrap_or_default(),
                     path = path.to_string(),
                     code,
                     outcome,
@@ -156,7 +177,7 @@ impl RequestIdentity {
         macro_rules! write_line {
             ($level:ident, $message:literal) => {
                 tracing::$level!(
-                    request_id,
+                    request_id = self.format_request_id().to_str().unwrap_or_default(),
                     traceparent = self.traceparent.as_ref().and_then(|bytes| str::from_utf8(bytes).ok()),
                     path = path.to_string(),
                     code,

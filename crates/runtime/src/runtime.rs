@@ -17,6 +17,7 @@ use pindb_protocol::{
 };
 use pindb_storage::{Storage, StorageConfig};
 use pindb_transport::NodeContext;
+use tokio::time::Instant;
 
 use crate::application::{DeployedCode, MigrationEdits};
 use crate::arguments::CheckedArguments;
@@ -28,12 +29,13 @@ use crate::idempotency::check_key_length;
 use crate::interrupt::PageFaultObserver;
 use crate::job::{Job, RequestJob};
 use crate::partition::Partition;
+use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::stale_reads::{StaleReads, release_unused_snapshots};
-use crate::submission::{LatePolicy, Submission};
+use crate::submission::{LatePolicy, PendingRequest, Submission};
 use crate::{
-    Application, CallError, HostConfig, Operation, Request, Response, Router, WebSocketInput,
-    WebSocketOutput, activation, alarms, idle_entities, maintenance, web_socket,
+    Application, CallError, HostConfig, Operation, Request, Router, WebSocketInput, WebSocketOutput,
+    activation, alarms, idle_entities, maintenance, web_socket,
 };
 
 /// Runs the entities of the partitions that a node owns.
@@ -172,90 +174,79 @@ impl Runtime {
     }
 
     /// Runs `request` if this host owns its entity. Dropping the future cancels a request that has had no effect.
-    pub fn execute(&self, request: Request) -> impl Future<Output = Result<Response, CallError>> {
-        let (handler_id, order) = (request.get_handler_id(), request.operation.get_call_order());
-        let Request {
-            key,
-            operation,
-            idempotency_key,
-            timeout_ms,
-            is_quorum_read,
-            sender_time_ms,
-            call_depth,
-            client_id,
-            stale_read: _,
-            is_outcome_per_request: _,
-            later_calls,
-            trace,
-        } = request;
-        let operation = match operation {
-            Operation::DeliverVersion4(delivery) => Operation::Deliver(Box::new((*delivery).into())),
-            operation => operation,
-        };
-        let submission = Submission {
-            handler_id,
-            client_id,
-            byte_count: operation.get_payload_bytes(),
-            timeout_ms,
-            read_policy: ReadPolicy { is_quorum_read, sender_time_ms },
-            late_policy: LatePolicy::for_operation(&operation, call_depth),
-            trace,
-        };
-        // The future of an `async fn` would have three copies of the request's fields.
-        async move {
-            idempotency_key.as_deref().map(check_key_length).transpose()?;
-            if idempotency_key.is_some()
-                && !matches!(
-                    operation,
-                    Operation::Call { .. }
-                        | Operation::OrderedCall { .. }
-                        | Operation::ReadOnlyCall { .. }
-                        | Operation::Sql { .. }
-                )
+    pub async fn execute(&self, request: Request) -> CallResult {
+        self.execute_attempt(&request, request.timeout_ms).await
+    }
+
+    /// Like [`Self::execute`], with `timeout_ms` instead of the request's. Only an admitted request is copied.
+    pub async fn execute_attempt(&self, request: &Request, timeout_ms: Option<u64>) -> CallResult {
+        if !request.starts_new_work() || request.operation.get_call_order().is_some() {
+            return Box::pin(self.execute_with_conditions(request, timeout_ms)).await;
+        }
+        let mut pending = self.queue_request(request, timeout_ms)?;
+        pending.wait_for_result().await
+    }
+
+    fn queue_request(&self, request: &Request, timeout_ms: Option<u64>) -> Result<PendingRequest, CallError> {
+        let (slot, submission) = (self.get_request_slot(request)?, create_submission(request, timeout_ms));
+        slot.queue_request(&submission, Instant::now(), None, |responder| self.create_job(request, responder))
+    }
+
+    /// Runs a request that may wait for memory or an earlier call, or that a drain or an operator treats specially.
+    async fn execute_with_conditions(&self, request: &Request, timeout_ms: Option<u64>) -> CallResult {
+        let (slot, submission) = (self.get_request_slot(request)?, create_submission(request, timeout_ms));
+        let (call_depth, order) = (request.call_depth, request.operation.get_call_order());
+        let create_job = |responder| self.create_job(request, responder);
+        if call_depth == 0 && matches!(request.operation, Operation::Inspect) {
+            return Box::pin(self.inspect_entity(&slot, submission, create_job)).await;
+        }
+        if call_depth == 0 && order.is_none() {
+            return slot.submit_request(submission, create_job).await;
+        }
+        let Partition { drain, incoming_streams, .. } = &*slot.partition;
+        // The token precedes the admission, so that the partition does not close under an admitted call.
+        let _drain_token = drain.track_work();
+        // The drain decides on a client's call when that is about to run.
+        let is_admitted = call_depth == 0
+            || !drain.is_started()
+            || drain.may_await_call(call_depth)
+            || drain.admit_request(&self.host.handlers.get_handler(submission.handler_id));
+        let submission = slot.submit_request(submission, create_job);
+        match order {
+            Some(order) => Box::pin(incoming_streams.submit_in_order(order, is_admitted, submission)).await,
+            None if is_admitted => submission.await,
+            None => Err(CallError::not_owner()),
+        }
+    }
+
+    /// Also validates the request's idempotency key.
+    fn get_request_slot(&self, request: &Request) -> Result<Arc<Slot>, CallError> {
+        if let Some(key) = &request.idempotency_key {
+            check_key_length(key)?;
+            if request.operation.get_method().is_none() && !matches!(request.operation, Operation::Sql { .. })
             {
                 return Err(CallError::bad_request("this operation accepts no idempotency key"));
             }
-            let slot = self.get_slot(&key)?;
-            let is_inspection = matches!(operation, Operation::Inspect);
-            let create_job = move |responder| {
-                Job::Request(RequestJob {
-                    checked_arguments: CheckedArguments::check_operation(
-                        &self.host,
-                        &operation,
-                        idempotency_key.as_deref(),
-                    ),
-                    operation,
-                    idempotency_key,
-                    later_calls,
-                    call_depth,
-                    may_be_awaited: false,
-                    has_waited_for_handlers: false,
-                    responder,
-                })
-            };
-            if call_depth == 0 && is_inspection {
-                return Box::pin(self.inspect_entity(&slot, submission, create_job)).await;
-            }
-            if call_depth == 0 && order.is_none() {
-                return slot.submit_request(submission, create_job).await;
-            }
-            let Partition { drain, incoming_streams, .. } = &*slot.partition;
-            // The token precedes the admission, so that the partition does not close under an admitted call.
-            let _drain_token = drain.track_work();
-            // The drain decides on a client's call when that is about to run.
-            let is_admitted = call_depth == 0
-                || !drain.is_started()
-                || drain.may_await_call(call_depth)
-                || drain.admit_request(&self.host.handlers.get_handler(handler_id));
-            let submission = slot.submit_request(submission, create_job);
-            match order {
-                Some(order) => {
-                    Box::pin(incoming_streams.submit_in_order(order, is_admitted, submission)).await
-                }
-                None if is_admitted => Box::pin(submission).await,
-                None => Err(CallError::not_owner()),
-            }
         }
+        self.get_slot(&request.key)
+    }
+
+    fn create_job(&self, request: &Request, responder: Responder) -> Job {
+        let operation = match request.operation.clone() {
+            Operation::DeliverVersion4(delivery) => Operation::Deliver(Box::new((*delivery).into())),
+            operation => operation,
+        };
+        let idempotency_key = request.idempotency_key.as_deref();
+        Job::Request(RequestJob {
+            checked_arguments: CheckedArguments::check_operation(&self.host, &operation, idempotency_key),
+            operation,
+            idempotency_key: idempotency_key.map(str::to_owned),
+            later_calls: request.later_calls.clone(),
+            call_depth: request.call_depth,
+            may_be_awaited: false,
+            has_waited_for_handlers: false,
+            responder,
+        })
     }
 
     /// Returns once a task has run, and the host has a lease or a quorum for the partitions that it owns.
@@ -322,6 +313,21 @@ impl Runtime {
             self.partitions.write().extract_if(.., |_, partition| partition.is_closed()).collect();
         self.host.instances.remove_closed_slots();
         drop(removed);
+    }
+}
+
+fn create_submission(request: &Request, timeout_ms: Option<u64>) -> Submission {
+    Submission {
+        handler_id: request.get_handler_id(),
+        client_id: request.client_id,
+        byte_count: request.operation.get_payload_bytes(),
+        timeout_ms,
+        read_policy: ReadPolicy {
+            is_quorum_read: request.is_quorum_read,
+            sender_time_ms: request.sender_time_ms,
+        },
+        late_policy: LatePolicy::for_operation(&request.operation, request.call_depth),
+        trace: request.trace,
     }
 }
 

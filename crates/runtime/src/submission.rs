@@ -5,9 +5,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use pindb_flow_control::{MemoryBudget, MemoryCharge, QueuedRequest};
 use tokio::time::Instant;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::backlog::BacklogEntry;
 use crate::gate::ReadPolicy;
@@ -92,6 +94,42 @@ impl Drop for EntityCharge {
     }
 }
 
+/// A request that has been queued at its entity. Dropping it cancels a request that has had no effect.
+pub(crate) struct PendingRequest {
+    response: PendingResponse,
+    /// Present until the result has arrived.
+    drain_token: Option<TaskTrackerToken>,
+    slot: Arc<Slot>,
+    lifetime: Range<Instant>,
+    late_time: Instant,
+    late_policy: LatePolicy,
+}
+
+impl PendingRequest {
+    /// This future is part of every waiting call, so its rare states are boxed.
+    pub async fn wait_for_result(&mut self) -> CallResult {
+        let result = match self.response.receive_until(self.late_time.min(self.lifetime.end)).await {
+            Some(result) => result,
+            None => {
+                let lifetime = self.lifetime.clone();
+                Box::pin(self.slot.wait_for_late_response(&mut self.response, self.late_policy, lifetime))
+                    .await
+            }
+        };
+        self.drain_token = None;
+        if result.is_ok() {
+            self.response.get_backlog_entry().handler.record_duration(self.lifetime.start.elapsed());
+        }
+        self.response.publish_timings();
+        let delay_ms =
+            self.slot.throttle_delay_ms.load(Relaxed).max(self.slot.message_delay_ms.load(Relaxed));
+        match self.response.get_throttle_delay(delay_ms, self.lifetime.end) {
+            Some(delay) => Box::pin(tokio::time::sleep(delay).map(|()| result)).await,
+            None => result,
+        }
+    }
+}
+
 impl Slot {
     /// Queues a request's job and waits for the answer. Unless its policy is to wait, the first poll queues or refuses it.
     pub async fn submit_request(
@@ -99,17 +137,42 @@ impl Slot {
         submission: Submission,
         create_job: impl FnOnce(Responder) -> Job,
     ) -> CallResult {
-        let (host, arrival_time) = (self.get_host(), Instant::now());
+        let arrival_time = Instant::now();
+        let memory = loop {
+            let memory = self.try_charge_memory(&submission);
+            if memory.is_some()
+                || submission.late_policy != LatePolicy::Wait
+                || Instant::now() >= self.compute_deadline(&submission, arrival_time)
+            {
+                break memory;
+            }
+            tokio::time::sleep(Duration::from_millis(CallError::RETRY_AFTER_MS)).await;
+        };
+        let mut request = self.clone().queue_request(&submission, arrival_time, memory, create_job)?;
+        request.wait_for_result().await
+    }
+
+    /// Queues a request's job, or refuses it without calling `create_job`. `memory` is its charge, if it has one already.
+    pub fn queue_request(
+        self: Arc<Self>,
+        submission: &Submission,
+        arrival_time: Instant,
+        memory: Option<RequestMemory>,
+        create_job: impl FnOnce(Responder) -> Job,
+    ) -> Result<PendingRequest, CallError> {
+        let host = self.get_host();
         let delay_factor = submission.late_policy.get_delay_factor();
         if delay_factor.is_some() && self.has_full_share(submission.handler_id, arrival_time) {
             return Err(self.refuse_request());
         }
         if self.recent_request_count.fetch_add(1, Relaxed) == 0 {
-            self.partition.table.lock().called_slots.push(Arc::downgrade(self));
+            self.partition.table.lock().called_slots.push(Arc::downgrade(&self));
         }
-        let timeout_ms = submission.timeout_ms.unwrap_or(host.config.default_timeout_ms);
-        let deadline = arrival_time + Duration::from_millis(timeout_ms.min(host.config.max_timeout_ms));
-        let memory = self.charge_memory(&submission, deadline).await?;
+        let deadline = self.compute_deadline(submission, arrival_time);
+        let Some(memory) = memory.or_else(|| self.try_charge_memory(submission)) else {
+            host.metrics.refused_requests.increment(1);
+            return Err(CallError::out_of_memory());
+        };
         let request = QueuedRequest {
             arrival_time: arrival_time.into(),
             timeout: deadline - arrival_time,
@@ -117,12 +180,12 @@ impl Slot {
             flow_id: submission.client_id,
             delay_factor,
         };
-        let Some(admission) = BacklogEntry::admit_request(self, request, memory.charge.get_byte_count())
+        let Some(admission) = BacklogEntry::admit_request(&self, request, memory.charge.get_byte_count())
         else {
             return Err(self.refuse_request());
         };
         let flow = host.create_flow(admission.entry.handler.id, submission.client_id, admission.is_refusing);
-        let (responder, mut response) = Responder::new(
+        let (responder, response) = Responder::new(
             memory,
             admission.entry,
             flow,
@@ -130,25 +193,16 @@ impl Slot {
             submission.read_policy,
             submission.trace,
         );
-        let drain_token = self.partition.drain.track_work();
+        let drain_token = Some(self.partition.drain.track_work());
         self.enqueue(create_job(responder));
-        let result = match response.receive_until(admission.late_time.min(deadline)).await {
-            Some(result) => result,
-            None => {
-                let lifetime = arrival_time..deadline;
-                Box::pin(self.wait_for_late_response(&mut response, submission.late_policy, lifetime)).await
-            }
-        };
-        drop(drain_token);
-        if result.is_ok() {
-            response.get_backlog_entry().handler.record_duration(arrival_time.elapsed());
-        }
-        response.publish_timings();
-        let delay_ms = self.throttle_delay_ms.load(Relaxed).max(self.message_delay_ms.load(Relaxed));
-        if let Some(delay) = response.get_throttle_delay(delay_ms, deadline) {
-            tokio::time::sleep(delay).await;
-        }
-        result
+        Ok(PendingRequest {
+            response,
+            drain_token,
+            slot: self,
+            lifetime: arrival_time..deadline,
+            late_time: admission.late_time,
+            late_policy: submission.late_policy,
+        })
     }
 
     pub async fn submit_action(
@@ -162,29 +216,27 @@ impl Slot {
         self.submit_request(submission, |responder| Job::Action(Box::new(action), responder)).await
     }
 
-    async fn charge_memory(
-        self: &Arc<Self>,
-        submission: &Submission,
-        deadline: Instant,
-    ) -> Result<RequestMemory, CallError> {
+    fn compute_deadline(&self, submission: &Submission, arrival_time: Instant) -> Instant {
+        let config = &self.get_host().config;
+        let timeout_ms = submission.timeout_ms.unwrap_or(config.default_timeout_ms);
+        arrival_time + Duration::from_millis(timeout_ms.min(config.max_timeout_ms))
+    }
+
+    fn try_charge_memory(self: &Arc<Self>, submission: &Submission) -> Option<RequestMemory> {
         let (host, byte_count) =
             (self.get_host(), MemoryBudget::REQUEST_OVERHEAD_BYTES + submission.byte_count);
         // An entity's own backlog must not keep an operator out.
-        let get_held_bytes = || match submission.late_policy {
+        let held_bytes = match submission.late_policy {
             LatePolicy::Interrupt => 0,
             _ => self.request_bytes.load(Relaxed),
         };
-        while !host.memory.has_space(byte_count, get_held_bytes()) {
-            if submission.late_policy != LatePolicy::Wait || Instant::now() >= deadline {
-                host.metrics.refused_requests.increment(1);
-                return Err(CallError::out_of_memory());
-            }
-            tokio::time::sleep(Duration::from_millis(CallError::RETRY_AFTER_MS)).await;
+        if !host.memory.has_space(byte_count, held_bytes) {
+            return None;
         }
         self.request_bytes.fetch_add(byte_count, Relaxed);
         host.metrics.active_requests.increment(1);
         let entity_charge = EntityCharge { slot: self.clone(), byte_count };
-        Ok(RequestMemory { entity_charge, charge: host.memory.charge_bytes(byte_count) })
+        Some(RequestMemory { entity_charge, charge: host.memory.charge_bytes(byte_count) })
     }
 
     fn refuse_request(&self) -> CallError {

@@ -53,7 +53,7 @@ pub(super) fn get_remaining_ms(deadline: Instant) -> Option<u64> {
 impl CallRouter {
     pub(super) async fn route_stale_read(
         self: &Arc<Self>,
-        mut request: Request,
+        request: &mut Request,
         read: StaleRead,
         forwarding: Forwarding,
         position: Option<BatchPosition>,
@@ -64,8 +64,8 @@ impl CallRouter {
             && !matches!(self.cluster.get_route(&request.key), Route::Local { .. })
         {
             let deadline = self.compute_deadline(request.timeout_ms);
-            if let Some(result) = runtime.read_replica(&mut request).await {
-                return result.map_err(|error| combine_outcomes(&request, Outcome::NotApplied, error));
+            if let Some(result) = runtime.read_replica(request).await {
+                return result.map_err(|error| combine_outcomes(request, Outcome::NotApplied, error));
             }
             request.timeout_ms = get_remaining_ms(deadline);
         }

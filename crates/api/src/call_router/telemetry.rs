@@ -1,6 +1,6 @@
 //! The spans of routed requests, and the names under which they are counted.
 
-use std::pin::pin;
+use std::pin::Pin;
 
 use pindb_runtime::{ErrorCode, Request, Span, SpanKind, SpanOutcome, TimingReport};
 use tokio::time::Instant;
@@ -40,8 +40,8 @@ pub(super) struct CallSpan {
 
 impl CallSpan {
     /// Ends the span with the result of `call`.
-    pub async fn run_call(self, call: impl Future<Output = CallResult>) -> CallResult {
-        let (result, report) = TimingReport::collect_from(pin!(call)).await;
+    pub async fn run_call(self, call: Pin<&mut impl Future<Output = CallResult>>) -> CallResult {
+        let (result, report) = TimingReport::collect_from(call).await;
         report.into_iter().for_each(TimingReport::publish);
         self.end(&result, report);
         result

@@ -37,7 +37,7 @@ use super::{
 };
 use crate::draining_body::DrainingBody;
 use crate::request_log::{REQUEST_ID, RequestIdentity};
-use crate::routes::{ApiError, count_error};
+use crate::routes::{ApiError, CallHeaders, count_error};
 
 mod exchanges;
 mod extended_connect;
@@ -167,7 +167,8 @@ impl HttpServer {
         call: Option<Box<CallIdentity>>,
     ) -> Result<(), h2::Error> {
         const REQUEST_BYTES: usize = MemoryBudget::REQUEST_OVERHEAD_BYTES;
-        let (is_anonymous, is_read) = (self.is_anonymous(&request), is_repeatable(&request));
+        let caller = self.authenticate(&request);
+        let (is_anonymous, is_read) = (caller.is_err(), is_repeatable(&request));
         let is_refused = !is_anonymous
             && (connection.output.is_backlogged()
                 || (is_read && !connection.reads.has_read_space(REQUEST_BYTES)));
@@ -208,7 +209,7 @@ impl HttpServer {
                 biased;
                 // A request that was cancelled before it was read is not started.
                 result = poll_fn(|context| responder.poll_reset(context)) => return result.map(drop),
-                response = self.serve_request(request.map(create_body), connection, is_anonymous) => response,
+                response = self.serve_request(request.map(create_body), connection, caller) => response,
             }
         };
         drop(request_charge);
@@ -256,7 +257,8 @@ fn repeat_refusal(
             "the connection sends calls faster than the node reads them, and an earlier one was refused";
         ApiError::from(CallError::overloaded(message)).encode_body()
     });
-    let request_id = RequestIdentity::from_headers(request.headers()).request_id;
+    let request_id =
+        RequestIdentity::from_headers(&CallHeaders::collect(request.headers())).format_request_id();
     let request = request.map(|stream| IncomingBody { stream, remaining_bytes: None });
     // A body that has arrived needs no task to drain it.
     let mut body = DrainingBody::wrap_request(request).into_body();

@@ -168,7 +168,10 @@ impl StartupState {
         };
         match server.await {
             Ok(server) => {
-                server.serve_request(request, &server.create_connection(HandoffDelay::default()), false).await
+                let caller = server.authenticate(&request);
+                server
+                    .serve_request(request, &server.create_connection(HandoffDelay::default()), caller)
+                    .await
             }
             Err(error) => {
                 let request = DrainingBody::wrap_request(request).map(Body::new);

@@ -10,23 +10,25 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderValue, header};
-use axum::response::Response;
+use axum::http::{HeaderName, HeaderValue, header};
+use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use hyper::body::Frame;
 use pindb_cluster::Route;
 use pindb_flow_control::MemoryCharge;
 use pindb_protocol::EntityKey;
-use pindb_runtime::{ErrorCode, Operation, TraceParent};
+use pindb_runtime::{ErrorCode, TraceParent};
 use tokio::task::unconstrained;
 
 use self::parser::{BatchCall, parse_calls};
-use super::entities::{create_call_operation, execute_at_position, is_logged};
 use super::error::{ApiError, ApiResult};
-use super::extractors::{Caller, ClientId, EntityTarget, limit_timeout_ms};
+use super::execution::{PreparedRequest, is_logged};
+use super::extractors::{Caller, ClientId, EntityTarget};
+use super::headers::{CallHeaders, limit_timeout_ms};
 use super::request_body::RequestBody;
 use super::startup_wait::{StartupDelay, create_startup_error};
 use crate::Scope;
@@ -39,6 +41,7 @@ use crate::request_log::{RequestIdentity, RequestTimings};
 mod parser;
 
 pub(crate) const BATCH_PATH: &str = "/v1/batch";
+const ACCEL_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// A frame starts with this much capacity for each waiting call, which a typical line fits.
 const LINE_BYTES: usize = 128;
 const MAX_INITIAL_FRAME_BYTES: usize = 4 << 10;
@@ -52,11 +55,14 @@ pub(super) fn create_routes() -> Router<Arc<Node>> {
 async fn call_batch_through_router(State(node): State<Arc<Node>>, request: Request) -> ApiResult<Response> {
     let client_id = request.extensions().get().copied().unwrap_or_default();
     let identity = request.extensions().get().cloned().expect("the server identifies each request");
-    call_batch(&node, client_id, identity, request).await
+    let StartupDelay(startup_delay) = request.extensions().get().copied().unwrap_or_default();
+    let caller = Caller::authenticate(request.headers(), &node)?;
+    let batch = Batch::new(&node, caller, client_id, identity, &CallHeaders::collect(request.headers()))?;
+    Ok(call_batch(Batch { startup_delay, ..batch }, request.into_body()).await)
 }
 
 /// What the calls of a batch share.
-struct Batch {
+pub(crate) struct Batch {
     node: Arc<Node>,
     /// The token and the headers.
     template: EntityTarget<()>,
@@ -76,35 +82,24 @@ struct Execution {
     timings: RequestTimings,
 }
 
-/// It uses no extractor that needs the router, so the server can call it directly.
-pub(crate) fn call_batch(
-    node: &Arc<Node>,
-    client_id: ClientId,
-    identity: RequestIdentity,
-    request: Request<impl ClientBody>,
-) -> impl Future<Output = ApiResult<Response>> {
-    // The headers refer to the connection's read buffer, which a waiting batch must not keep alive.
-    let template = Caller::authenticate(request.headers(), node)
-        .and_then(|caller| EntityTarget::from_headers(caller, request.headers()));
-    let StartupDelay(startup_delay) = request.extensions().get().copied().unwrap_or_default();
-    let body = request.into_body();
-    async move {
-        let mut template = template?;
-        template.permissions.require_scope(Scope::Call)?;
-        if template.idempotency_key.is_some() {
-            let message = "a batch takes no idempotency-key header; give each call an idempotency_key";
-            return Err(ApiError::new(ErrorCode::BadRequest, message));
-        }
-        template.client_id = client_id;
-        let body = RequestBody::read(body, node).await?.bytes;
-        let batch = Batch { node: node.clone(), template, identity, startup_delay };
-        let calls = parse_calls(&body)?;
+/// It needs no router, so the server can call it directly.
+pub(crate) fn call_batch(batch: Batch, mut body: impl ClientBody) -> BoxFuture<'static, Response> {
+    Box::pin(async move {
+        let node = &batch.node;
+        let body = match RequestBody::read(&mut body, node).await {
+            Ok(body) => body.bytes,
+            Err(error) => return error.into_response(),
+        };
+        let calls = match parse_calls(&body) {
+            Ok(calls) => calls,
+            Err(error) => return error.into_response(),
+        };
         let order = BatchOrder::new(node.context.environment.generate_random(), calls.len());
         let start_call = |(index, call)| {
             let call = batch.prepare_call(call, &body);
             // A stale read may precede any call.
-            let ordered_call = call.as_ref().ok().filter(|(target, _)| target.max_staleness_ms.is_none());
-            let position = ordered_call.map(|(target, _)| order.add_call(&target.key));
+            let ordered_call = call.as_ref().ok().filter(|call| !call.has_staleness_bound);
+            let position = ordered_call.map(|call| order.add_call(&call.request.key));
             run_call(node.clone(), index, call, position)
         };
         // The set first polls its futures in this order, and a call's first poll queues it at its entity.
@@ -120,33 +115,60 @@ pub(crate) fn call_batch(
             let mut response =
                 Response::new(Body::new(AnswerStream { first_frame: Some(first_frame), ..answers }));
             // Without it, nginx holds the answers back until its buffer is full.
-            response.headers_mut().insert("x-accel-buffering", HeaderValue::from_static("no"));
+            response.headers_mut().insert(ACCEL_BUFFERING, const { HeaderValue::from_static("no") });
             response.extensions_mut().insert(UnpacedBody);
             response
         };
-        response.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/x-ndjson"));
-        Ok(response)
-    }
+        response
+            .headers_mut()
+            .insert(header::CONTENT_TYPE, const { HeaderValue::from_static("application/x-ndjson") });
+        response
+    })
 }
 
-async fn run_call(
+#[expect(clippy::manual_async_fn, reason = "the future of an `async fn` would have two copies of `call`")]
+fn run_call(
     node: Arc<Node>,
     index: usize,
-    call: ApiResult<(EntityTarget, Operation)>,
+    mut call: ApiResult<PreparedRequest>,
     position: Option<BatchPosition>,
-) -> Answer {
-    match call {
-        Ok((target, operation)) => {
-            let (result, timings) = execute_at_position(&node, &target, operation, position).await;
-            Answer { index, execution: Some(Execution { key: target.key, timings }), result }
+) -> impl Future<Output = Answer> {
+    async move {
+        match call {
+            Ok(ref mut call) => {
+                let (result, timings) = call.execute(&node, position).await;
+                Answer {
+                    index,
+                    execution: Some(Execution { key: call.request.key.clone(), timings }),
+                    result,
+                }
+            }
+            Err(error) => Answer { index, execution: None, result: Err(error) },
         }
-        Err(error) => Answer { index, execution: None, result: Err(error) },
     }
 }
 
 impl Batch {
+    /// The result refers to no header, and so keeps no read buffer alive.
+    pub fn new(
+        node: &Arc<Node>,
+        caller: Caller,
+        client_id: ClientId,
+        identity: RequestIdentity,
+        headers: &CallHeaders,
+    ) -> ApiResult<Self> {
+        let mut template = EntityTarget::from_headers(caller, headers)?;
+        template.permissions.require_scope(Scope::Call)?;
+        if template.idempotency_key.is_some() {
+            let message = "a batch takes no idempotency-key header; give each call an idempotency_key";
+            return Err(ApiError::new(ErrorCode::BadRequest, message));
+        }
+        template.client_id = client_id;
+        Ok(Self { node: node.clone(), template, identity, startup_delay: Duration::ZERO })
+    }
+
     /// `call` borrows from `body`.
-    fn prepare_call(&self, call: ApiResult<BatchCall>, body: &Bytes) -> ApiResult<(EntityTarget, Operation)> {
+    fn prepare_call(&self, call: ApiResult<BatchCall>, body: &Bytes) -> ApiResult<PreparedRequest> {
         let call = call?;
         let key = EntityKey::new(&call.class, &call.name)
             .map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
@@ -168,12 +190,12 @@ impl Batch {
             target.timeout_ms = Some(remaining_ms);
         }
         let arguments = call.arguments.map(|json| body.slice_ref(json.into_text().as_bytes()));
-        let operation = create_call_operation(&target, call.method, arguments.unwrap_or_default())?;
-        Ok((target, operation))
+        target.into_call(call.method, arguments.unwrap_or_default())
     }
 
     fn write_line(&self, frame: &mut Vec<u8>, answer: &Answer) -> std::io::Result<()> {
-        write!(frame, "{{\"index\":{}", answer.index)?;
+        frame.extend_from_slice(b"{\"index\":");
+        frame.extend_from_slice(itoa::Buffer::new().format(answer.index).as_bytes());
         // A call that has run on this node's replica needs no other route.
         if let Some(Execution { key, timings }) = &answer.execution
             && !(timings.is_local && answer.result.is_ok())
@@ -188,11 +210,12 @@ impl Batch {
                 frame.reserve(response.body.len() + LINE_BYTES);
                 frame.extend_from_slice(b",\"result\":");
                 frame.extend_from_slice(&response.body);
-                write!(frame, ",\"sequence\":{}", response.sequence)?;
+                frame.extend_from_slice(b",\"sequence\":");
+                frame.extend_from_slice(itoa::Buffer::new().format(response.sequence.0).as_bytes());
             }
             Err(error) => {
                 frame.extend_from_slice(b",\"error\":");
-                error.write_batch_error(frame)?;
+                error.write_batch_error(frame);
             }
         }
         // A Rust entity can return JSON with line breaks, which are white space there.

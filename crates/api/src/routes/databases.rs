@@ -18,8 +18,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tokio::time::Instant;
 
-use super::entities::encode_response;
 use super::error::{ApiError, ApiResult};
+use super::execution::encode_response;
 use super::extractors::{EntityTarget, QueryParameters};
 use super::owner_routes::get_runtime;
 use super::request_body::JsonBody;
@@ -129,7 +129,7 @@ async fn import_database(
         ..ImportOptions::default()
     };
     let result = get_runtime(&node, &target)?.import_database(&target.key, chunks, options).await;
-    Ok(encode_response("result", result.map_err(|error| target.include_earlier_requests(error))?))
+    Ok(encode_response("result", &result.map_err(|error| target.include_earlier_requests(error))?))
 }
 
 #[derive(Deserialize)]
@@ -230,7 +230,7 @@ async fn replace_database(
         Ok(restored) => runtime.restore_database(&target.key, restored, options).await,
         Err(error) => runtime.fail_replacement(&target.key, error.error, options).await,
     };
-    Ok(encode_response("result", result.map_err(|error| target.include_earlier_requests(error))?))
+    Ok(encode_response("result", &result.map_err(|error| target.include_earlier_requests(error))?))
 }
 
 /// Has the owner of `key` archive its commits, across moves. Returns the entity's partition.

@@ -1,12 +1,12 @@
 //! The JSON form of errors.
 
 use std::cell::RefCell;
-use std::collections::HashMap;
 use std::sync::Arc;
 
-use axum::Json;
+use axum::body::Body;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use pindb_client::RawJson;
 use pindb_protocol::NodeId;
 use pindb_runtime::{CallError, ErrorCode, Outcome};
@@ -72,10 +72,33 @@ struct ErrorBody<'a> {
 
 /// A lookup in the metrics registry would be a large part of a refusal's cost.
 pub(crate) fn count_error(code: ErrorCode) {
-    thread_local!(static COUNTERS: RefCell<HashMap<ErrorCode, metrics::Counter>> = RefCell::default());
-    let register_counter = || metrics::counter!("pindb_http_errors_total", "code" => code.as_str());
-    COUNTERS.with_borrow_mut(|counters| counters.entry(code).or_insert_with(register_counter).increment(1));
+    thread_local!(static COUNTERS: RefCell<Vec<(ErrorCode, metrics::Counter)>> = RefCell::default());
+    COUNTERS.with_borrow_mut(|counters| {
+        let index = counters.iter().position(|counter| counter.0 == code).unwrap_or_else(|| {
+            counters.push((code, metrics::counter!("pindb_http_errors_total", "code" => code.as_str())));
+            counters.len() - 1
+        });
+        counters[index].1.increment(1);
+    });
 }
+
+pub(super) fn create_json_response(status: StatusCode, body: Body) -> Response {
+    let mut response = Response::new(body);
+    *response.status_mut() = status;
+    response
+        .headers_mut()
+        .insert(header::CONTENT_TYPE, const { HeaderValue::from_static("application/json") });
+    response
+}
+
+/// Both JSON forms of an `overloaded` error. An overload repeats one error, whose encoding would be a large part of its cost.
+struct EncodedRefusal {
+    error: CallError,
+    body: Bytes,
+    batch_error: Vec<u8>,
+}
+
+thread_local!(static LATEST_REFUSAL: RefCell<Option<EncodedRefusal>> = const { RefCell::new(None) });
 
 impl ApiError {
     pub fn get_status(&self) -> StatusCode {
@@ -86,12 +109,6 @@ impl ApiError {
     fn get_retry_after_ms(&self) -> Option<u64> {
         let is_refusal = self.get_status() == StatusCode::TOO_MANY_REQUESTS;
         self.error.retry_after_ms.or(is_refusal.then_some(DEFAULT_RETRY_AFTER_MS))
-    }
-
-    /// Also counts the error in the metrics.
-    fn report_fields(&self) -> ErrorFields<'_> {
-        count_error(self.error.get_client_code());
-        self.collect_fields()
     }
 
     fn collect_fields(&self) -> ErrorFields<'_> {
@@ -119,23 +136,61 @@ impl ApiError {
         serde_json::to_vec(&ErrorBody { error: self.collect_fields() }).expect("the fields are valid JSON")
     }
 
-    /// Appends the `error` of a batch's line, which includes what a response has in its status and `Retry-After`.
-    pub fn write_batch_error(&self, line: &mut Vec<u8>) -> serde_json::Result<()> {
+    /// Includes what a response has in its status and `Retry-After`.
+    fn encode_batch_error(&self, line: &mut Vec<u8>) {
         let (status, retry_after_ms) = (Some(self.get_status().as_u16()), self.get_retry_after_ms());
-        serde_json::to_writer(line, &ErrorFields { status, retry_after_ms, ..self.report_fields() })
+        serde_json::to_writer(line, &ErrorFields { status, retry_after_ms, ..self.collect_fields() })
+            .expect("the fields are valid JSON");
+    }
+
+    /// Returns `None` unless this is an `overloaded` error without further fields.
+    fn read_encoded_refusal<T>(&self, read: impl FnOnce(&EncodedRefusal) -> T) -> Option<T> {
+        let Self { error: CallError { code: ErrorCode::Overloaded, .. }, owner: None, cluster_time_ms: None } =
+            self
+        else {
+            return None;
+        };
+        LATEST_REFUSAL.with_borrow_mut(|latest| {
+            latest.take_if(|refusal| refusal.error != self.error);
+            Some(read(latest.get_or_insert_with(|| {
+                let mut batch_error = Vec::new();
+                self.encode_batch_error(&mut batch_error);
+                EncodedRefusal { error: self.error.clone(), body: self.encode_body().into(), batch_error }
+            })))
+        })
+    }
+
+    /// Appends the `error` of a batch's line, and counts the error.
+    pub fn write_batch_error(&self, line: &mut Vec<u8>) {
+        count_error(self.error.get_client_code());
+        if self.read_encoded_refusal(|refusal| line.extend_from_slice(&refusal.batch_error)).is_none() {
+            self.encode_batch_error(line);
+        }
+    }
+
+    /// Counts the error. Unlike `into_response`, it attaches no [`LoggedError`].
+    pub fn create_response(&self) -> Response {
+        count_error(self.error.get_client_code());
+        let body = self.read_encoded_refusal(|refusal| refusal.body.clone());
+        let body = body.unwrap_or_else(|| self.encode_body().into());
+        let mut response = create_json_response(self.get_status(), body.into());
+        if let Some(retry_after_ms) = self.get_retry_after_ms() {
+            let seconds = match retry_after_ms {
+                ..=1000 => const { HeaderValue::from_static("1") },
+                _ => retry_after_ms.div_ceil(1000).into(),
+            };
+            response.headers_mut().insert(header::RETRY_AFTER, seconds);
+        }
+        if response.status() == StatusCode::UNAUTHORIZED {
+            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
+        }
+        response
     }
 }
 
 impl IntoResponse for ApiError {
     fn into_response(self) -> Response {
-        let status = self.get_status();
-        let mut response = (status, Json(ErrorBody { error: self.report_fields() })).into_response();
-        if let Some(retry_after_ms) = self.get_retry_after_ms() {
-            response.headers_mut().insert(header::RETRY_AFTER, retry_after_ms.div_ceil(1000).max(1).into());
-        }
-        if status == StatusCode::UNAUTHORIZED {
-            response.headers_mut().insert(header::WWW_AUTHENTICATE, HeaderValue::from_static("Bearer"));
-        }
+        let mut response = self.create_response();
         response.extensions_mut().insert(LoggedError(self.error));
         response
     }
@@ -149,6 +204,28 @@ mod tests {
 
     use super::*;
     use crate::shared_manifest::convert_read_error;
+
+    #[tokio::test]
+    async fn a_refusal_never_gets_the_encoding_of_another() {
+        let first = CallError::overloaded("first");
+        let variants = [
+            CallError::overloaded("second"),
+            first.clone().with_retry_after_ms(1001),
+            CallError { outcome: Outcome::Unknown, ..first.clone() },
+        ];
+        for error in variants.iter().flat_map(|variant| [&first, &first, variant]) {
+            let CallError { message, outcome, retry_after_ms, .. } = error;
+            let mut expected = json!({ "code": "overloaded", "message": message, "outcome": outcome, "retry_after_ms": retry_after_ms });
+            let (error, mut line) = (ApiError::from(error.clone()), Vec::new());
+            let (head, body) = error.create_response().into_parts();
+            assert_eq!(head.headers[header::RETRY_AFTER], retry_after_ms.unwrap().div_ceil(1000).to_string());
+            let body = axum::body::to_bytes(body, 1024).await.unwrap();
+            assert_eq!(serde_json::from_slice::<Value>(&body).unwrap()["error"], expected);
+            error.write_batch_error(&mut line);
+            expected["status"] = json!(429);
+            assert_eq!(serde_json::from_slice::<Value>(&line).unwrap(), expected);
+        }
+    }
 
     #[tokio::test]
     async fn the_code_of_an_error_tells_damaged_data_from_a_bug() {

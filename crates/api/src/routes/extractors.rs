@@ -1,25 +1,24 @@
 //! Extractors for the token, the path, the query and the headers, which all fail with an [`ApiError`].
 
-use std::num::NonZeroU64;
-use std::str::FromStr;
 use std::sync::Arc;
 
 use axum::extract::{FromRequestParts, Path, Query};
 use axum::http::request::Parts;
 use axum::http::{HeaderMap, header};
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
+use bytes::Bytes;
 use pindb_protocol::EntityKey;
 use pindb_runtime::{CallError, ErrorCode, Operation, Request, StaleRead, TraceParent};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 
 use super::error::{ApiError, ApiResult};
+use super::execution::PreparedRequest;
+use super::headers::{CallHeader, CallHeaders, Header};
 use crate::Scope;
 use crate::call_router::Forwarding;
 use crate::node::Node;
 use crate::tokens::Grant;
-
-const MAX_TIMEOUT_MS: u64 = 3_600_000;
 
 /// The permissions of the request's valid bearer token. Every route under `/v1` needs this extractor, or
 /// one that contains it. It also refuses a read-only request to a route that can write.
@@ -146,25 +145,35 @@ fn parse_entity_key(class: &str, name: &str) -> Result<EntityKey, String> {
 }
 
 impl EntityTarget<()> {
-    pub fn from_headers(Caller(permissions): Caller, headers: &HeaderMap) -> ApiResult<Self> {
+    pub fn from_headers(Caller(permissions): Caller, headers: &CallHeaders) -> ApiResult<Self> {
         let forwarding_choices = [("true", Forwarding::Enabled), ("false", Forwarding::Disabled)];
         let max_staleness_ms =
-            parse_header(headers, "pindb-max-staleness-ms", "an integer that is not negative")?;
+            headers.get(CallHeader::MaxStalenessMs).parse_value("an integer that is not negative")?;
         Ok(Self {
             key: (),
             permissions,
-            forwarding: parse_choice(headers, "pindb-forward", forwarding_choices)?,
-            timeout_ms: parse_timeout_ms(headers)?,
-            idempotency_key: parse_header(headers, "idempotency-key", "UTF-8 text that is not empty")?,
-            is_read_only: parse_read_only_header(headers)? || max_staleness_ms.is_some(),
+            forwarding: headers.get(CallHeader::Forward).parse_choice(forwarding_choices)?,
+            timeout_ms: headers.get(CallHeader::TimeoutMs).parse_timeout_ms()?,
+            idempotency_key: headers
+                .get(CallHeader::IdempotencyKey)
+                .parse_value("UTF-8 text that is not empty")?,
+            is_read_only: headers.get(CallHeader::ReadOnly).parse_flag()? || max_staleness_ms.is_some(),
             client_id: ClientId::default(),
-            is_timing_requested: parse_choice(headers, "pindb-timing", [("false", false), ("true", true)])?,
-            is_outcome_per_key: parse_choice(headers, "pindb-outcome", [("key", true), ("request", false)])?,
-            is_quorum_read: parse_choice(headers, "pindb-read", [("lease", false), ("quorum", true)])?,
-            sender_time_ms: parse_header(headers, "pindb-time-ms", "a Unix time in milliseconds")?,
+            is_timing_requested: headers.get(CallHeader::Timing).parse_flag()?,
+            is_outcome_per_key: headers
+                .get(CallHeader::Outcome)
+                .parse_choice([("key", true), ("request", false)])?,
+            is_quorum_read: headers
+                .get(CallHeader::Read)
+                .parse_choice([("lease", false), ("quorum", true)])?,
+            sender_time_ms: headers.get(CallHeader::TimeMs).parse_value("a Unix time in milliseconds")?,
             max_staleness_ms,
-            min_sequence: parse_header(headers, "pindb-min-sequence", "an integer that is not negative")?,
-            trace_parent: TraceParent::from_header(|| headers.get("traceparent")?.to_str().ok()),
+            min_sequence: headers
+                .get(CallHeader::MinSequence)
+                .parse_value("an integer that is not negative")?,
+            trace_parent: TraceParent::from_header(|| {
+                headers.get(CallHeader::Traceparent).value?.to_str().ok()
+            }),
         })
     }
 
@@ -191,7 +200,7 @@ impl EntityTarget<()> {
 }
 
 impl EntityTarget {
-    pub fn new(caller: Caller, class: &str, name: &str, headers: &HeaderMap) -> ApiResult<Self> {
+    pub fn new(caller: Caller, class: &str, name: &str, headers: &CallHeaders) -> ApiResult<Self> {
         let key =
             parse_entity_key(class, name).map_err(|message| ApiError::new(ErrorCode::BadRequest, message))?;
         let template = EntityTarget::from_headers(caller, headers)?;
@@ -203,6 +212,27 @@ impl EntityTarget {
     pub fn include_earlier_requests(&self, error: CallError) -> CallError {
         let is_per_key = self.idempotency_key.is_some() && !self.is_read_only && self.is_outcome_per_key;
         if is_per_key { error.include_earlier_requests() } else { error }
+    }
+
+    pub fn prepare_request(&self, operation: Operation) -> PreparedRequest {
+        PreparedRequest {
+            request: self.create_request(operation),
+            forwarding: self.forwarding,
+            is_timing_requested: self.is_timing_requested,
+            has_staleness_bound: self.max_staleness_ms.is_some(),
+        }
+    }
+
+    /// Fails if the token does not allow `method`.
+    pub fn into_call(mut self, method: String, arguments: Bytes) -> ApiResult<PreparedRequest> {
+        self.permissions.require_method(&method)?;
+        let idempotency_key = self.idempotency_key.take();
+        let mut call = self.prepare_request(match self.is_read_only {
+            true => Operation::ReadOnlyCall { method, arguments, order: None },
+            false => Operation::Call { method, arguments },
+        });
+        call.request.idempotency_key = idempotency_key;
+        Ok(call)
     }
 
     pub fn create_request(&self, operation: Operation) -> Request {
@@ -233,7 +263,7 @@ impl FromRequestParts<Arc<Node>> for EntityTarget {
         let caller = Caller::from_request_parts(parts, node).await?;
         let PathParameters(EntityPath { class, name }) =
             PathParameters::from_request_parts(parts, node).await?;
-        let mut target = Self::new(caller, &class, &name, &parts.headers)?;
+        let mut target = Self::new(caller, &class, &name, &CallHeaders::collect(&parts.headers))?;
         target.client_id = parts.extensions.get().copied().unwrap_or_default();
         Ok(target)
     }
@@ -257,11 +287,8 @@ fn can_be_read_only(parts: &Parts) -> bool {
 }
 
 fn is_read_only(headers: &HeaderMap) -> ApiResult<bool> {
-    Ok(parse_read_only_header(headers)? || headers.contains_key("pindb-max-staleness-ms"))
-}
-
-fn parse_read_only_header(headers: &HeaderMap) -> ApiResult<bool> {
-    parse_choice(headers, "pindb-read-only", [("false", false), ("true", true)])
+    Ok(Header::find(headers, "pindb-read-only").parse_flag()?
+        || headers.contains_key("pindb-max-staleness-ms"))
 }
 
 /// The path segment after `/v1/entities/{class}/{name}`.
@@ -271,10 +298,8 @@ pub(super) fn get_entity_route(parts: &Parts) -> Option<&str> {
 
 /// Fails if the client has sent a path with `%2F` and this one has none. A proxy has then decoded it, and turned a name such
 /// as `x/../victim` into another entity's.
-pub(super) fn check_path_encoding<B>(request: &axum::http::Request<B>) -> ApiResult<()> {
-    if parse_choice(request.headers(), "pindb-encoded-slash", [("false", false), ("true", true)])?
-        && !request.uri().path().to_ascii_uppercase().contains("%2F")
-    {
+pub(super) fn check_path_encoding(path: &str, encoded_slash: Header) -> ApiResult<()> {
+    if encoded_slash.parse_flag()? && !path.to_ascii_uppercase().contains("%2F") {
         let message = "a proxy has decoded %2F in the request's path; it must pass paths unchanged \
             (in nginx, give proxy_pass no path)";
         return Err(ApiError::new(ErrorCode::BadRequest, message));
@@ -290,26 +315,7 @@ pub(super) fn check_limit(limit: usize, max_limit: usize) -> ApiResult<usize> {
 }
 
 pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
-    Ok(parse_header(headers, "pindb-timeout-ms", "a positive integer")?.map(limit_timeout_ms))
-}
-
-pub(super) fn limit_timeout_ms(timeout_ms: NonZeroU64) -> u64 {
-    timeout_ms.get().min(MAX_TIMEOUT_MS)
-}
-
-fn parse_header<T: FromStr>(headers: &HeaderMap, name: &'static str, expected: &str) -> ApiResult<Option<T>> {
-    let Some(value) = headers.get(name) else { return Ok(None) };
-    let parsed = str::from_utf8(value.as_bytes())
-        .ok()
-        .filter(|text| !text.is_empty())
-        .and_then(|text| text.parse().ok());
-    let create_error = || {
-        ApiError::new(
-            ErrorCode::BadRequest,
-            format!("the header {name} must be {expected}, but is {value:?}"),
-        )
-    };
-    parsed.map(Some).ok_or_else(create_error)
+    Header::find(headers, "pindb-timeout-ms").parse_timeout_ms()
 }
 
 /// The first of `choices` is the default.
@@ -318,11 +324,5 @@ pub(super) fn parse_choice<T: Copy>(
     name: &'static str,
     choices: [(&str, T); 2],
 ) -> ApiResult<T> {
-    let Some(value) = headers.get(name) else { return Ok(choices[0].1) };
-    let choice = choices.iter().find(|(text, _)| value.as_bytes().eq_ignore_ascii_case(text.as_bytes()));
-    choice.map(|choice| choice.1).ok_or_else(|| {
-        let message =
-            format!("the header {name} must be {:?} or {:?}, but is {value:?}", choices[0].0, choices[1].0);
-        ApiError::new(ErrorCode::BadRequest, message)
-    })
+    Header::find(headers, name).parse_choice(choices)
 }

@@ -8,12 +8,14 @@ use pindb_runtime::{CallError, ErrorCode, Outcome};
 use serde_json::{Value, json};
 
 pub use self::activity::ClusterActivity;
-pub(crate) use self::batch::{BATCH_PATH, call_batch};
-pub(crate) use self::entities::{REQUEST_DURATION, call_method, split_call_path};
+pub(crate) use self::batch::{BATCH_PATH, Batch, call_batch};
+pub(crate) use self::calls::{call_method, parse_call, split_call_path};
 pub(crate) use self::entity_listing::find_first_entity;
-use self::error::ApiResult;
-pub(crate) use self::error::{ApiError, count_error};
+pub(crate) use self::error::{ApiError, ApiResult, count_error};
+pub(crate) use self::execution::{PreparedRequest, REQUEST_DURATION};
 pub(crate) use self::extractors::{Caller, ClientId};
+use self::headers::Header;
+pub(crate) use self::headers::{CallHeader, CallHeaders};
 pub(crate) use self::startup_wait::{
     lacks_cluster_state, subtract_waiting_time, wait_for_cluster_state, wait_for_startup_step,
 };
@@ -25,6 +27,7 @@ use crate::shared_manifest::SharedManifest;
 mod activity;
 mod audit_log;
 mod batch;
+mod calls;
 mod changes;
 mod console;
 mod databases;
@@ -34,7 +37,9 @@ mod dry_run;
 mod entities;
 mod entity_listing;
 mod error;
+mod execution;
 mod extractors;
+mod headers;
 mod health;
 mod hrana;
 mod logs;
@@ -83,7 +88,8 @@ pub(crate) fn create_router(node: &Arc<Node>) -> Router {
         .fallback(reject_unknown_path)
         .method_not_allowed_fallback(reject_method)
         .layer(axum::middleware::map_request(async |request: axum::extract::Request| {
-            extractors::check_path_encoding(&request).map(|()| request)
+            let encoded_slash = Header::find(request.headers(), "pindb-encoded-slash");
+            extractors::check_path_encoding(request.uri().path(), encoded_slash).map(|()| request)
         }))
         .with_state(node.clone())
 }

@@ -13,8 +13,8 @@ use tokio::time::Instant;
 
 use self::replayable_body::ReplayableBody;
 use super::deadlines::{has_deadline, wait_for_silent_owner};
-use super::entities::attach_owner;
 use super::error::{ApiError, ApiResult};
+use super::execution::attach_owner;
 use super::extractors::{EntityTarget, get_entity_route};
 use crate::call_router::{Forwarding, REPLY_GRACE_PERIOD, create_not_owner_error};
 use crate::node::Node;

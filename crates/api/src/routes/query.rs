@@ -169,7 +169,7 @@ impl LineSender {
 
 fn format_error_line(error: CallError) -> Bytes {
     let mut line = br#"{"error":"#.to_vec();
-    ApiError::from(error).write_batch_error(&mut line).expect("writing to a vector succeeds");
+    ApiError::from(error).write_batch_error(&mut line);
     line.extend_from_slice(b"}\n");
     line.into()
 }

@@ -23,13 +23,13 @@ impl FromRequest<Arc<Node>> for RequestBody {
     type Rejection = ApiError;
 
     async fn from_request(request: Request, node: &Arc<Node>) -> ApiResult<Self> {
-        Self::read(request.into_body(), node).await
+        Self::read(&mut request.into_body(), node).await
     }
 }
 
 impl RequestBody {
     /// The body counts against the memory budget while it is incomplete. One that has arrived needs no timer.
-    pub async fn read(mut body: impl ClientBody, node: &Node) -> ApiResult<Self> {
+    pub async fn read(body: &mut impl ClientBody, node: &Node) -> ApiResult<Self> {
         let (max_body_mib, timeout_ms) = (node.http_config.max_body_mib, node.http_config.read_timeout_ms);
         let create_error = |message| ApiError::new(ErrorCode::BadRequest, message);
         let (mut first_chunk, mut joined_chunks) = (Bytes::new(), Vec::new());

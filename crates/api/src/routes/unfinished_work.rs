@@ -15,9 +15,9 @@ use pindb_runtime::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::entities::{encode_response, execute_operation};
 use super::entity_listing::{ListParameters, read_page};
 use super::error::{ApiError, ApiResult};
+use super::execution::{encode_response, execute_operation};
 use super::extractors::{Caller, EntityTarget, QueryParameters, check_limit};
 use crate::call_router::Forwarding;
 use crate::node::Node;
@@ -45,7 +45,7 @@ async fn describe_work(node: Arc<Node>, key: EntityKey, work: UnfinishedWork) ->
     (request.call_depth, request.timeout_ms) = (1, Some(INSPECTION_TIMEOUT_MS));
     let response = node
         .router
-        .route_request(request, Forwarding::Enabled, None)
+        .route_request(&mut request, Forwarding::Enabled, None)
         .await
         .map_err(|error| error.to_string());
     let description = response.and_then(|response| {
@@ -104,7 +104,7 @@ async fn respond_with_request(
     request: MessageRequest,
 ) -> ApiResult<Response> {
     let (result, _) = execute_operation(node, target, Operation::Messages(Box::new(request))).await;
-    Ok(encode_response("result", result?))
+    Ok(encode_response("result", &result?))
 }
 
 #[derive(Deserialize)]
