@@ -32,6 +32,9 @@ static OPTIONS: OptionString = OptionString(
 const OTHER_MEMORY_MIB: u64 = 384;
 /// A purge needs this much growth since the last one, so that live memory above the target causes no busy loop.
 const MIN_GROWTH_MIB: u64 = 32;
+/// Within `node.memory_mib`, a purge also needs growth by the live memory divided by this. A large node would otherwise
+/// purge its working set of free memory several times a second, and each purge interrupts every core.
+const GROWTH_DIVISOR: u64 = 8;
 /// A node that uses less than this share of one core for `IDLE_WINDOW` loses nothing by a purge.
 const IDLE_CPU_FRACTION: f64 = 0.05;
 #[cfg(target_env = "gnu")]
@@ -58,9 +61,15 @@ pub(crate) fn limit_system_arenas() {
 
 /// Keeps the resident size near the sum of the node's budgets, unless live memory exceeds that.
 pub(crate) fn start_purge_thread(config: &NodeConfig) -> std::io::Result<()> {
-    let target_mib =
-        config.node.memory_mib.min(config.host.cache_mib + config.log.max_unarchived_mib + OTHER_MEMORY_MIB);
-    std::thread::Builder::new().name("memory-purge".into()).spawn(move || run_purges(target_mib)).map(drop)
+    let limit_mib = config.node.memory_mib;
+    let target_mib = limit_mib.min(config.host.cache_mib + config.log.max_unarchived_mib + OTHER_MEMORY_MIB);
+    let builder = std::thread::Builder::new().name("memory-purge".into());
+    builder.spawn(move || run_purges(target_mib, limit_mib)).map(drop)
+}
+
+/// Returns the resident size at which the next purge is due, after one that has left `live_mib`.
+fn compute_purge_threshold_mib(live_mib: u64, target_mib: u64, limit_mib: u64) -> u64 {
+    (live_mib + live_mib / GROWTH_DIVISOR).min(limit_mib).max(live_mib + MIN_GROWTH_MIB).max(target_mib)
 }
 
 fn read_resident_mib() -> u64 {
@@ -74,7 +83,7 @@ fn purge_free_memory() {
     };
 }
 
-fn run_purges(target_mib: u64) {
+fn run_purges(target_mib: u64, limit_mib: u64) {
     let mut threshold_mib = target_mib;
     let (mut window_start, mut window_cpu_seconds) = (Instant::now(), read_cpu_seconds());
     loop {
@@ -88,7 +97,7 @@ fn run_purges(target_mib: u64) {
         let headroom_mib = threshold_mib.saturating_sub(read_resident_mib());
         if headroom_mib == 0 || is_idle {
             purge_free_memory();
-            threshold_mib = target_mib.max(read_resident_mib() + MIN_GROWTH_MIB);
+            threshold_mib = compute_purge_threshold_mib(read_resident_mib(), target_mib, limit_mib);
         }
         // Page faults add about two MiB per millisecond at most.
         std::thread::sleep(Duration::from_millis((headroom_mib / 2).clamp(20, 500)));
@@ -101,6 +110,13 @@ mod tests {
     use std::sync::Barrier;
 
     use super::*;
+
+    #[test]
+    fn free_memory_grows_with_live_memory_up_to_the_limit() {
+        let thresholds =
+            [1000, 4000, 7900, 9000].map(|live_mib| compute_purge_threshold_mib(live_mib, 3000, 8000));
+        assert_eq!(thresholds, [3000, 4500, 8000, 9000 + MIN_GROWTH_MIB]);
+    }
 
     /// The limit applies to the whole process, so the test runs in one of its own.
     #[test]
