@@ -1,4 +1,4 @@
-//! Which queue a worker selects under random loads. The schedulers have no threads, so a seed determines each step.
+//! When a worker wakes, and which queue it selects, under random loads. The schedulers have no threads, so a seed determines each step.
 
 use rand::prelude::*;
 
@@ -65,6 +65,37 @@ fn a_worker_stays_with_a_busy_task_only_while_the_loops_keep_up() {
     for seed in 0..SEED_COUNT {
         assert_eq!(run_seed(seed), Ok(()), "seed {seed}");
     }
+}
+
+/// Returns whether the scheduler asks for a processor exactly if a backlog of random tasks is large. With
+/// `records_durations` unset, it does not learn how long they run.
+fn check_sharing(seed: u64, records_durations: bool) -> bool {
+    let mut random = StdRng::seed_from_u64(seed);
+    let scheduler =
+        Scheduler::new(SchedulerConfig { loop_count: 4, worker_count: 4, max_waiting_slices: 8 }, Vec::new());
+    let state = &mut *scheduler.state.lock();
+    let (loop_count, worker_count) = (random.random_range(1..=4), random.random_range(0..4));
+    state.is_loop_awake[..loop_count].fill(true);
+    (4..4 + worker_count).for_each(|index| state.processors.assign_thread(index, Arc::default()));
+    let duration = Duration::from_micros(random.random_range(10..600));
+    for _ in 0..if records_durations { 200 } else { 0 } {
+        state.record_slice_duration(duration.mul_f64(random.random_range(0.5..1.5)));
+    }
+    let min_work = threads::MIN_SHARED_WORK * (loop_count + worker_count) as u32;
+    let task_count = min_work.div_duration_f64(duration) as usize;
+    (0..task_count / 2).for_each(|_| push_task(state, Group::Short));
+    let is_small_backlog_shared = scheduler.needs_processor(state);
+    push_task(state, Group::Busy);
+    let is_busy_task_shared = scheduler.needs_processor(state);
+    state.queue.pop_task(Group::Busy.into());
+    (0..task_count).for_each(|_| push_task(state, Group::Activation));
+    !is_small_backlog_shared && is_busy_task_shared && scheduler.needs_processor(state)
+}
+
+#[test]
+fn only_a_large_backlog_or_a_busy_task_gets_another_processor() {
+    assert_eq!((0..SEED_COUNT).find(|seed| !check_sharing(*seed, true)), None);
+    assert!((0..SEED_COUNT).any(|seed| !check_sharing(seed, false)), "no seed needs the slices' durations");
 }
 
 #[cfg(feature = "mutations")]

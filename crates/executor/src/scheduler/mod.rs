@@ -2,7 +2,7 @@
 //!
 //! A *processor* is the right to run: either an event loop, which also serves sockets and timers, or a worker, which
 //! does not. A task runs in short slices, at first on the loop that submitted it, so a call is read, run and answered
-//! by one thread. Workers join only while a backlog lasts.
+//! by one thread. Workers join only while a backlog lasts and is large.
 //!
 //! A slice keeps its thread, because SQLite and QuickJS are on that thread's stack. If it blocks or runs long, its
 //! processor moves to a spare thread instead. Long slices then take turns on the workers. The watchdog does the same
@@ -37,7 +37,7 @@ use crate::runtime_thread::build_event_loop;
 
 /// A task returns at its first opportunity after running for this long.
 pub const SLICE_DURATION: Duration = Duration::from_micros(250);
-/// A slice that has run for this long leaves its event loop, and a backlog that has lasted this long gets another
+/// A slice that has run for this long leaves its event loop, and a backlog that has lasted this long may get another
 /// processor. Both cost a thread's wake-up and cold caches, which is a few percent of this time.
 const LONG_SLICE_DURATION: Duration = Duration::from_millis(1);
 
@@ -84,6 +84,8 @@ struct State {
     /// eviction.
     removed_threads: Vec<(Arc<ThreadHandle>, bool)>,
     last_slice_id: u64,
+    /// A moving average.
+    mean_slice_duration: Duration,
     starting_thread_count: usize,
     /// When a backlog last got another processor.
     last_sharing_time: Option<Instant>,
@@ -129,6 +131,7 @@ impl Scheduler {
             waiting_slice_count: 0,
             removed_threads: Vec::new(),
             last_slice_id: 0,
+            mean_slice_duration: SLICE_DURATION,
             starting_thread_count: 0,
             last_sharing_time: None,
             is_worker_waking: false,

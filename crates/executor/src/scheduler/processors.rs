@@ -55,6 +55,10 @@ impl Processors {
         self.processors.iter().position(|processor| matches!(processor.holder, Holder::None))
     }
 
+    pub fn count_running_workers(&self, loop_count: usize) -> usize {
+        self.processors[loop_count..].iter().filter(|worker| !matches!(worker.holder, Holder::None)).count()
+    }
+
     /// Whether a worker is idle, and a thread for it exists.
     pub fn can_wake_worker(&self) -> bool {
         !self.spare_threads.is_empty() && self.find_idle_worker().is_some()

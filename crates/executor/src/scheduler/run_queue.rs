@@ -118,6 +118,10 @@ impl<T, S> RunQueue<T, S> {
         self.tasks[group as usize].count_tasks()
     }
 
+    pub fn count_all_tasks(&self) -> usize {
+        self.tasks.iter().map(FairQueue::count_tasks).sum()
+    }
+
     /// Whether any task is not held back by its handler's limit on long slices.
     pub fn has_tasks(&self) -> bool {
         self.tasks.iter().any(|tasks| self.has_startable_task(tasks))

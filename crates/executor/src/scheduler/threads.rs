@@ -14,6 +14,11 @@ use super::{Group, LONG_SLICE_DURATION, SLICE_DURATION, Scheduler, State, preemp
 
 /// A backlog that gets another processor twice within this time is a lasting one.
 const MAX_SHARING_GAP: Duration = LONG_SLICE_DURATION.saturating_mul(4);
+/// The waiting work for each running processor at which another one joins. A worker that wakes for less spends more CPU
+/// time on its wake-up and its cold caches than the tasks would have waited (journal/worker-wakeups.md).
+pub(super) const MIN_SHARED_WORK: Duration = Duration::from_millis(3);
+/// A slice has the weight 1 / this in `State::mean_slice_duration`.
+const SLICE_WEIGHT_DIVISOR: u32 = 16;
 const SPARE_THREAD_TIMEOUT: Duration = Duration::from_secs(30);
 
 thread_local! {
@@ -23,6 +28,15 @@ thread_local! {
 
 pub(super) fn get_current_loop(scheduler: &Scheduler) -> Option<usize> {
     CURRENT_LOOP.get().and_then(|(current, index)| std::ptr::eq(current, scheduler).then_some(index))
+}
+
+impl State {
+    pub(super) fn record_slice_duration(&mut self, duration: Duration) {
+        // A longer slice loses its processor, and so delays the waiting tasks no further.
+        let duration = duration.min(LONG_SLICE_DURATION);
+        self.mean_slice_duration =
+            (self.mean_slice_duration * (SLICE_WEIGHT_DIVISOR - 1) + duration) / SLICE_WEIGHT_DIVISOR;
+    }
 }
 
 impl Scheduler {
@@ -128,9 +142,9 @@ impl Scheduler {
         }
     }
 
-    /// Adds a processor each time that tasks have waited for the caller for `LONG_SLICE_DURATION`.
+    /// Adds a processor each time that tasks have waited for the caller for `LONG_SLICE_DURATION`, if they need one.
     fn share_backlog(&self, state: &mut State, now: Instant, backlog_time: &mut Instant) {
-        if now - *backlog_time >= LONG_SLICE_DURATION && state.queue.has_tasks() {
+        if now - *backlog_time >= LONG_SLICE_DURATION && self.needs_processor(state) {
             *backlog_time = now;
             // A single burst ends sooner on its loop than on a worker that must wake first.
             let previous_time = state.last_sharing_time.replace(now);
@@ -139,6 +153,15 @@ impl Scheduler {
                 && state.processors.can_wake_worker();
             self.add_processor(state);
         }
+    }
+
+    /// Whether a busy task waits, or the waiting tasks are expected to take `MIN_SHARED_WORK` of each running processor.
+    pub(super) fn needs_processor(&self, state: &State) -> bool {
+        let running_count = state.is_loop_awake.iter().filter(|is_awake| **is_awake).count()
+            + state.processors.count_running_workers(self.config.loop_count);
+        let task_count = u32::try_from(state.queue.count_all_tasks()).unwrap_or(u32::MAX);
+        let is_large = state.mean_slice_duration * task_count >= MIN_SHARED_WORK * running_count as u32;
+        state.queue.has_startable_tasks(Group::Busy) || (is_large && state.queue.has_tasks())
     }
 
     /// Runs one slice of the first task of `queue_index`, and returns its end time. Afterwards `thread` may hold
@@ -165,6 +188,7 @@ impl Scheduler {
                 AssertUnwindSafe(|| task.clone().run_slice(start_time).then(|| (task.get_flow(), task)));
             (catch_unwind(run_task).unwrap_or_else(|_| std::process::abort()), Instant::now())
         });
+        state.record_slice_duration(end_time - start_time);
         let (charged_index, charged_time) = preemption::end_slice(state);
         if let Some((flow, task)) = unfinished_task {
             state.queue.push_task(Group::Busy, flow, task);

@@ -1,0 +1,41 @@
+# Fewer threads for the same calls
+
+## Problem
+
+A host with four cores had two loops for calls and two workers. A worker woke whenever a loop had been busy for 1 ms and one task waited. It then ran a few tasks with cold caches, and slept again.
+At 8,000 cold holds a second, the scheduler, wake-ups and locks had 11% of the owner's samples.
+
+## Method
+
+Equal runs on the loaded machine differed by 10%, which is as much as most options gain. So a test build switched among the options every 500 ms, in random order, ten times each. One owner with two loops for calls and one
+with a single loop ran at the same time, on four reserved cores each, and swapped those cores after each round. The load was the batching client's Zipf traffic over 30,000 cached flights, with relays 10 ms away, without link-time optimization.
+The cells are medians over the ten windows: the executor threads' µs per hold, and the p50 and p99 in ms. The CPU times are good to about 4%.
+
+| A processor joins after 1 ms if | 8,000/s, two loops | 8,000/s, one loop | 4,000/s, two loops | 4,000/s, one loop |
+|---|---|---|---|---|
+| Any task waits (before) | 181; 16.9; 25.6 | 181; 18.3; 30.7 | 221; 15.1; 18.9 | 215; 14.9; 18.6 |
+| The same, after 6 ms | 168; 16.9; 28.0 | 150; 19.1; 29.6 | 229; 15.2; 19.1 | 204; 15.0; 18.5 |
+| 2 ms of work wait for each running processor | 181; 17.0; 25.0 | 156; 17.9; 27.6 | 204; 15.2; 19.1 | 199; 15.5; 20.7 |
+| 4 ms of work | 173; 17.2; 24.5 | 144; 18.6; 27.2 | 219; 15.0; 18.9 | 195; 15.0; 18.6 |
+
+| Added to the rule of 2 ms | 8,000/s, two loops | 8,000/s, one loop | 4,000/s, two loops | 4,000/s, one loop |
+|---|---|---|---|---|
+| The processor joins without the wait of 1 ms | 181; 17.3; 25.7 | 158; 18.2; 28.8 | 214; 15.1; 20.6 | 197; 15.2; 19.6 |
+| The loops leave all turns to a worker that is awake, which polls for 500 µs before it sleeps | 170; 17.1; 25.2 | 161; 17.8; 26.1 | 231; 15.0; 19.2 | 204; 15.3; 19.5 |
+| A loop runs slices for 1 ms between polls of its sockets, instead of 250 µs | 185; 17.5; 25.4 | 155; 18.1; 27.5 | 201; 15.1; 18.9 | 199; 15.4; 19.8 |
+| A loop wakes at most once in 1 ms | 164; 17.7; 25.9 | 154; 18.1; 27.6 | 210; 15.5; 19.1 | 187; 15.9; 21.2 |
+| At most once in 2 ms, with slices for 2 ms | 170; 19.7; 28.6 | 131; 21.1; 29.9 | 188; 17.7; 22.8 | 174; 18.0; 24.4 |
+
+## Decision
+
+**Neither change gains much alone: together they save 17% at 8,000 holds a second and 11% at 4,000,** for 1.3 ms and 0.2 ms of median latency. With one loop and the old rule, a worker is woken all the time. With two loops, both have cold caches whatever the rule is.
+
+- Calls get a loop on half of the cores that replication leaves: one of four, three of eight, and 15 of 32.
+- A processor joins once the waiting tasks, at the mean duration of recent slices, would take each running one 3 ms. A delay of 6 ms saves as much, but it has the worse p99: it makes a large burst wait, and still wakes a worker for the last task of a small one.
+- An entity with a backlog still gets its worker after 1 ms, since its turns cannot run in parallel with the loop's work otherwise.
+
+Waking at most once in 2 ms saves another 12%, and costs 3 ms at every percentile. It was not kept: a saturated loop never sleeps, so it adds nothing to a host's capacity.
+
+## Wrong guess
+
+We expected a pipeline, with the sockets on one thread and the turns on another, to keep both warm. It doubled the context switches at 8,000 holds a second, and saved nothing.
