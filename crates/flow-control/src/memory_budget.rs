@@ -39,6 +39,12 @@ impl MemoryBudget {
         self.get_used_bytes() + holder_bytes <= self.get_limit_bytes(holder_bytes)
     }
 
+    /// Whether a group of holders with `held_bytes` leaves as much of the whole budget free as it holds. Each member can be
+    /// a small holder, so [`Self::has_space`] alone would let the group take the reserve too.
+    pub fn has_group_space(&self, held_bytes: usize) -> bool {
+        self.get_used_bytes() + held_bytes <= self.max_bytes
+    }
+
     fn get_limit_bytes(&self, holder_bytes: usize) -> usize {
         if holder_bytes > MAX_SMALL_HOLDER_BYTES { self.get_unreserved_bytes() } else { self.max_bytes }
     }

@@ -72,6 +72,15 @@ pub(crate) struct BacklogEntry {
     /// `None` once the request's first turn has ended, or its caller has stopped waiting.
     position: Mutex<Option<(Arc<Backlog>, Ticket)>>,
     is_started: AtomicBool,
+    /// The index in `Handler::request_bytes` that counts `byte_count`.
+    is_cached: bool,
+    byte_count: usize,
+}
+
+impl Drop for BacklogEntry {
+    fn drop(&mut self) {
+        self.handler.request_bytes[usize::from(self.is_cached)].fetch_sub(self.byte_count, Relaxed);
+    }
 }
 
 impl BacklogEntry {
@@ -83,6 +92,12 @@ impl BacklogEntry {
     ) -> Option<Admission> {
         let (now, handler) = (request.arrival_time, slot.get_host().handlers.get_handler(request.handler_id));
         let has_run = slot.has_run();
+        let handler_bytes = &handler.request_bytes[usize::from(has_run)];
+        if request.delay_factor.is_some()
+            && !slot.get_host().memory.has_group_space(handler_bytes.load(Relaxed))
+        {
+            return None;
+        }
         let has_own_backlog = has_run && slot.has_own_backlog(now.into(), byte_count);
         request.handler_id = handler.id;
         let backlog = if has_own_backlog {
@@ -111,8 +126,10 @@ impl BacklogEntry {
         }
         let ticket = ticket?;
         handler.request_count.fetch_add(1, Relaxed);
+        handler_bytes.fetch_add(byte_count, Relaxed);
         let position = Mutex::new(Some((backlog.clone(), ticket)));
-        let entry = Self { handler, position, is_started: AtomicBool::new(false) };
+        let entry =
+            Self { handler, position, is_started: AtomicBool::new(false), is_cached: has_run, byte_count };
         Some(Admission { entry, late_time: ticket.late_time.into(), is_refusing })
     }
 

@@ -28,6 +28,8 @@ pub(crate) struct Handler {
     pub id: u64,
     /// The handler's requests in all backlogs.
     pub request_count: AtomicUsize,
+    /// The memory of its unanswered requests, indexed by whether their entities were cached at their arrival.
+    pub request_bytes: [AtomicUsize; 2],
     /// 0 until a request has succeeded.
     mean_duration_us: AtomicU64,
     /// The requests that wait for the host rather than for their own entities.
@@ -71,6 +73,7 @@ impl HandlerTable {
         let create_handler = || Handler {
             id,
             request_count: AtomicUsize::new(0),
+            request_bytes: Default::default(),
             mean_duration_us: AtomicU64::new(0),
             backlog: Backlog::new(self.max_queue_delay, true),
             activation_backlog: Backlog::new(self.max_queue_delay, false),

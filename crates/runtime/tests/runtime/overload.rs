@@ -223,3 +223,25 @@ async fn a_commit_that_the_log_cannot_judge_is_refused_without_effect() {
     host.log.set_throughput_unknown(false);
     assert_eq!(call_counter(&host, "add", json!([1])).await.unwrap(), 1);
 }
+
+#[tokio::test]
+async fn first_calls_of_one_method_leave_memory_for_other_requests() {
+    let (host, is_occupied) = start_occupied_host().await;
+    let _other_charge = host.memory.charge_bytes(255 << 20);
+    let mut calls = Vec::new();
+    let refusal = loop {
+        let request = create_call_request("Counter", &format!("new-{}", calls.len()), "add", &json!([1]));
+        let mut call = Box::pin(host.runtime.execute(with_timeout(request, 600_000)));
+        match futures::poll!(&mut call) {
+            Poll::Ready(result) => break result,
+            Poll::Pending => calls.push(call),
+        }
+    };
+    assert_refused(refusal, ErrorCode::Overloaded);
+    let mut other_call = Box::pin(host.call_method("Counter", "0", "get", json!([])));
+    assert!(futures::poll!(&mut other_call).is_pending(), "another method is refused");
+    drop(is_occupied);
+    assert_eq!(other_call.await.unwrap(), 1);
+    assert!(calls.len() >= 100 && join_all(calls).await.iter().all(Result::is_ok));
+    assert_eq!(send_calls(&host, 120_000).await, []);
+}
