@@ -11,6 +11,15 @@ import { host } from "./host.ts";
 import { discardCancelledOperations, type Instance, type Session } from "./session.ts";
 import { bindState, EntityState, revokeState } from "./state.ts";
 
+/** The constructor only reads properties. If one is missing, `invokeOnNewInstance` repeats it, and reports the error. */
+export function createStatelessInstance(session: Session, state: EntityState): void {
+  try {
+    session.instance = new session.entityClass.construct(state, env);
+  } catch {
+    session.instance = null;
+  }
+}
+
 /** Runs `invoke` on a new instance. The constructor is a part of the handler, with its permission and its failure. */
 export function invokeOnNewInstance<Name, Parameters>(
   invoke: (instance: Instance, method: Name, parameters: Parameters) => unknown,
@@ -36,7 +45,7 @@ export function invokeOnNewInstance<Name, Parameters>(
 /** Keeps later handlers from using the latest `ctx` and instance, which then belong to `owner`. */
 export function takeSpareInstance(session: Session, owner: Handler | undefined): void {
   const state = session.spareState;
-  if (state === undefined) return;
+  if (state === undefined || !session.entityClass.hasInstancePerCall) return;
   session.spareState = undefined;
   session.instance = null;
   if (owner === undefined) return;

@@ -22,6 +22,7 @@ mod nesting;
 mod plain_json;
 mod pool;
 mod raw;
+mod sessions;
 mod statelessness;
 mod templates;
 mod worker;

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 
+use crate::instance::Instance;
 use crate::job::Job;
 use crate::slot::Slot;
 
@@ -23,13 +24,23 @@ pub(crate) struct InstanceCache {
 }
 
 impl InstanceCache {
-    /// Whether a new, idle instance is likely to be used again before it would be evicted. Dropping the others at once
-    /// lets the thread's next call reuse memory that its core still has cached.
-    pub fn should_admit(&self, slot: &Slot) -> bool {
-        let new_count = self.new_instance_count.fetch_add(1, Relaxed);
+    /// Whether an idle `instance` is worth keeping. Dropping the others at once lets the thread's next call reuse memory that
+    /// its core still has cached.
+    pub fn should_keep(&self, slot: &Slot, instance: &Instance, is_cached: bool) -> bool {
+        let new_count = match is_cached {
+            true => self.new_instance_count.load(Relaxed),
+            false => self.new_instance_count.fetch_add(1, Relaxed),
+        };
         let turnover =
             (self.turnover.load(Relaxed)).max(new_count / slot.get_host().config.max_cached_instances.max(1));
-        turnover == 0 || slot.recent_request_count.load(Relaxed) as usize > turnover
+        if turnover == 0 {
+            return true;
+        }
+        if instance.entity.is_cheap_to_replace() && instance.activity.durable_state.is_none() {
+            return false;
+        }
+        // A new instance must be likely to be used again before it would be evicted.
+        is_cached || slot.recent_request_count.load(Relaxed) as usize > turnover
     }
 
     /// Runs once a second.

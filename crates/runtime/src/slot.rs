@@ -352,9 +352,11 @@ impl Task for Slot {
         let has_resumable_job = state.has_resumable_job(&self);
         let deferred_request_flow =
             state.deferred_jobs.iter().find_map(|job| self.get_caller_flow(&self.inbox.lock(), job));
-        if !state.is_in_instance_cache && state.web_sockets.is_empty() {
+        if state.web_sockets.is_empty() {
+            let is_cached = state.is_in_instance_cache;
             let instance = state.instance.take_if(|instance| {
-                instance.activity.is_idle() && !self.get_host().instances.should_admit(&self)
+                instance.activity.is_idle()
+                    && !self.get_host().instances.should_keep(&self, instance, is_cached)
             });
             RunningJob { key: &self.key, is_sql: false }.run_as_current(|| drop(instance));
         }

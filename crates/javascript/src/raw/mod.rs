@@ -6,6 +6,7 @@
 mod binary;
 mod function;
 mod heap_vec;
+mod snapshot;
 mod value;
 mod value_list;
 
@@ -19,6 +20,7 @@ use rquickjs::{Ctx, Exception, qjs};
 
 pub(crate) use self::function::{Call, NativeFunction};
 pub(crate) use self::heap_vec::HeapVec;
+pub(crate) use self::snapshot::ObjectSnapshot;
 pub(crate) use self::value::{Kind, OwnedValue, RawValue, StoredValue};
 pub(crate) use self::value_list::ValueList;
 

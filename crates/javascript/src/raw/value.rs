@@ -254,6 +254,12 @@ impl StoredValue {
     pub fn borrow<'a>(&'a self, context: RawContext<'a>) -> RawValue<'a> {
         RawValue { context, value: self.value }
     }
+
+    /// Identifies an object for as long as it is alive.
+    pub fn get_address(&self) -> usize {
+        // SAFETY: this only reads the bits of the value.
+        unsafe { qjs::JS_VALUE_GET_PTR(self.value) }.addr()
+    }
 }
 
 impl From<OwnedValue<'_>> for StoredValue {

@@ -308,6 +308,8 @@ async fn a_message_that_throws_on_a_busy_instance_is_retried_without_its_fields(
           this.values.push(value);
           if (!this.readLog().includes('ready')) throw new Error('not ready');
           this.append(this.values.join());
+          // An idle instance would lose its fields if its isolate were replaced now.
+          this.startTimer();
         }}
         run() {{ this.post('startTimer'); this.post('collect', [1]); this.post('collect', [2]); }}
         permit() {{ this.append('ready'); }}"
