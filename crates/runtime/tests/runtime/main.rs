@@ -31,5 +31,6 @@ mod restore_queue;
 mod sql_batches;
 mod sql_differential;
 mod sql_streams;
+mod sql_write_waits;
 mod stored_results;
 mod web_sockets;
