@@ -6,6 +6,7 @@ mod combined_wakeups;
 mod cpu_meter;
 mod descriptor_budget;
 mod environment;
+mod io_backlog;
 mod name_resolver;
 mod runtime_thread;
 mod scheduler;
@@ -19,6 +20,7 @@ pub use combined_wakeups::{combine_wakeups, permit_combined_wakeups};
 pub use cpu_meter::{CpuMeter, count_cores};
 pub use descriptor_budget::{DESCRIPTOR_BUDGET, DescriptorBudget};
 pub use environment::{Environment, SystemEnvironment};
+pub use io_backlog::report_io_backlog;
 pub use name_resolver::{APPLICATION_RESOLVER, CLUSTER_RESOLVER, NameResolver};
 pub use scheduler::{
     Group, SLICE_DURATION, Scheduler, SchedulerConfig, SliceProgress, Task, get_slice_id, is_in_slice,

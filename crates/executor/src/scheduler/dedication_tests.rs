@@ -98,6 +98,43 @@ fn only_a_large_backlog_or_a_busy_task_gets_another_processor() {
     assert!((0..SEED_COUNT).any(|seed| !check_sharing(seed, false)), "no seed needs the slices' durations");
 }
 
+/// Fills the queue of a loop that has unread input. With `reports_backlog` unset, the scheduler does not know that.
+fn check_io_backlog(seed: u64, reports_backlog: bool) -> Result<(), &'static str> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let (loop_count, worker_count) = (random.random_range(1..4), random.random_range(1..4));
+    let scheduler =
+        Scheduler::new(SchedulerConfig { loop_count, worker_count, max_waiting_slices: 8 }, Vec::new());
+    let state = &mut *scheduler.state.lock();
+    state.is_loop_awake[0] = true;
+    push_task(state, Group::Busy);
+    for task_count in 1..=1000 {
+        push_task(state, Group::Short);
+        let queue_index = scheduler.select_loop_queue(state, reports_backlog);
+        if task_count <= loop_count && queue_index != Some(Group::Short.into()) {
+            return Err("the loop leaves a task that a dedicated worker leaves too");
+        }
+        if task_count > loop_count && queue_index.is_some() {
+            let has_idle_worker = state.processors.find_idle_worker().is_some();
+            return if has_idle_worker { Err("the loop runs a task beside an idle worker") } else { Ok(()) };
+        }
+        if task_count > loop_count && state.processors.count_running_workers(loop_count) == 0 {
+            return Err("no processor runs the tasks");
+        }
+        if task_count > loop_count && scheduler.needs_processor(state) && random.random_bool(0.1) {
+            scheduler.add_processor(state);
+        }
+    }
+    Err("the loop keeps reading although the workers fall behind")
+}
+
+#[test]
+fn a_loop_with_unread_input_leaves_its_tasks_to_the_workers() {
+    for seed in 0..SEED_COUNT {
+        assert_eq!(check_io_backlog(seed, true), Ok(()), "seed {seed}");
+    }
+    assert!((0..SEED_COUNT).any(|seed| check_io_backlog(seed, false).is_err()));
+}
+
 #[cfg(feature = "mutations")]
 #[test]
 fn random_loads_catch_each_mutation_of_the_dedicated_worker() {

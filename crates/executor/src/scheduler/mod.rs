@@ -267,9 +267,12 @@ impl Scheduler {
     /// short ones.
     fn can_dedicate_worker(&self, state: &State) -> bool {
         (state.queue.has_startable_tasks(Group::Busy) || Mutation::DedicateWorkerWithoutBusyTask.is_active())
-            && (state.queue.count_tasks(Group::Short) <= self.config.loop_count
-                || Mutation::DedicateWorkerDuringBacklog.is_active())
+            && (self.has_few_short_tasks(state) || Mutation::DedicateWorkerDuringBacklog.is_active())
             && !Mutation::NeverDedicateWorker.is_active()
+    }
+
+    fn has_few_short_tasks(&self, state: &State) -> bool {
+        state.queue.count_tasks(Group::Short) <= self.config.loop_count
     }
 
     fn select_worker_queue(&self, state: &mut State) -> Option<QueueIndex> {

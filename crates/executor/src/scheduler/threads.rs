@@ -11,6 +11,7 @@ use tokio::time::Instant;
 use super::processors::ThreadHandle;
 use super::run_queue::QueueIndex;
 use super::{Group, LONG_SLICE_DURATION, SLICE_DURATION, Scheduler, State, preemption};
+use crate::io_backlog::take_io_backlog;
 
 /// A backlog that gets another processor twice within this time is a lasting one.
 const MAX_SHARING_GAP: Duration = LONG_SLICE_DURATION.saturating_mul(4);
@@ -80,6 +81,7 @@ impl Scheduler {
         loop {
             let has_backlog = state.is_loop_awake[index];
             MutexGuard::unlocked(state, || self.run_asynchronous_tasks(index, has_backlog));
+            let has_io_backlog = take_io_backlog();
             let io_start_time = std::mem::replace(&mut now, Instant::now());
             if has_backlog {
                 // Slices get two thirds of a saturated loop, so that it does not read requests faster than it runs them.
@@ -89,13 +91,7 @@ impl Scheduler {
             }
             let end_time = now + std::mem::replace(&mut quantum, SLICE_DURATION);
             while now < end_time {
-                let can_start_slice = self.can_start_slice(state);
-                let excluded_group = state.is_worker_waking.then_some(Group::Busy);
-                let Some(queue_index) =
-                    state.queue.select_other_queue(excluded_group, can_start_slice, false)
-                else {
-                    break;
-                };
+                let Some(queue_index) = self.select_loop_queue(state, has_io_backlog) else { break };
                 now = self.run_slice(state, thread, index, queue_index, now, &mut backlog_time);
                 if state.processors.find_processor(thread) != Some(index) {
                     return;
@@ -104,6 +100,28 @@ impl Scheduler {
             state.is_loop_awake[index] = state.queue.has_tasks() && self.can_start_slice(state);
             self.share_backlog(state, now, &mut backlog_time);
         }
+    }
+
+    /// A loop with `has_io_backlog` runs only the few short tasks that a dedicated worker would leave to it, unless all
+    /// workers together fall behind.
+    pub(super) fn select_loop_queue(&self, state: &mut State, has_io_backlog: bool) -> Option<QueueIndex> {
+        let has_own_task = has_io_backlog
+            && self.has_few_short_tasks(state)
+            && state.queue.has_startable_tasks(Group::Short);
+        if has_io_backlog && !has_own_task && state.queue.has_tasks() {
+            let idle_index = state.processors.find_idle_worker();
+            if let Some(index) = idle_index
+                && state.processors.count_running_workers(self.config.loop_count) == 0
+            {
+                self.assign_other_thread(state, index);
+            }
+            if idle_index.is_some() || !self.is_backlog_large(state) {
+                return None;
+            }
+        }
+        let can_start_slice = self.can_start_slice(state);
+        let excluded_group = (state.is_worker_waking || has_own_task).then_some(Group::Busy);
+        state.queue.select_other_queue(excluded_group, can_start_slice, false)
     }
 
     /// Returns when a task has been submitted or, with `has_backlog`, once the ready sockets have been served. The
@@ -155,13 +173,17 @@ impl Scheduler {
         }
     }
 
-    /// Whether a busy task waits, or the waiting tasks are expected to take `MIN_SHARED_WORK` of each running processor.
     pub(super) fn needs_processor(&self, state: &State) -> bool {
+        state.queue.has_startable_tasks(Group::Busy)
+            || (state.queue.has_tasks() && self.is_backlog_large(state))
+    }
+
+    /// Whether the waiting tasks are expected to take `MIN_SHARED_WORK` of each running processor.
+    fn is_backlog_large(&self, state: &State) -> bool {
         let running_count = state.is_loop_awake.iter().filter(|is_awake| **is_awake).count()
             + state.processors.count_running_workers(self.config.loop_count);
         let task_count = u32::try_from(state.queue.count_all_tasks()).unwrap_or(u32::MAX);
-        let is_large = state.mean_slice_duration * task_count >= MIN_SHARED_WORK * running_count as u32;
-        state.queue.has_startable_tasks(Group::Busy) || (is_large && state.queue.has_tasks())
+        state.mean_slice_duration * task_count >= MIN_SHARED_WORK * running_count as u32
     }
 
     /// Runs one slice of the first task of `queue_index`, and returns its end time. Afterwards `thread` may hold
