@@ -242,6 +242,10 @@ paths:
       summary: Find the owner of a name, which need not exist
       parameters:
         - $ref: "#/components/parameters/Timeout"
+        - name: former_owner
+          in: query
+          description: While another node with this URL is the owner, the response waits, until the deadline.
+          schema: { type: string }
       responses:
         "200":
           description: The owner and its relays

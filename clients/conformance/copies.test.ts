@@ -1,12 +1,13 @@
-// A request is copied when its connection fails, a lookup names another owner, or its timeout expires.
+// A request is copied when its path fails, a lookup names another owner, or its timeout expires. A slow owner gets no copy.
 import assert from "node:assert/strict";
 import { setTimeout as sleep } from "node:timers/promises";
 
 import { waitUntil } from "../../tests/applications/cluster.ts";
-import type { Driver } from "./driver.ts";
+import type { Driver, DriverConfig } from "./driver.ts";
 import {
   answerInOrder,
   BOTH_PROTOCOLS,
+  type Call,
   failWith,
   type Fixture,
   type Handler,
@@ -23,13 +24,13 @@ import {
 const LARGE_CALL = { arguments: ["x".repeat(2 * 2 ** 20)] };
 
 /** Returns an owner and a standby without calls, and a client that is connected to the owner. */
-async function startRoute({
-  startNode,
-  startDriver,
-}: Fixture): Promise<[ScriptedNode, ScriptedNode, Driver]> {
+async function startRoute(
+  { startNode, startDriver }: Fixture,
+  settings?: Partial<DriverConfig>,
+): Promise<[ScriptedNode, ScriptedNode, Driver]> {
   const [owner, standby] = [await startNode(succeed), await startNode(succeed)];
   owner.setRoute(owner, standby);
-  const driver = startDriver(owner);
+  const driver = startDriver(owner, settings);
   await waitUntil(
     "the owner gets a call",
     async () => (await driver.runOperation()) && owner.calls.length > 0,
@@ -39,7 +40,7 @@ async function startRoute({
 }
 
 testScenario(
-  "a silent owner's calls are copied to the standby, whose refusal leaves the outcome unknown",
+  "the calls of a silent owner that answers the standby are copied there, whose refusal leaves the outcome unknown",
   HTTP2,
   async (fixture) => {
     const [owner, standby, driver] = await startRoute(fixture);
@@ -53,6 +54,94 @@ testScenario(
     owner.handleCall = succeed;
     owner.resume();
     await waitUntil("the owner gets calls again", () => driver.runOperation().catch(() => false));
+  },
+);
+
+testScenario("a silent owner's calls wait for it, but for one a second", HTTP2, async (fixture) => {
+  const [owner, standby, driver] = await startRoute(fixture, { attempt_timeout_ms: 500 });
+  standby.handleCall = ignoreCall;
+  standby.setLocation(owner);
+  owner.pause();
+  const startTime = performance.now();
+  const calls = driver.startOperations(repeatItem(100, () => ({})));
+  await waitUntil("the standby gets a call", () => standby.calls.length > 0);
+  calls.push(...driver.startOperations(repeatItem(100, () => ({}))));
+  await sleep(300);
+  owner.resume();
+  const maxCopyCount = (performance.now() - startTime) / 1000;
+  const copyCount = standby.calls.length;
+  standby.handleCall = succeed;
+  standby.calls.forEach(succeed);
+  await Promise.all(calls);
+  assert.ok(copyCount <= maxCopyCount, `${copyCount} copies`);
+});
+
+testScenario(
+  "a silent owner's calls follow a lookup that waits for its successor",
+  HTTP2,
+  async (fixture) => {
+    const [owner, standby, driver] = await startRoute(fixture);
+    const successor = await fixture.startNode(succeed);
+    standby.handleCall = ignoreCall;
+    standby.setLocation(owner);
+    owner.pause();
+    const results = driver.runOperations(repeatItem(1000, () => ({})));
+    const lookupLine = `GET /v1/entities/Flight/a/location?former_owner=${owner.url}`;
+    await waitUntil("the lookup arrives", () =>
+      standby.requestLines.map(decodeURIComponent).includes(lookupLine),
+    );
+    standby.setLocation(successor);
+    await results;
+    assert.equal(successor.calls.length, 1000);
+  },
+);
+
+testScenario("an owner that answers pings gets no copy of a slow call", HTTP2, async (fixture) => {
+  const [owner, standby, driver] = await startRoute(fixture, { attempt_timeout_ms: 100 });
+  standby.handleCall = ignoreCall;
+  owner.handleCall = async (call) => succeed(await sleep(700, call));
+  const startTime = performance.now();
+  await driver.runOperations(repeatItem(20, () => ({})));
+  // A busy machine can make the owner silent, and so cause path tests.
+  assert.ok(standby.calls.length <= (performance.now() - startTime) / 1000, `${standby.calls.length} copies`);
+  assert.equal(owner.calls.length, 20);
+});
+
+testScenario(
+  "each copy around a silent forwarder takes a token",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const nodes = [await startNode(ignoreCall), await startNode(failWith(429, { retry_after_ms: 60_000 }))];
+    const [firstNode, secondNode] = nodes;
+    secondNode.pause();
+    const startTime = performance.now();
+    const driver = startDriver(firstNode, { urls: nodes.map(({ url }) => url), use_direct_routing: false });
+    driver.startOperations(repeatItem(1000, () => ({})));
+    await waitUntil("every call has arrived", () => firstNode.calls.length >= 1000);
+    secondNode.resume();
+    firstNode.pause();
+    await waitUntil("copies arrive", () => secondNode.calls.length >= 100);
+    await sleep(500);
+    // The margin is for the refunds of copies whose refusal is late.
+    const tokenCount = 150 + (performance.now() - startTime) / 100;
+    assert.ok(secondNode.calls.length <= 4 * tokenCount, `${secondNode.calls.length} copies`);
+  },
+);
+
+testScenario(
+  "a copy is cancelled although its batch has an open call",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(succeed);
+    const driver = startDriver(node, { attempt_timeout_ms: 500 });
+    await driver.runOperation({ name: "connect" });
+    node.handleCall = ignoreCall;
+    const [report] = driver.startOperations([{ name: "report" }, { name: "poll" }]);
+    const listReports = (): Call[] => node.calls.filter(({ name }) => name === "report");
+    await waitUntil("the copy arrives", () => listReports().length > 1);
+    succeed(listReports()[0]);
+    await report;
+    await waitUntil("the copy is cancelled", () => listReports()[1].isCancelled);
   },
 );
 

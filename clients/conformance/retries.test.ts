@@ -10,6 +10,7 @@ import {
   failWith,
   type Handler,
   HTTP2,
+  ignoreCall,
   repeatItem,
   succeed,
   testScenario,
@@ -153,10 +154,91 @@ testScenario("an outage causes few retries and fails no call", HTTP2, async ({ s
   );
   await sleep(500);
   node.handleCall = succeed;
-  const tokenCount = 100 + callCount / 10 + (performance.now() - startTime) / 100;
+  const tokenCount = 100 + callCount / 20 + (performance.now() - startTime) / 100;
   assert.ok(node.calls.length <= callCount + tokenCount + 1, `${node.calls.length} attempts`);
   assert.deepEqual(new Set(await results), new Set([7]));
 });
+
+testScenario(
+  "retries add a tenth to the load while an owner refuses some calls",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const [callCount, startTime] = [4000, performance.now()];
+    // In each batch a refusal precedes the successes.
+    const node = await startNode((call) =>
+      (call.name === "refused" || node.calls.length <= callCount ? failWith(429) : succeed)(call),
+    );
+    const driver = startDriver(node);
+    driver.startOperations(
+      repeatItem(callCount, (index) => ({ name: index % 4 === 0 ? "refused" : `${index % 4}` })),
+    );
+    await waitUntil("retries arrive", () => node.calls.length > callCount + 100);
+    await sleep(1000);
+    const retryCount = node.calls.length - callCount;
+    // A retry that is sent and answered alone sees no refusal, so the bound has a margin.
+    const tokenCount = 100 + callCount / 20 + (performance.now() - startTime) / 100;
+    assert.ok(retryCount <= 4 * tokenCount, `${retryCount} retries`);
+  },
+);
+
+testScenario(
+  "an overloaded owner gets no tokens from the calls to another",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const [overloadedOwner, healthyOwner] = [await startNode(succeed), await startNode(succeed)];
+    // The hash of "MF101" is in the second partition, and that of "site:lhr:Zürich ✈" in the first.
+    healthyOwner.routeTable = {
+      urls: [healthyOwner.url, overloadedOwner.url],
+      partitions: [
+        ["0".repeat(16), 0, null],
+        ["8".repeat(16), 1, null],
+      ],
+    };
+    const [driver, startTime] = [startDriver(healthyOwner), performance.now()];
+    const countAttempts = (): number => overloadedOwner.calls.filter(({ name }) => name === "MF101").length;
+    await waitUntil(
+      "the route is used",
+      async () => (await driver.runOperation({ name: "MF101" })) && countAttempts() > 0,
+    );
+    overloadedOwner.handleCall = failWith(429);
+    driver.startOperations(repeatItem(1000, () => ({ name: "MF101" })));
+    await waitUntil("the budget is spent", () => countAttempts() > 1100);
+    await sleep(1000);
+    for (let round = 0; round < 40; round++)
+      await driver.runOperations(repeatItem(1000, () => ({ name: "site:lhr:Zürich ✈" })));
+    // The other calls would earn 2,000 tokens. The margin is for the refunds of attempts whose refusal is late.
+    const tokenCount = 100 + 1000 / 20 + (performance.now() - startTime) / 100;
+    assert.ok(countAttempts() <= 1000 + 4 * tokenCount, `${countAttempts()} attempts`);
+  },
+);
+
+testScenario(
+  "retries that wait for a token follow their partition",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const [owner, successor] = [await startNode(failWith(429)), await startNode(succeed)];
+    owner.setRoute(owner, successor);
+    const results = startDriver(owner).runOperations(repeatItem(3000, () => ({})));
+    await waitUntil("the budget is spent", () => owner.calls.length + successor.calls.length >= 3100);
+    successor.setLocation(successor);
+    assert.deepEqual(new Set(await results), new Set([7]));
+  },
+);
+
+testScenario(
+  "the retry of a long call does not keep its token",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    // Without refunds, these retries need 275 s of tokens.
+    const [callCount, seenKeys] = [3000, new Set<unknown>()];
+    const node = await startNode((call) => {
+      (seenKeys.has(call.idempotency_key) ? ignoreCall : failWith(503))(call);
+      seenKeys.add(call.idempotency_key);
+    });
+    startDriver(node).startOperations(repeatItem(callCount, () => ({})));
+    await waitUntil("every call has been retried", () => node.calls.length >= 2 * callCount);
+  },
+);
 
 testScenario("entities take turns at the retry budget", HTTP2, async ({ startNode, startDriver }) => {
   const answerColdCall = answerInOrder(failWith(429), succeed);

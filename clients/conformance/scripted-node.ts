@@ -81,7 +81,7 @@ export class ScriptedNode {
   readonly requestLines: string[] = [];
   /** The bodies of `/v1/routes` and of any entity's location, which are not found while they are undefined. */
   routeTable: object | undefined;
-  location: object | undefined;
+  location: ({ url: string } & Record<string, unknown>) | undefined;
   /** The status of a batch, if its calls are not to run. */
   batchStatus: number | undefined;
   /** The bandwidth of each connection, in either direction. */
@@ -189,7 +189,11 @@ export class ScriptedNode {
     const remotePort = request.socket.remotePort;
     this.requestLines.push(`${method} ${path}`);
     if (method === "GET") {
-      const body = path.endsWith("/location")
+      const { pathname, searchParams } = new URL(path, this.url);
+      let isOpen = true;
+      response.on("close", () => (isOpen = false));
+      while (isOpen && searchParams.get("former_owner") === this.location?.url) await sleep(10);
+      const body = pathname.endsWith("/location")
         ? this.location
         : path.includes("/v1/routes") && this.routeTable;
       return void response.writeHead(body ? 200 : 404).end(JSON.stringify(body || {}));

@@ -1,8 +1,10 @@
 //! The Rust client's routing on real processes.
 
+use std::time::{Duration, Instant};
+
 use futures::future::{join_all, try_join_all};
 use pindb_client::{Client, ClientConfig, Method};
-use pindb_test_support::{Signal, TestCluster};
+use pindb_test_support::{Signal, TestCluster, send_request};
 use serde_json::{Value, json};
 
 const APPLICATION: &str = r#"
@@ -68,4 +70,24 @@ async fn first_calls_go_to_their_owners_and_a_burst_survives_failovers() {
         values.sort_unstable();
         assert!(values.into_iter().eq(round * BURST_CALL_COUNT + 1..=(round + 1) * BURST_CALL_COUNT));
     }
+}
+
+#[tokio::test]
+async fn a_lookup_with_a_former_owner_waits_for_its_successor() {
+    let arguments = ["--nodes=7", "--sites=7", "--set=cluster.rebalance_delay_ms=3600000"];
+    let cluster = TestCluster::start_with_source(APPLICATION, &arguments).await;
+    let location = cluster.wait_for_full_ensemble(&cluster.get_entity("Counter", "a")).await;
+    let node = cluster.file.nodes.iter().find(|node| node.id != location.owner).unwrap();
+    let find_owner_url = async |former_owner: &str, timeout_ms: u64| {
+        let path = format!("/v1/entities/Counter/a/location?former_owner={former_owner}/");
+        let request = cluster.build_request(&node.id, Method::GET, &path);
+        send_request(request.header("Pindb-Timeout-Ms", timeout_ms)).await.1["url"].take()
+    };
+    assert_eq!(find_owner_url(&node.url, 3_600_000).await, location.url);
+    let start_time = Instant::now();
+    assert_eq!(find_owner_url(&location.url, 500).await, location.url);
+    assert!(start_time.elapsed() >= Duration::from_millis(400));
+
+    cluster.send_signal(&location.owner, Signal::STOP);
+    assert_ne!(find_owner_url(&location.url, 3_600_000).await.as_str().unwrap(), location.url);
 }

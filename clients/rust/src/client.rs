@@ -13,7 +13,8 @@ use crate::network::Network;
 use crate::node::{format_url, parse_url, uses_tls};
 use crate::request::{Request, parse_retry_after};
 use crate::reserved_keys::Checked;
-use crate::retries::{Retries, RetryBudget};
+use crate::retries::Retries;
+use crate::retry_budget::RetryBudget;
 use crate::routes::Routes;
 use crate::sequence_cache::SequenceCache;
 use crate::{Entity, Error, Outcome};
@@ -91,7 +92,8 @@ pub(crate) struct Shared {
     pub config: ClientConfig,
     pub network: Arc<Network>,
     pub routes: RwLock<Routes>,
-    pub retry_budget: RetryBudget,
+    /// For the requests whose owner is not known.
+    pub retry_budget: Arc<RetryBudget>,
     pub key_clock: KeyClock,
     pub sequences: SequenceCache,
 }

@@ -19,6 +19,7 @@ use crate::node::Node;
 use crate::outbox::PendingReply;
 use crate::request::{Reply, Request};
 use crate::retries::Retries;
+use crate::retry_budget::{RetryBudget, Token};
 use crate::route_table::Route;
 use crate::routes::Routes;
 use crate::{Client, Entity, Error, ErrorKind, Outcome};
@@ -32,8 +33,8 @@ const MAX_STANDBY_LOOKUP_AGE: Duration = Duration::from_secs(2);
 const BODY_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
 /// On a slow link a larger body delays the pings behind it, so silence does not show that its connection has failed.
 const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
-
-type BoxFuture<'a, T> = Pin<Box<dyn Future<Output = T> + Send + 'a>>;
+/// An attempt that has not failed within this time counts as accepted, so a long call does not keep its token.
+const REFUND_DELAY: Duration = Duration::from_millis(250);
 
 struct Attempt {
     node: Arc<Node>,
@@ -42,6 +43,12 @@ struct Attempt {
     /// Whether `attempt_timeout` has passed, after which the request no longer counts on a response.
     is_overdue: bool,
     has_large_body: bool,
+    /// Whether only the owner can answer, so that no other node is a way around a slow one.
+    needs_owner: bool,
+    /// The silent owner that this attempt tries to reach through `node`, and since when.
+    path_test: Option<(Arc<Node>, Instant)>,
+    /// The token that the attempt has spent, and when its refund is due.
+    token: Option<(Token, Instant)>,
     reply: PendingReply,
 }
 
@@ -59,11 +66,36 @@ impl Attempt {
         }
     }
 
-    /// Whether the attempt's node is silent, or has been replaced as the owner.
+    fn is_replaced(&self, route: Option<&Route>) -> bool {
+        self.is_direct && route.is_some_and(|route| route.owner.is_some() && !route.is_owner(&self.node))
+    }
+
+    fn is_on_owner(&self, route: Option<&Route>) -> bool {
+        route.is_some_and(|route| route.is_owner(&self.node))
+    }
+
+    fn may_delay_pings(&self) -> bool {
+        self.has_large_body && self.is_sent()
+    }
+
+    /// Whether the attempt's node is the owner, and silent. It may only be slow, and any other node would forward to it.
+    fn is_on_silent_owner(&self, route: Option<&Route>) -> bool {
+        self.needs_owner && self.is_on_owner(route) && !self.may_delay_pings() && self.node.is_silent()
+    }
+
+    /// Whether the attempt's node is unusable, unless as a silent owner, or has been replaced as the owner.
     fn is_stalled(&self, route: Option<&Route>) -> bool {
-        let is_replaced = |route: &Route| route.owner.is_some() && !route.is_owner(&self.node);
-        let may_delay_pings = self.has_large_body && self.is_sent();
-        (!self.node.is_usable() && !may_delay_pings) || (self.is_direct && route.is_some_and(is_replaced))
+        (!self.node.is_usable() && !self.may_delay_pings() && !self.is_on_silent_owner(route))
+            || self.is_replaced(route)
+    }
+
+    fn refund_token_if_due(&mut self, now: Instant) {
+        let Some((token, _)) = self.token.take_if(|(_, refund_time)| *refund_time <= now) else { return };
+        let activity_time = self.reply.get_progress().map(|progress| *progress.activity_time.lock());
+        match activity_time.filter(|_| self.node.is_usable()).unwrap_or(now) + REFUND_DELAY {
+            refund_time if refund_time <= now => token.refund(false),
+            refund_time => self.token = Some((token, refund_time)),
+        }
     }
 }
 
@@ -73,7 +105,14 @@ fn suggests_isolation(error: &Error) -> bool {
 
 enum Event {
     AttemptEnded(Attempt, Result<Reply, Error>),
-    RetryDue,
+    TokenTaken(Token),
+}
+
+/// The wait for a backoff, and then for a token.
+struct RetryWait {
+    retry_time: Instant,
+    budget: Arc<RetryBudget>,
+    token: Pin<Box<dyn Future<Output = Token> + Send>>,
 }
 
 struct Delivery<'a> {
@@ -85,9 +124,8 @@ struct Delivery<'a> {
     retries: Retries<'a>,
     /// The attempts that still run, oldest first. Only the last can be unsent.
     attempts: Vec<Attempt>,
-    /// The wait for the backoff and the retry budget. No attempt starts during it.
-    retry_wait: Option<BoxFuture<'a, ()>>,
-    has_taken_token: bool,
+    /// No attempt starts during it.
+    retry_wait: Option<RetryWait>,
     /// Whether a response may describe only one of a proxy's copies of an attempt.
     may_have_proxy_copy: bool,
     last_failure: Option<(Arc<Node>, Error)>,
@@ -112,7 +150,6 @@ impl Client {
         {
             Box::pin(self.wait_for_table(&entity.key, timeout)).await;
         }
-        shared.retry_budget.record_request();
         let mut delivery = Delivery {
             shared,
             request,
@@ -121,7 +158,6 @@ impl Client {
             retries: Retries::new(&shared.config, start_time, timeout, request.is_repeatable),
             attempts: Vec::new(),
             retry_wait: None,
-            has_taken_token: false,
             may_have_proxy_copy: false,
             last_failure: None,
             attempt_timeout: shared.config.attempt_timeout.max(Duration::from_millis(1)),
@@ -149,7 +185,9 @@ impl<'a> Delivery<'a> {
     async fn run(&mut self) -> Result<Bytes, Error> {
         let changes = &self.shared.network.changes;
         let mut change = pin!(changes.notified());
-        self.start_next_attempt();
+        if self.start_first_attempt() {
+            self.look_for_successor(false);
+        }
         let mut timer = pin!(tokio::time::sleep_until(self.get_wake_time(self.start_time)));
         loop {
             tokio::select! {
@@ -160,14 +198,13 @@ impl<'a> Delivery<'a> {
                             return Ok(body);
                         }
                     }
-                    Event::RetryDue => {
-                        self.has_taken_token = true;
-                        self.start_next_attempt();
-                    }
+                    Event::TokenTaken(token) => self.start_retry(token),
                 },
                 () = &mut change => change.set(changes.notified()),
                 () = &mut timer => self.handle_timer()?,
             }
+            self.look_for_successor(false);
+            self.follow_route();
             self.bypass_stalled_attempts();
             timer.as_mut().reset(self.get_wake_time(Instant::now()));
         }
@@ -179,16 +216,17 @@ impl<'a> Delivery<'a> {
                 return Poll::Ready(Event::AttemptEnded(self.attempts.remove(index), result));
             }
         }
-        match self.retry_wait.take_if(|wait| wait.as_mut().poll(context).is_ready()) {
-            Some(_) => Poll::Ready(Event::RetryDue),
-            None => Poll::Pending,
-        }
+        let Some(wait) = &mut self.retry_wait else { return Poll::Pending };
+        let token = std::task::ready!(wait.token.as_mut().poll(context));
+        self.retry_wait = None;
+        Poll::Ready(Event::TokenTaken(token))
     }
 
     fn get_wake_time(&self, now: Instant) -> Instant {
         let has_unsent_work = self.retry_wait.is_some() || !self.attempts.iter().all(Attempt::is_sent);
         match now < self.retries.send_deadline || has_unsent_work {
-            true => self.retries.send_deadline.min(self.lookup_time).min(self.copy_time),
+            true => (self.attempts.iter().filter_map(|attempt| Some(attempt.token.as_ref()?.1)))
+                .fold(self.retries.send_deadline.min(self.lookup_time).min(self.copy_time), Instant::min),
             false => self.retries.deadline,
         }
     }
@@ -207,39 +245,156 @@ impl<'a> Delivery<'a> {
         self.attempts.iter().any(|attempt| Arc::ptr_eq(&attempt.node, node))
     }
 
-    /// Starts an attempt on the best node, preferably not one that has the request already or has just failed it.
-    fn start_next_attempt(&mut self) {
+    fn get_budget<'r>(&self, route: Option<&'r Route>) -> &'r Arc<RetryBudget>
+    where
+        'a: 'r,
+    {
+        route
+            .and_then(|route| route.owner.as_ref())
+            .map_or(&self.shared.retry_budget, |owner| &owner.retry_budget)
+    }
+
+    fn find_silent_owner<'r>(&self, route: Option<&'r Route>) -> Option<&'r Arc<Node>> {
+        route?.owner.as_ref().filter(|owner| self.request.staleness.is_none() && owner.is_silent())
+    }
+
+    /// Whether an attempt is running on whose response the request still counts.
+    fn has_live_attempt(&self, route: Option<&Route>) -> bool {
+        self.attempts.iter().any(|attempt| !attempt.is_overdue && !attempt.is_stalled(route))
+    }
+
+    /// Starts a lookup if `is_scheduled`, or if the owner is silent.
+    fn look_for_successor(&self, is_scheduled: bool) {
+        let Some(entity) = self.routed_entity else { return };
+        let silent_owner = self.find_silent_owner(self.find_route(&self.shared.routes.read())).cloned();
+        if is_scheduled || silent_owner.is_some() {
+            let prefers_standby = self.start_time.elapsed() < MAX_STANDBY_LOOKUP_AGE;
+            entity.look_for_successor(prefers_standby, silent_owner.as_deref());
+        }
+    }
+
+    /// Returns the first usable node that `is_excluded` does not name. A silent owner counts as usable.
+    fn find_node(
+        &self,
+        routes: &Routes,
+        route: Option<&Route>,
+        is_excluded: impl Fn(&Arc<Node>) -> bool,
+    ) -> Option<Arc<Node>> {
+        let silent_owner = self.find_silent_owner(route).filter(|owner| !is_excluded(owner));
+        silent_owner.cloned().or_else(|| routes.find_usable_node(route, is_excluded))
+    }
+
+    /// Returns whether the attempt waits for a silent owner.
+    fn start_first_attempt(&mut self) -> bool {
         let routes = self.shared.routes.read();
         let route = self.find_route(&routes);
+        self.get_budget(route).record_request();
+        self.start_next_attempt(&routes, route);
+        self.find_silent_owner(route).is_some()
+    }
+
+    /// Starts an attempt on the best node, preferably not one that has the request already or has just failed it.
+    fn start_next_attempt(&mut self, routes: &Routes, route: Option<&Route>) {
         // An overloaded owner is not avoided, since forwarding would spread its overload.
         let failed_node = self.last_failure.as_ref().filter(|(_, error)| suggests_isolation(error));
         let is_avoided = |node: &Arc<Node>| {
             self.has_attempt_on(node)
                 || failed_node.is_some_and(|(failed_node, _)| Arc::ptr_eq(failed_node, node))
         };
-        let node = (routes.find_usable_node(route, is_avoided))
-            .or_else(|| routes.find_usable_node(route, |_| false))
+        let node = (self.find_node(routes, route, is_avoided))
+            .or_else(|| self.find_node(routes, route, |_| false))
             .unwrap_or_else(|| routes.select_configured_node());
         self.start_attempt(node, route);
     }
 
-    /// If every attempt is stalled, moves an unsent request to a usable node, or sends a copy of a repeatable one there.
-    fn bypass_stalled_attempts(&mut self) {
+    fn wait_for_token(&mut self, route: Option<&Route>, retry_time: Instant) {
+        let budget = self.get_budget(route).clone();
+        let take_token = budget.clone().take_token(self.request.entity_hash);
+        let token = Box::pin(async move {
+            tokio::time::sleep_until(retry_time).await;
+            take_token.await
+        });
+        self.retry_wait = Some(RetryWait { retry_time, budget, token });
+    }
+
+    fn start_retry(&mut self, token: Token) {
         let routes = self.shared.routes.read();
         let route = self.find_route(&routes);
-        if self.retry_wait.is_none()
-            && Instant::now() < self.retries.send_deadline
+        // A stalled node may have been heard during the wait.
+        if self.has_live_attempt(route) {
+            return token.refund(false);
+        }
+        self.start_next_attempt(&routes, route);
+        if let Some(attempt) = self.attempts.last_mut() {
+            attempt.token = Some((token, Instant::now() + REFUND_DELAY));
+        }
+    }
+
+    /// Moves the wait for a token to the budget of a new owner, or ends it if no token is needed any more.
+    fn follow_route(&mut self) {
+        let Some(wait) = &self.retry_wait else { return };
+        let routes = self.shared.routes.read();
+        let route = self.find_route(&routes);
+        if Arc::ptr_eq(&wait.budget, self.get_budget(route)) {
+            return;
+        }
+        if self.attempts.iter().any(|attempt| attempt.is_replaced(route))
             && self.attempts.iter().all(|attempt| attempt.is_stalled(route))
-            && let Some(node) = routes.find_usable_node(route, |node| self.has_attempt_on(node))
-            && (self.request.is_repeatable
-                || self.attempts.iter().all(|attempt| attempt.reply.try_withdraw()))
         {
+            self.retry_wait = None;
+        } else {
+            self.wait_for_token(route, wait.retry_time);
+        }
+    }
+
+    /// Returns whether a further attempt is safe. If so, a request that is not repeatable no longer has one.
+    fn try_release_attempts(&self) -> bool {
+        self.request.is_repeatable || self.attempts.iter().all(|attempt| attempt.reply.try_withdraw())
+    }
+
+    /// If every attempt is stalled, moves an unsent request to a usable node, or sends a copy of a repeatable one there.
+    fn bypass_stalled_attempts(&mut self) {
+        if self.retry_wait.is_some() || Instant::now() >= self.retries.send_deadline {
+            return;
+        }
+        let routes = self.shared.routes.read();
+        let route = self.find_route(&routes);
+        if !self.attempts.iter().all(|attempt| attempt.is_stalled(route)) {
+            return self.test_other_path(&routes, route);
+        }
+        let Some(node) = self.find_node(&routes, route, |node| self.has_attempt_on(node)) else { return };
+        // A new owner gets each request once without a token, like any owner.
+        let is_free =
+            self.attempts.last().is_none_or(|attempt| attempt.is_replaced(route) || !attempt.is_sent());
+        if !is_free && self.request.is_repeatable {
+            self.wait_for_token(route, Instant::now());
+        } else if self.try_release_attempts() {
             self.start_attempt(node, route);
+        }
+    }
+
+    /// Sends the request to its silent owner through another node, if that is due. An answer shows that the owner is not slow.
+    fn test_other_path(&mut self, routes: &Routes, route: Option<&Route>) {
+        let is_waiting = |attempt: &Attempt| attempt.is_on_silent_owner(route) || attempt.is_stalled(route);
+        if let Some(owner) = self.find_silent_owner(route)
+            && self.attempts.iter().all(is_waiting)
+            && (self.request.is_repeatable || !self.attempts.iter().any(Attempt::is_sent))
+            && owner.try_start_path_test()
+            && let Some(node) = routes.find_usable_node(route, |node| self.has_attempt_on(node))
+            && self.try_release_attempts()
+        {
+            owner.retry_budget.borrow_token();
+            self.start_attempt(node, route);
+            if let Some(attempt) = self.attempts.last_mut() {
+                attempt.path_test = Some((owner.clone(), Instant::now()));
+            }
         }
     }
 
     fn start_attempt(&mut self, node: Arc<Node>, route: Option<&Route>) {
         self.attempts.retain(|attempt| !attempt.reply.try_withdraw());
+        // A copy is cancelled if an earlier attempt is answered, which it could not be in a batch.
+        let allows_batch = self.attempts.iter().all(|attempt| attempt.is_replaced(route));
         // Any other attempt may be about to finish a long call.
         self.cancel_attempts(1, |attempt| attempt.is_stalled(route));
         if self.request.path == CHANGES_PATH
@@ -252,7 +407,10 @@ impl<'a> Delivery<'a> {
             is_direct: route.is_some_and(|route| route.is_owner(&node)),
             is_overdue: false,
             has_large_body: self.request.body.len() > MAX_SMALL_BODY_BYTES,
-            reply: node.send_request(self.request.clone(), self.retries.deadline),
+            needs_owner: self.request.staleness.is_none(),
+            path_test: None,
+            token: None,
+            reply: node.send_request(self.request.clone(), self.retries.deadline, allows_batch),
             node,
         });
         self.schedule_copy(Instant::now());
@@ -306,15 +464,19 @@ impl<'a> Delivery<'a> {
                 self.handle_failure(attempt.node, error).map(|()| None)
             }
             result => {
-                if self.has_taken_token {
-                    self.shared.retry_budget.record_successful_retry();
+                if let Some((token, _)) = attempt.token {
+                    token.refund(true);
                 }
+                attempt.path_test.inspect(|(owner, start_time)| owner.finish_path_test(*start_time));
                 result.map(Some)
             }
         }
     }
 
     fn handle_failure(&mut self, node: Arc<Node>, error: Error) -> Result<(), Error> {
+        let routes = self.shared.routes.read();
+        self.get_budget(self.find_route(&routes)).record_failure(error.kind == ErrorKind::Overloaded);
+        drop(routes);
         let Some(retry_time) = self.retries.schedule_retry(&error, node.is_configured) else {
             // Only an attempt that is running already can still succeed.
             self.retries.send_deadline = Instant::now();
@@ -325,20 +487,14 @@ impl<'a> Delivery<'a> {
         let can_retry_at_once =
             error.kind == ErrorKind::Connection && (self.last_failure.is_none() || is_unreachable);
         self.last_failure = Some((node, error));
-        let (shared, entity_hash) = (self.shared, self.request.entity_hash);
-        let routes = shared.routes.read();
+        let routes = self.shared.routes.read();
         let route = self.find_route(&routes);
-        let has_alternative =
-            !self.attempts.iter().all(|attempt| attempt.is_overdue || attempt.is_stalled(route))
-                || (can_retry_at_once && routes.find_usable_node(route, |_| false).is_some());
-        drop(routes);
+        let has_alternative = self.has_live_attempt(route)
+            || (can_retry_at_once && routes.find_usable_node(route, |_| false).is_some());
         if !has_alternative {
-            self.retry_wait = Some(Box::pin(async move {
-                tokio::time::sleep_until(retry_time).await;
-                shared.retry_budget.take_token(entity_hash).await;
-            }));
+            self.wait_for_token(route, retry_time);
         } else if self.attempts.is_empty() {
-            self.start_next_attempt();
+            self.start_next_attempt(&routes, route);
         }
         Ok(())
     }
@@ -348,10 +504,10 @@ impl<'a> Delivery<'a> {
         if now >= self.retries.send_deadline {
             return self.stop_sending(now);
         }
+        self.attempts.iter_mut().for_each(|attempt| attempt.refund_token_if_due(now));
         if now >= self.lookup_time {
             self.lookup_time = now + MIN_LOOKUP_INTERVAL.max((now - self.start_time) / 4);
-            let prefers_standby = now - self.start_time < MAX_STANDBY_LOOKUP_AGE;
-            self.routed_entity.inspect(|entity| entity.look_for_successor(prefers_standby));
+            self.look_for_successor(true);
         }
         if now >= self.copy_time {
             self.copy_overdue_attempt(now);
@@ -369,21 +525,26 @@ impl<'a> Delivery<'a> {
             return;
         }
         self.schedule_copy(now);
+        let routes = self.shared.routes.read();
+        let route = self.find_route(&routes);
         let Some(attempt) = self.attempts.last_mut() else { return };
-        // The probe would hold back every call to the only usable URL, although that may be a load balancer.
-        if self.shared.routes.read().find_usable_node(None, |node| Arc::ptr_eq(node, &attempt.node)).is_some()
-            && let Some(progress) = attempt.reply.get_progress()
+        let Some(link_id) = attempt.reply.get_progress().map(|progress| progress.link_id) else { return };
+        // The owner has the request, so a copy would only add to its load.
+        if (attempt.is_on_owner(route) && attempt.node.is_usable() && attempt.node.is_monitored(link_id))
+            || attempt.is_on_silent_owner(route)
         {
-            attempt.node.record_timeout(progress.link_id);
+            return;
+        }
+        // The probe would hold back every call to the only usable URL, although that may be a load balancer.
+        if routes.find_usable_node(None, |node| Arc::ptr_eq(node, &attempt.node)).is_some() {
+            attempt.node.record_timeout(link_id);
         }
         attempt.is_overdue = true;
         attempt.replace_connection();
-        if self.request.is_repeatable
-            && self.retry_wait.is_none()
-            && self.shared.retry_budget.try_take_token()
+        if self.request.is_repeatable && self.retry_wait.is_none() && self.get_budget(route).try_take_token()
         {
             self.attempt_timeout = self.attempt_timeout.saturating_mul(2);
-            self.start_next_attempt();
+            self.start_next_attempt(&routes, route);
         }
     }
 

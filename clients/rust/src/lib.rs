@@ -34,6 +34,7 @@ mod readiness;
 mod request;
 mod reserved_keys;
 mod retries;
+mod retry_budget;
 mod route_discovery;
 mod route_table;
 mod routes;

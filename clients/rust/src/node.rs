@@ -3,7 +3,7 @@
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{AcqRel, Release};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Release};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -20,12 +20,16 @@ use crate::link::{LinkEvent, LinkTask, Transport};
 use crate::network::Network;
 use crate::outbox::{Outbox, PendingReply, Progress};
 use crate::request::Request;
+use crate::retry_budget::RetryBudget;
 use crate::{Error, ErrorKind, Outcome};
 
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
 /// Failed attempts replace a connection at most this often.
 const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
+/// How long after an owner has become silent one request tries another path to it. A dead owner has been replaced by then.
+const FIRST_PATH_TEST_DELAY: Duration = Duration::from_millis(750);
+const PATH_TEST_INTERVAL: Duration = Duration::from_secs(1);
 
 struct Link {
     id: u64,
@@ -46,6 +50,10 @@ struct State {
     next_link_id: u64,
     /// When and why the node last failed or became silent. It is `None` if the node has been heard since.
     failure: Option<(Instant, String)>,
+    /// When the next path test is due. It is present while `failure` is only silence, so that the node may just be slow.
+    path_test_time: Option<Instant>,
+    /// When the latest period of silence began.
+    silence_start_time: Option<Instant>,
     reconnect_interval: Duration,
     outbox: Outbox,
 }
@@ -58,8 +66,12 @@ pub(crate) struct Node {
     /// Whether a route has named the URL. Any other URL may be a load balancer that repeats requests.
     pub is_advertised: AtomicBool,
     pub network: Arc<Network>,
+    /// For the requests whose owner is this node, whichever node they are sent to.
+    pub retry_budget: Arc<RetryBudget>,
     state: Mutex<State>,
     is_flush_scheduled: AtomicBool,
+    /// Whether `State::path_test_time` was present after the latest link event, so that a call to a responsive node takes no further lock.
+    may_be_silent: AtomicBool,
 }
 
 /// Parses a base URL, so that all spellings of it are equal.
@@ -79,14 +91,16 @@ pub(crate) fn format_url(base_url: &Uri, path: &str) -> String {
 
 impl Node {
     pub fn new(url: Uri, is_configured: bool, network: Arc<Network>) -> Arc<Self> {
-        let [is_advertised, is_flush_scheduled] = Default::default();
+        let [is_advertised, is_flush_scheduled, may_be_silent] = Default::default();
         Arc::new(Self {
             url,
             is_configured,
             is_advertised,
             network,
+            retry_budget: RetryBudget::new(),
             state: Mutex::default(),
             is_flush_scheduled,
+            may_be_silent,
         })
     }
 
@@ -102,6 +116,36 @@ impl Node {
     pub fn is_usable(&self) -> bool {
         self.state.lock().failure.is_none()
             && (self.is_configured || !self.network.is_direct_access_failing())
+    }
+
+    /// Whether the node is unusable only because it has not answered, which an overloaded node may not either.
+    pub fn is_silent(&self) -> bool {
+        self.may_be_silent.load(Acquire)
+            && self.state.lock().path_test_time.is_some()
+            && (self.is_configured || !self.network.is_direct_access_failing())
+    }
+
+    /// Whether pings on the link `link_id` would detect the node's silence.
+    pub fn is_monitored(&self, link_id: u64) -> bool {
+        let is_match =
+            |link: &Link| link.id == link_id && matches!(link.transport, Some(Transport::Http2(_)));
+        self.state.lock().links.iter().any(is_match)
+    }
+
+    /// Returns whether one request may now go to this silent node through another one.
+    pub fn try_start_path_test(&self) -> bool {
+        let (now, mut state) = (Instant::now(), self.state.lock());
+        let due_time = state.path_test_time.as_mut().filter(|time| **time <= now);
+        due_time.map(|time| *time = now + PATH_TEST_INTERVAL).is_some()
+    }
+
+    /// Records the answer to a path test. If the node has been silent since its `start_time`, the direct path has failed.
+    pub fn finish_path_test(&self, start_time: Instant) {
+        let mut state = self.state.lock();
+        if state.silence_start_time <= Some(start_time) && state.path_test_time.take().is_some() {
+            drop(state);
+            self.network.changes.notify_waiters();
+        }
     }
 
     /// Starts a connection to an unusable node in the background, unless the last one failed too recently.
@@ -146,8 +190,13 @@ impl Node {
     }
 
     /// Sends `request` together with those of the other tasks that are ready to run, once the node is connected.
-    pub fn send_request(self: &Arc<Self>, request: Arc<Request>, deadline: Instant) -> PendingReply {
-        let reply = self.state.lock().outbox.add_attempt(request, deadline);
+    pub fn send_request(
+        self: &Arc<Self>,
+        request: Arc<Request>,
+        deadline: Instant,
+        allows_batch: bool,
+    ) -> PendingReply {
+        let reply = self.state.lock().outbox.add_attempt(request, deadline, allows_batch);
         self.schedule_flush();
         reply
     }
@@ -227,17 +276,24 @@ impl Node {
 
     /// The events of a link that has closed are ignored.
     pub fn handle_link_event(self: &Arc<Self>, link_id: u64, event: LinkEvent) {
-        let was_usable = self.is_usable();
+        let initial_status = (self.is_usable(), self.is_silent());
         self.update_state(|state| {
             let Some(index) = state.links.iter().position(|link| link.id == link_id) else { return };
             match event {
                 LinkEvent::Opened(transport) => {
                     state.links[index].transport = Some(transport);
-                    (state.failure, state.reconnect_interval) = (None, Duration::ZERO);
+                    (state.failure, state.path_test_time, state.reconnect_interval) =
+                        (None, None, Duration::ZERO);
                 }
                 LinkEvent::StreamLimit(limit) => state.links[index].stream_limit = limit,
-                LinkEvent::Silent => state.failure = Some((Instant::now(), "it does not answer".to_owned())),
-                LinkEvent::Heard => state.failure = None,
+                LinkEvent::Silent => {
+                    let now = Instant::now();
+                    if state.failure.replace((now, "it does not answer".to_owned())).is_none() {
+                        state.silence_start_time = Some(now);
+                        state.path_test_time = Some(now + FIRST_PATH_TEST_DELAY);
+                    }
+                }
+                LinkEvent::Heard => (state.failure, state.path_test_time) = (None, None),
                 LinkEvent::Closed if !state.links[index].has_sent && state.outbox.can_send() => {
                     self.record_failure(state, "the connection closed before its first request".to_owned());
                 }
@@ -246,17 +302,18 @@ impl Node {
                 LinkEvent::Closed | LinkEvent::Abandoned => state.links.clear(),
                 LinkEvent::Failed(error) => self.record_failure(state, error.message),
             }
+            self.may_be_silent.store(state.path_test_time.is_some(), Release);
             if !self.is_configured {
                 self.network.record_direct_access(state.failure.is_none());
             }
         });
-        if self.is_usable() != was_usable {
+        if (self.is_usable(), self.is_silent()) != initial_status {
             self.network.changes.notify_waiters();
         }
     }
 
     fn record_failure(&self, state: &mut State, reason: String) {
-        state.failure = Some((Instant::now(), reason));
+        (state.failure, state.path_test_time) = (Some((Instant::now(), reason)), None);
         state.reconnect_interval =
             (2 * state.reconnect_interval).clamp(MIN_RECONNECT_INTERVAL, MAX_RECONNECT_INTERVAL);
         state.links.clear();

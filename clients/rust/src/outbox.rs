@@ -41,6 +41,7 @@ pub(crate) struct OutgoingAttempt {
     pub request: Arc<Request>,
     pub deadline: Instant,
     pub sender: ReplySender,
+    allows_batch: bool,
     claim: Arc<Claim>,
 }
 
@@ -91,10 +92,15 @@ pub(crate) struct Outbox {
 }
 
 impl Outbox {
-    pub fn add_attempt(&mut self, request: Arc<Request>, deadline: Instant) -> PendingReply {
+    pub fn add_attempt(
+        &mut self,
+        request: Arc<Request>,
+        deadline: Instant,
+        allows_batch: bool,
+    ) -> PendingReply {
         let ((sender, receiver), claim) = (oneshot::channel(), Arc::<Claim>::default());
         let entity_hash = request.entity_hash;
-        let attempt = OutgoingAttempt { request, deadline, sender, claim: claim.clone() };
+        let attempt = OutgoingAttempt { request, deadline, sender, allows_batch, claim: claim.clone() };
         self.grant_turn(entity_hash).attempts.push_back(attempt);
         PendingReply { claim, receiver }
     }
@@ -137,7 +143,8 @@ impl Outbox {
     pub fn take_attempts(&mut self, allows_batch: bool, progress: &Arc<Progress>) -> Vec<OutgoingAttempt> {
         let (mut attempts, mut free_bytes) = (Vec::new(), MAX_BATCH_BYTES);
         while let Some(entity) = self.find_next_queue() {
-            let entry_bytes = entity.attempts[0].request.get_batch_bytes().filter(|_| allows_batch);
+            let next = &entity.attempts[0];
+            let entry_bytes = next.request.get_batch_bytes().filter(|_| allows_batch && next.allows_batch);
             let remaining_bytes = entry_bytes.and_then(|byte_count| free_bytes.checked_sub(byte_count));
             let Some(attempt) =
                 entity.attempts.pop_front_if(|_| remaining_bytes.is_some() || attempts.is_empty())
@@ -191,7 +198,7 @@ mod tests {
                         request.entity_hash = entity_index as u64;
                         request.body = vec![0; 1 << random.random_range(6..17)].into();
                         request.batch_prefix = random.random_ratio(7, 8).then(Vec::new);
-                        queue.push_back((step.to_string(), outbox.add_attempt(request.into(), now)));
+                        queue.push_back((step.to_string(), outbox.add_attempt(request.into(), now, true)));
                     }
                     5 => drop(queue.remove(random.random_range(0..=queue.len()))),
                     6 => uploads.pop().into_iter().for_each(|hash| outbox.finish_upload(hash)),

@@ -81,7 +81,7 @@ impl Client {
     /// Returns `node` and whether it is ready, if it answers.
     async fn probe_node(self, node: Arc<Node>) -> Option<(Arc<Node>, bool)> {
         let request = Request::new(Method::GET, "/readyz".into(), &Idempotency::ReadOnly).ok()?;
-        let response = node.send_request(request.into(), Instant::now() + PROBE_TIMEOUT).await.ok()?;
+        let response = node.send_request(request.into(), Instant::now() + PROBE_TIMEOUT, false).await.ok()?;
         Some((node, response.status.is_success()))
     }
 }

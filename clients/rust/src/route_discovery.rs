@@ -8,7 +8,7 @@ use serde::Deserialize;
 use tokio::time::Instant;
 
 use crate::entity::encode_text;
-use crate::node::{Node, parse_url};
+use crate::node::{Node, format_url, parse_url};
 use crate::request::Request;
 use crate::route_table::Route;
 use crate::routes::{RouteKey, Routes};
@@ -90,6 +90,12 @@ impl Client {
     }
 }
 
+async fn fetch_location(node: &Arc<Node>, path: String, deadline: Instant) -> Option<Location> {
+    let request = Request::new(Method::GET, path, &Idempotency::ReadOnly).ok()?;
+    let reply = tokio::time::timeout_at(deadline, node.send_request(request.into(), deadline, false)).await;
+    serde_json::from_slice(&reply.ok()?.ok()?.body).ok()
+}
+
 impl Entity {
     /// Repairs the entity's route if a reply from `node` contradicts it.
     pub(crate) fn check_route(&self, node: &Arc<Node>, owner_url: Option<&str>) {
@@ -106,53 +112,73 @@ impl Entity {
         let is_stale = !is_confirmed && (owner_url.is_some() || !is_behind_proxy());
         drop(routes);
         if is_stale {
-            self.start_lookup(|_| Some(node.clone()));
+            self.start_lookup(|_| Some(node.clone()), None);
         }
     }
 
-    /// Asks a node other than the owner whether the entity has a new one.
-    pub(crate) fn look_for_successor(&self, prefers_standby: bool) {
-        self.start_lookup(|routes| {
+    /// Asks a node other than the owner whether the entity has a new one. With `silent_owner`, it answers once there is.
+    pub(crate) fn look_for_successor(&self, prefers_standby: bool, silent_owner: Option<&Node>) {
+        let select_node = |routes: &Routes| {
             let route = routes.get_route(Some(&self.key))?;
             let is_owner = |node: &Arc<Node>| route.is_owner(node);
-            // The standby and all configured nodes can be isolated together with the owner.
-            let is_random = !prefers_standby || route.standby.is_none() || rand::random_ratio(1, 4);
+            // The standby and all configured nodes can be isolated together with an owner that answers pings.
+            let is_random = !prefers_standby
+                || route.standby.is_none()
+                || (silent_owner.is_none() && rand::random_ratio(1, 4));
             let random_node = is_random.then(|| routes.find_random_node(is_owner)).flatten();
             random_node.or_else(|| routes.find_usable_node(Some(route), is_owner))
-        });
+        };
+        self.start_lookup(select_node, silent_owner);
     }
 
-    fn start_lookup(&self, select_node: impl FnOnce(&Routes) -> Option<Arc<Node>>) {
-        let (now, mut routes) = (Instant::now(), self.client.shared.routes.write());
-        let next_time = &mut routes.get_table_mut(&self.key).get_route_mut(self.key.hash).next_lookup_time;
-        if next_time.is_none_or(|time| time <= now) {
-            *next_time = Some(now + LOOKUP_TIMEOUT);
-            if let Some(node) = select_node(&routes) {
-                tokio::spawn(self.clone().look_up_route(node, now));
-            }
+    fn start_lookup(
+        &self,
+        select_node: impl FnOnce(&Routes) -> Option<Arc<Node>>,
+        former_owner: Option<&Node>,
+    ) {
+        let (now, routes) = (Instant::now(), &self.client.shared.routes);
+        let is_due =
+            |routes: &Routes| routes.get_route(Some(&self.key)).is_none_or(|route| route.is_lookup_due(now));
+        if !is_due(&routes.read()) {
+            return;
+        }
+        let mut routes = routes.write();
+        if !is_due(&routes) {
+            return;
+        }
+        let node = select_node(&routes);
+        let route = routes.get_table_mut(&self.key).get_route_mut(self.key.hash);
+        (route.next_lookup_time, route.lookup_node) = (Some(now + LOOKUP_TIMEOUT), node.clone());
+        if let Some(node) = node {
+            let query = former_owner
+                .map(|owner| format!("?former_owner={}", encode_text(&format_url(&owner.url, ""))));
+            let path = format!("{}/location{}", self.path, query.unwrap_or_default());
+            tokio::spawn(self.clone().look_up_route(node, path, now));
         }
     }
 
-    async fn fetch_location(&self, node: &Arc<Node>, deadline: Instant) -> Option<Location> {
-        let request =
-            Request::new(Method::GET, format!("{}/location", self.path), &Idempotency::ReadOnly).ok()?;
-        let reply = tokio::time::timeout_at(deadline, node.send_request(request.into(), deadline)).await;
-        serde_json::from_slice(&reply.ok()?.ok()?.body).ok()
-    }
-
-    async fn look_up_route(self, node: Arc<Node>, start_time: Instant) {
-        let location = self.fetch_location(&node, start_time + LOOKUP_TIMEOUT).await;
+    async fn look_up_route(self, node: Arc<Node>, path: String, start_time: Instant) {
+        let location = fetch_location(&node, path, start_time + LOOKUP_TIMEOUT).await;
         let (shared, next_lookup_time) = (&self.client.shared, Some(start_time + MIN_LOOKUP_INTERVAL));
         let mut routes = shared.routes.write();
-        routes.get_table_mut(&self.key).get_route_mut(self.key.hash).next_lookup_time = next_lookup_time;
+        let route = routes.get_table_mut(&self.key).get_route_mut(self.key.hash);
+        if route.lookup_node.take_if(|lookup_node| Arc::ptr_eq(lookup_node, &node)).is_some() {
+            route.next_lookup_time = next_lookup_time;
+        }
         let Some(location) = location else { return };
         let Some((first_hash, last_hash)) = location.parse_hash_range() else { return };
         let Some(owner) = routes.register_node(&location.url) else { return };
         let standby = location.standby_url.and_then(|url| routes.register_node(&url));
         let table = routes.get_table_mut(&self.key);
         let has_moved = !table.get_route(self.key.hash).is_owner(&owner);
-        let route =
-            Route { first_hash, owner: Some(owner), standby, epoch: location.epoch, next_lookup_time };
+        let route = Route {
+            first_hash,
+            owner: Some(owner),
+            standby,
+            epoch: location.epoch,
+            next_lookup_time,
+            lookup_node: None,
+        };
         table.insert_route(route, last_hash);
         drop(routes);
         if has_moved {

@@ -21,11 +21,18 @@ pub(crate) struct Route {
     pub epoch: u64,
     /// No lookup of this route starts earlier.
     pub next_lookup_time: Option<Instant>,
+    /// The node that a running lookup asks. If it becomes unusable, `next_lookup_time` does not apply.
+    pub lookup_node: Option<Arc<Node>>,
 }
 
 impl Route {
     pub fn is_owner(&self, node: &Arc<Node>) -> bool {
         self.owner.as_ref().is_some_and(|owner| Arc::ptr_eq(owner, node))
+    }
+
+    pub fn is_lookup_due(&self, now: Instant) -> bool {
+        self.next_lookup_time.is_none_or(|time| time <= now)
+            || self.lookup_node.as_ref().is_some_and(|node| !node.is_usable())
     }
 }
 

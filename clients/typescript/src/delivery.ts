@@ -4,6 +4,7 @@ import { PindbError } from "./error.ts";
 import { Attempt } from "./exchange.ts";
 import type { Node } from "./node.ts";
 import { decodeError, type Reply, type Request } from "./request.ts";
+import type { RetryBudget } from "./retry-budget.ts";
 import { findRoute } from "./route-discovery.ts";
 import type { Route, RouteTable } from "./route-table.ts";
 import { setBackgroundTimeout, type Timer } from "./timer.ts";
@@ -23,11 +24,40 @@ const MAX_STANDBY_LOOKUP_AGE_MS = 2000;
 const BODY_BYTES_PER_SECOND = 2 ** 20;
 /** On a slow link a larger body delays the pings behind it, so silence does not show that its connection has failed. */
 const MAX_SMALL_BODY_BYTES = 64 * 1024;
+/** An attempt that has not failed within this time counts as accepted, so a long call does not keep its token. */
+const REFUND_DELAY_MS = 250;
 
-/** Whether the attempt's node is silent, or has been replaced as the owner. */
-function isStalled({ node, isDirect, exchange, request }: Attempt, route: Route | undefined): boolean {
-  const isSilent = !node.isUsable && !(exchange && request.bodyBytes > MAX_SMALL_BODY_BYTES);
-  return isSilent || (isDirect && route?.owner !== undefined && route.owner !== node);
+function isReplaced({ node, isDirect }: Attempt, route: Route | undefined): boolean {
+  return isDirect && route?.owner !== undefined && route.owner !== node;
+}
+
+function mayDelayPings({ exchange, request }: Attempt): boolean {
+  return exchange !== undefined && request.bodyBytes > MAX_SMALL_BODY_BYTES;
+}
+
+/** Returns the owner if it is silent. It may only be slow, and any other node would forward `request` to it. */
+function findSilentOwner(request: Request, route: Route | undefined): Node | undefined {
+  return route?.owner?.isSilent && !request.staleness ? route.owner : undefined;
+}
+
+function isOnSilentOwner(attempt: Attempt, route: Route | undefined): boolean {
+  return attempt.node === findSilentOwner(attempt.request, route) && !mayDelayPings(attempt);
+}
+
+/** Whether the attempt's node is unusable, unless as a silent owner, or has been replaced as the owner. */
+function isStalled(attempt: Attempt, route: Route | undefined): boolean {
+  const isUnusable = !attempt.node.isUsable && !mayDelayPings(attempt) && !isOnSilentOwner(attempt, route);
+  return isUnusable || isReplaced(attempt, route);
+}
+
+function refundTokenIfDue(attempt: Attempt, now: number): void {
+  const { token } = attempt;
+  if (!token || now < attempt.refundTime) return;
+  const activityTime = attempt.node.isUsable ? attempt.exchange?.activityTime : undefined;
+  attempt.refundTime = (activityTime ?? now) + REFUND_DELAY_MS;
+  if (now < attempt.refundTime) return;
+  [attempt.token, attempt.refundTime] = [undefined, Infinity];
+  token.budget.refundToken(token, false);
 }
 
 function suggestsIsolation(error: PindbError | undefined): boolean {
@@ -61,8 +91,7 @@ export class Delivery {
   readonly #attempts: Attempt[] = [];
   #attemptTimeoutMs: number;
   #backoffMs = INITIAL_BACKOFF_MS;
-  #tokenWaiter: (() => void) | undefined;
-  #hasTakenToken = false;
+  #tokenWait: { budget: RetryBudget; startRetry: () => void } | undefined;
   #lastFailure: { node: Node; error: PindbError } | undefined;
   /** Whether an attempt that has ended or was cancelled may have had an effect. */
   #isOutcomeUnknown = false;
@@ -89,18 +118,21 @@ export class Delivery {
     if (target.routingKey !== undefined && this.#transport.useDirectRouting)
       this.#table = this.#transport.discovery.refreshTable(target.site, startTime);
     this.#index = this.#transport.deliveries.push(this) - 1;
-    this.#transport.retryBudget.recordRequest();
+    this.#getBudget(this.#findRoute()).recordRequest();
     if (this.#table?.isInitialized === false) {
       this.#state = "awaiting_table";
       this.#resumeTime = startTime + Math.min(MAX_TABLE_WAIT_MS, this.#timeoutMs / 4);
-    } else this.#startNextAttempt();
+    } else {
+      this.#startNextAttempt();
+      this.#lookForSuccessor(false);
+    }
     this.#scheduleTimer(startTime);
   }
 
   /** Reacts to a change of a route, or of whether a node is usable. */
   handleChange(): void {
     if (this.#state === "awaiting_table" && this.#table?.isInitialized) this.#startNextAttempt();
-    else if (!this.#bypassStalledAttempts()) return;
+    else if (!this.#followRoute()) return;
     this.#scheduleTimer(performance.now());
   }
 
@@ -114,6 +146,34 @@ export class Delivery {
     return staleness && target.hash ? this.#table?.getSiteRoute(target.hash) : route;
   }
 
+  #getBudget(route: Route | undefined): RetryBudget {
+    return route?.owner?.retryBudget ?? this.#transport.retryBudget;
+  }
+
+  /** Whether an attempt is running on whose response the request still counts. */
+  #hasLiveAttempt(route: Route | undefined): boolean {
+    return this.#attempts.some((attempt) => !attempt.isOverdue && !isStalled(attempt, route));
+  }
+
+  /** Returns the first usable node that `isExcluded` does not match. A silent owner counts as usable. */
+  #findNode(route: Route | undefined, isExcluded?: (node: Node) => boolean): Node | undefined {
+    const owner = findSilentOwner(this.#request, route);
+    return owner && !isExcluded?.(owner) ? owner : this.#transport.routes.findUsableNode(route, isExcluded);
+  }
+
+  /** Starts a lookup if `isScheduled`, or if the owner is silent. */
+  #lookForSuccessor(isScheduled: boolean): void {
+    const silentOwner = findSilentOwner(this.#request, this.#findRoute());
+    if (!this.#table || !(isScheduled || silentOwner)) return;
+    const prefersStandby = performance.now() - this.#request.startTime < MAX_STANDBY_LOOKUP_AGE_MS;
+    this.#transport.discovery.lookForSuccessor(
+      this.#table,
+      this.#request.target,
+      prefersStandby,
+      silentOwner,
+    );
+  }
+
   #hasAttemptOn(node: Node): boolean {
     return this.#attempts.some((attempt) => attempt.node === node);
   }
@@ -124,38 +184,75 @@ export class Delivery {
     const wakeTime =
       this.#state === "draining"
         ? this.#request.deadline
-        : Math.min(this.#sendDeadline, this.#resumeTime, this.#lookupTime, this.#copyTime);
+        : Math.min(
+            this.#sendDeadline,
+            this.#resumeTime,
+            this.#lookupTime,
+            this.#copyTime,
+            this.#attempts.at(-1)?.refundTime ?? Infinity,
+          );
     const startTimer = this.#isBackground ? setBackgroundTimeout : setTimeout;
     this.#timer = startTimer(() => this.#handleTimer(), Math.max(Math.round(wakeTime - now), 1));
   }
 
   /** Starts an attempt on the best node, preferably not one that has the request already or has just failed it. */
-  #startNextAttempt(): void {
-    const { routes } = this.#transport;
+  #startNextAttempt(): Attempt {
     const route = this.#findRoute();
     // An overloaded owner is not avoided, since forwarding would spread its overload.
     const failedNode = suggestsIsolation(this.#lastFailure?.error) ? this.#lastFailure?.node : undefined;
     const node =
-      routes.findUsableNode(route, (node) => node === failedNode || this.#hasAttemptOn(node)) ??
-      routes.findUsableNode(route) ??
-      routes.selectFallbackNode();
+      this.#findNode(route, (node) => node === failedNode || this.#hasAttemptOn(node)) ??
+      this.#findNode(route) ??
+      this.#transport.routes.selectFallbackNode();
     this.#state = "sending";
     this.#resumeTime = Infinity;
-    this.#startAttempt(node, route);
+    return this.#startAttempt(node, route);
   }
 
-  /** If every attempt is stalled, starts one on another usable node. Returns whether it did. */
-  #bypassStalledAttempts(): boolean {
-    if (this.#state !== "sending") return false;
+  /** Applies the present route, and the state of its nodes. Returns whether the timer must be set again. */
+  #followRoute(): boolean {
+    this.#lookForSuccessor(false);
     const route = this.#findRoute();
-    if (!this.#attempts.every((attempt) => isStalled(attempt, route))) return false;
-    const node = this.#transport.routes.findUsableNode(route, (node) => this.#hasAttemptOn(node));
-    if (!node || performance.now() >= this.#sendDeadline) return false;
-    this.#startAttempt(node, route);
+    const areAllStalled = this.#attempts.every((attempt) => isStalled(attempt, route));
+    if (this.#tokenWait && this.#tokenWait.budget !== this.#getBudget(route)) {
+      this.#cancelRetry();
+      if (!areAllStalled || !this.#attempts.some((attempt) => isReplaced(attempt, route))) {
+        this.#waitForToken();
+        return true;
+      }
+      this.#state = "sending";
+    }
+    if (this.#state !== "sending" || performance.now() >= this.#sendDeadline) return false;
+    return areAllStalled ? this.#bypassStalledAttempts(route) : this.#testOtherPath(route);
+  }
+
+  /** Moves an unsent request to a usable node, or sends a copy there. Returns whether there is such a node. */
+  #bypassStalledAttempts(route: Route | undefined): boolean {
+    const node = this.#findNode(route, (node) => this.#hasAttemptOn(node));
+    if (!node) return false;
+    const attempt = this.#attempts.at(-1);
+    // A new owner gets each request once without a token, like any owner.
+    if (attempt?.exchange && !isReplaced(attempt, route)) this.#waitForToken();
+    else this.#startAttempt(node, route);
     return true;
   }
 
-  #startAttempt(node: Node, route: Route | undefined): void {
+  /** Sends the request to its silent owner through another node, if that is due. An answer shows that the owner is not slow. */
+  #testOtherPath(route: Route | undefined): boolean {
+    const owner = findSilentOwner(this.#request, route);
+    const isWaiting = (attempt: Attempt): boolean =>
+      isOnSilentOwner(attempt, route) || isStalled(attempt, route);
+    if (!owner || !this.#attempts.every(isWaiting) || !owner.tryStartPathTest()) return false;
+    const node = this.#transport.routes.findUsableNode(route, (node) => this.#hasAttemptOn(node));
+    if (!node) return false;
+    owner.retryBudget.borrowToken();
+    this.#startAttempt(node, route).pathTest = { owner, startTime: performance.now() };
+    return true;
+  }
+
+  #startAttempt(node: Node, route: Route | undefined): Attempt {
+    // A copy is cancelled if an earlier attempt is answered, which it could not be in a batch.
+    const allowsBatch = this.#attempts.every((attempt) => !attempt.exchange || isReplaced(attempt, route));
     // Any other attempt may be about to finish a long call.
     this.#cancelAttempts((attempt, index) => !attempt.exchange || (index > 0 && isStalled(attempt, route)));
     if (this.#request.path === CHANGES_PATH) {
@@ -167,8 +264,10 @@ export class Delivery {
       this.#handleResult(attempt, result),
     );
     attempt.isDirect = route?.owner === node;
+    attempt.allowsBatch = allowsBatch;
     this.#attempts.push(attempt);
     this.#scheduleCopy(performance.now());
+    return attempt;
   }
 
   #scheduleCopy(activityTime: number): void {
@@ -198,7 +297,7 @@ export class Delivery {
         !this.#request.isReadOnly &&
         !this.#transport.urlsNeverRepeat &&
         !attempt.node.isAdvertised;
-      if (result.isBatchRefusal) return this.#startAttempt(attempt.node, this.#findRoute());
+      if (result.isBatchRefusal) return void this.#startAttempt(attempt.node, this.#findRoute());
       // Any node may answer a stale read, so its reply says nothing about the owner.
       if (this.#table && !this.#request.staleness)
         this.#transport.discovery.checkRoute(
@@ -212,15 +311,17 @@ export class Delivery {
     if (typeof bodyOrError !== "string" && bodyOrError.isTransient) {
       if (suggestsIsolation(bodyOrError)) attempt.node.replaceConnection(attempt);
       this.#handleFailure(attempt.node, bodyOrError);
-      this.#bypassStalledAttempts();
+      this.#followRoute();
       return this.#scheduleTimer(performance.now());
     }
     this.#finish(bodyOrError);
-    if (this.#hasTakenToken) this.#transport.retryBudget.recordSuccessfulRetry();
+    attempt.token?.budget.refundToken(attempt.token, true);
+    attempt.pathTest?.owner.finishPathTest(attempt.pathTest.startTime);
   }
 
   #handleFailure(node: Node, error: PindbError): void {
-    const now = performance.now();
+    const [now, route] = [performance.now(), this.#findRoute()];
+    this.#getBudget(route).recordFailure(error.kind === "overloaded");
     const isUnreachable = error.outcome === "not_applied" && !node.isUsable;
     const canRetryAtOnce = error.kind === "connection" && (!this.#lastFailure || isUnreachable);
     // A later refusal says nothing about an earlier attempt that may still be in transit.
@@ -229,10 +330,8 @@ export class Delivery {
     const retryTime = now + (error.retryAfterMs ?? 0) + this.#backoffMs * (0.5 + Math.random() / 2);
     this.#backoffMs = Math.min(2 * this.#backoffMs, MAX_BACKOFF_MS);
     if (this.#state === "draining" || retryTime >= this.#sendDeadline) return this.#stopSending(now);
-    if (this.#state !== "sending") return;
-    const route = this.#findRoute();
-    if (this.#attempts.some((attempt) => !attempt.isOverdue && !isStalled(attempt, route))) return;
-    if (canRetryAtOnce && this.#transport.routes.findUsableNode(route)) return this.#startNextAttempt();
+    if (this.#state !== "sending" || this.#hasLiveAttempt(route)) return;
+    if (canRetryAtOnce && this.#transport.routes.findUsableNode(route)) return void this.#startNextAttempt();
     this.#state = "backing_off";
     this.#resumeTime = retryTime;
   }
@@ -241,34 +340,42 @@ export class Delivery {
     const now = performance.now();
     if (this.#state === "draining" || now >= this.#sendDeadline) this.#stopSending(now);
     else {
+      for (const attempt of this.#attempts) refundTokenIfDue(attempt, now);
       if (now >= this.#resumeTime) this.#resumeSending();
       if (now >= this.#lookupTime) {
         this.#lookupTime = now + Math.max(MIN_LOOKUP_INTERVAL_MS, (now - this.#request.startTime) / 4);
-        const prefersStandby = now - this.#request.startTime < MAX_STANDBY_LOOKUP_AGE_MS;
-        if (this.#table)
-          this.#transport.discovery.lookForSuccessor(this.#table, this.#request.target, prefersStandby);
+        this.#lookForSuccessor(true);
       }
       if (now >= this.#copyTime) this.#copyOverdueAttempt(now);
-      this.#bypassStalledAttempts();
+      this.#followRoute();
     }
     this.#scheduleTimer(now);
   }
 
   #resumeSending(): void {
-    if (this.#state === "awaiting_table") return this.#startNextAttempt();
-    this.#state = "awaiting_token";
-    this.#resumeTime = Infinity;
-    this.#tokenWaiter = () => {
-      this.#hasTakenToken = true;
-      this.#startNextAttempt();
-      this.#scheduleTimer(performance.now());
+    if (this.#state === "awaiting_table") this.#startNextAttempt();
+    else this.#waitForToken();
+  }
+
+  #waitForToken(): void {
+    const budget = this.#getBudget(this.#findRoute());
+    const startRetry = (): void => {
+      const token = { budget, takeTime: performance.now() };
+      [this.#state, this.#tokenWait] = ["sending", undefined];
+      // A stalled node may have been heard during the wait. The refund must not recurse into the next waiter.
+      if (this.#hasLiveAttempt(this.#findRoute()))
+        return queueMicrotask(() => budget.refundToken(token, false));
+      const attempt = this.#startNextAttempt();
+      [attempt.token, attempt.refundTime] = [token, token.takeTime + REFUND_DELAY_MS];
+      this.#scheduleTimer(token.takeTime);
     };
-    this.#transport.retryBudget.addWaiter(this.#request.target.path, this.#tokenWaiter);
+    [this.#state, this.#resumeTime, this.#tokenWait] = ["awaiting_token", Infinity, { budget, startRetry }];
+    budget.addWaiter(this.#request.target.path, startRetry);
   }
 
   #cancelRetry(): void {
-    if (this.#tokenWaiter)
-      this.#transport.retryBudget.removeWaiter(this.#request.target.path, this.#tokenWaiter);
+    this.#tokenWait?.budget.removeWaiter(this.#request.target.path, this.#tokenWait.startRetry);
+    this.#tokenWait = undefined;
   }
 
   #copyOverdueAttempt(now: number): void {
@@ -278,12 +385,17 @@ export class Delivery {
     this.#scheduleCopy(Math.max(...this.#attempts.map((other) => other.exchange?.activityTime ?? now)));
     if (now < this.#copyTime) return;
     this.#scheduleCopy(now);
+    const [route, { node, exchange }] = [this.#findRoute(), attempt];
+    // The owner has the request, so a copy would only add to its load.
+    const isOnLiveOwner =
+      node === route?.owner && node.isUsable && exchange && node.isMonitored(exchange.link);
+    if (!exchange || isOnLiveOwner || isOnSilentOwner(attempt, route)) return;
     // The probe would hold back every call to the only usable URL, although that may be a load balancer.
     if (this.#transport.routes.findUsableNode(undefined, (node) => node === attempt.node))
       attempt.node.probeForSilence(attempt);
     attempt.isOverdue = true;
     attempt.node.replaceConnection(attempt);
-    if (this.#state !== "sending" || !this.#transport.retryBudget.tryTakeToken()) return;
+    if (this.#state !== "sending" || !this.#getBudget(route).tryTakeToken()) return;
     this.#attemptTimeoutMs *= 2;
     this.#startNextAttempt();
   }

@@ -3,6 +3,7 @@ import type { Connection, ResponseHandler } from "./connection.ts";
 import { createConnectionError, type PindbError } from "./error.ts";
 import type { Node } from "./node.ts";
 import { buildBatch, buildHttpRequest, isUpload, type Reply, type Request } from "./request.ts";
+import type { Token } from "./retry-budget.ts";
 
 /** The fields that start a line of a batch's response. The rest is decoded like the body of a single call. */
 const LINE_HEAD = /^\{"index":(\d+)(?:,"owner_url":"([^"\\]*)")?(?:,"error":\{"status":(\d+))?/;
@@ -16,6 +17,12 @@ export class Attempt {
   isDirect = false;
   /** Whether `attemptTimeoutMs` has passed, after which the request no longer relies on a response. */
   isOverdue = false;
+  allowsBatch = true;
+  /** The silent owner that this attempt tries to reach through `node`, and since when. */
+  pathTest: { owner: Node; startTime: number } | undefined;
+  /** The token that the attempt has spent, and when its refund is due. */
+  token: Token | undefined;
+  refundTime = Infinity;
   readonly #handleResult: (result: Reply | PindbError) => void;
 
   constructor(

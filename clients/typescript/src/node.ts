@@ -3,6 +3,7 @@ import { type Connection, type Connector, MAX_HANDSHAKE_STEP_MS } from "./connec
 import { createConnectionError, type PindbError } from "./error.ts";
 import { type Attempt, Exchange, type Link } from "./exchange.ts";
 import { Outbox } from "./outbox.ts";
+import { RetryBudget } from "./retry-budget.ts";
 import { runAfterIteration, setBackgroundTimeout, type Timer } from "./timer.ts";
 
 const MIN_RECONNECT_INTERVAL_MS = 100;
@@ -13,6 +14,9 @@ const PROBE_INTERVAL_MS = 100;
 const MIN_CONNECTION_AGE_MS = 1000;
 /** An older request does not count against `maxConcurrentAttempts`, so that slow calls cannot block all others. */
 const MAX_RECENT_AGE_MS = 1000;
+/** How long after an owner has become silent one request tries another path to it. A dead owner has been replaced by then. */
+const FIRST_PATH_TEST_DELAY_MS = 750;
+const PATH_TEST_INTERVAL_MS = 1000;
 
 /** The state that a client's nodes share. */
 export interface Network {
@@ -30,6 +34,12 @@ export class Node {
   failure: { time: number; cause: unknown } | undefined;
   /** Whether a route has named the URL. Any other URL may be a load balancer that repeats requests. */
   isAdvertised = false;
+  /** For the requests whose owner is this node, whichever node they are sent to. */
+  readonly retryBudget: RetryBudget = new RetryBudget();
+  /** When the next path test is due. It is present while `failure` is only silence, so that the node may just be slow. */
+  #pathTestTime: number | undefined;
+  /** When the latest period of silence began. */
+  #silenceStartTime = -Infinity;
   readonly #network: Network;
   readonly #outbox = new Outbox();
   /** The links that are opening, or accept requests. There are several only if the streams of one have not sufficed. */
@@ -56,6 +66,36 @@ export class Node {
 
   get isUsable(): boolean {
     return !this.failure && (this.isConfigured || this.#network.directAccess !== "failing");
+  }
+
+  /** Whether the node is unusable only because it has not answered, which an overloaded node may not either. */
+  get isSilent(): boolean {
+    return (
+      this.#pathTestTime !== undefined && (this.isConfigured || this.#network.directAccess !== "failing")
+    );
+  }
+
+  /** Whether pings on `link` would detect the node's silence. */
+  isMonitored(link: Link): boolean {
+    return this.#links.includes(link) && link.connection?.isMultiplexed === true;
+  }
+
+  /** Returns whether one request may now go to this silent node through another one. */
+  tryStartPathTest(): boolean {
+    const now = performance.now();
+    if (now < (this.#pathTestTime ?? Infinity)) return false;
+    this.#pathTestTime = now + PATH_TEST_INTERVAL_MS;
+    return true;
+  }
+
+  /** Records the answer to a path test. If the node has been silent since its `startTime`, the direct path has failed. */
+  finishPathTest(startTime: number): void {
+    if (this.#silenceStartTime <= startTime) this.#recordPathFailure();
+  }
+
+  #recordPathFailure(): void {
+    if (this.#pathTestTime !== undefined) this.#network.notifyChange();
+    this.#pathTestTime = undefined;
   }
 
   /** Starts a connection to an unusable node, unless the last one failed too recently. */
@@ -153,7 +193,12 @@ export class Node {
     this.#links.push(link);
     let handshakeTimer: Timer | undefined;
     const onSilent = (): void => {
-      if (this.#links.includes(link)) this.#recordFailure("the server does not respond");
+      if (!this.#links.includes(link)) return;
+      if (!this.failure) {
+        this.#silenceStartTime = performance.now();
+        this.#pathTestTime = this.#silenceStartTime + FIRST_PATH_TEST_DELAY_MS;
+      }
+      this.#recordFailure("the server does not respond");
     };
     const onHandshakeStep = (): void => {
       clearTimeout(handshakeTimer);
@@ -184,7 +229,7 @@ export class Node {
     if (!this.isUsable) this.#network.notifyChange();
     if (!this.isConfigured) this.#network.directAccess = "available";
     link.connection = connection;
-    this.failure = undefined;
+    this.failure = this.#pathTestTime = undefined;
     this.#reconnectIntervalMs = 0;
     this.#scheduleFlush();
   }
@@ -194,7 +239,10 @@ export class Node {
     if (!this.#links.includes(link)) return;
     this.#failedHandshakeMs = link.connection ? 0 : performance.now() - link.startTime;
     if (!link.hasSent && this.#outbox.canSend()) cause ??= "the connection closed before its first request";
-    if (cause !== undefined) this.#recordFailure(cause);
+    if (cause !== undefined) {
+      this.#recordFailure(cause);
+      this.#recordPathFailure();
+    }
     // After a failure no link sends, so only a new handshake could end it.
     const closedLinks = this.failure ? this.#links : [link];
     this.#links = this.#links.filter((other) => !closedLinks.includes(other));

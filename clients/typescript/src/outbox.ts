@@ -57,7 +57,7 @@ export class Outbox {
     const attempts: Attempt[] = [];
     let freeBytes = allowsBatch ? MAX_BATCH_BYTES : 0;
     for (let attempt = this.#findNextAttempt(); attempt; attempt = this.#findNextAttempt()) {
-      freeBytes -= countBatchBytes(attempt.request);
+      freeBytes -= attempt.allowsBatch ? countBatchBytes(attempt.request) : Infinity;
       const entity = freeBytes >= 0 || attempts.length === 0 ? this.#turns.pop() : undefined;
       if (!entity) break;
       entity.attempts.pop();

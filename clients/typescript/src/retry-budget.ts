@@ -2,23 +2,51 @@ import { setBackgroundTimeout } from "./timer.ts";
 
 const MAX_TOKENS = 100;
 const REFILL_INTERVAL_MS = 100;
+const TOKENS_PER_REQUEST = 0.05;
+/** The retries in flight therefore double with each round trip once an outage has ended. */
+const FULL_REFUND = 2;
+/** With `TOKENS_PER_REQUEST`, retries therefore add at most a tenth to the load of an owner that refuses calls. */
+const PARTIAL_REFUND = 0.5;
+/** For this long after a 429, an attempt without an answer is more likely queued than accepted. */
+const OVERLOAD_DURATION_MS = 1000;
 
-/** Bounds the retries of all of a client's requests. Each retry takes a token, and waits while there is none. */
+/** A token that an attempt has spent. It is not refunded if the attempt fails. */
+export interface Token {
+  readonly budget: RetryBudget;
+  readonly takeTime: number;
+}
+
+/** Bounds the retries and copies that one owner gets from a client. Each takes a token, and waits while there is none. */
 export class RetryBudget {
   /** The waiting retries by entity, in round-robin order. */
   readonly #waiters = new Map<string, Set<() => void>>();
   #tokenCount = MAX_TOKENS;
   #refillTime = performance.now();
   #isRefillScheduled = false;
+  #lastFailureTime = -Infinity;
+  #lastOverloadTime = -Infinity;
 
-  /** Retries that fail therefore add at most a tenth to the load. */
   recordRequest(): void {
-    this.#addTokens(0.1);
+    this.#addTokens(TOKENS_PER_REQUEST);
   }
 
-  /** The retries in flight therefore double with each round trip once an outage has ended. */
-  recordSuccessfulRetry(): void {
-    this.#addTokens(2);
+  /** Records the transient failure of any attempt, with or without a token. */
+  recordFailure(isOverload: boolean): void {
+    this.#lastFailureTime = performance.now();
+    if (isOverload) this.#lastOverloadTime = this.#lastFailureTime;
+  }
+
+  /** `isAnswered` is false for an attempt that is still running, and so may yet fail like any other. */
+  refundToken({ takeTime }: Token, isAnswered: boolean): void {
+    const failureTime = isAnswered
+      ? this.#lastOverloadTime
+      : Math.max(this.#lastFailureTime, this.#lastOverloadTime + OVERLOAD_DURATION_MS);
+    this.#addTokens(failureTime >= takeTime ? PARTIAL_REFUND : FULL_REFUND);
+  }
+
+  /** Takes a token ahead of the waiters, even if that leaves a debt. */
+  borrowToken(): void {
+    this.#tokenCount--;
   }
 
   tryTakeToken(): boolean {

@@ -64,15 +64,16 @@ export class RouteDiscovery {
     if (!isConfirmed) this.#startLookup(table, target, () => node);
   }
 
-  /** Asks a node other than the owner whether `target` has a new one. */
-  lookForSuccessor(table: RouteTable, target: Target, prefersStandby: boolean): void {
-    this.#startLookup(table, target, (route) => {
+  /** Asks a node other than the owner whether `target` has a new one. With `silentOwner`, it answers once there is. */
+  lookForSuccessor(table: RouteTable, target: Target, prefersStandby: boolean, silentOwner?: Node): void {
+    const selectNode = (route: Route): Node | undefined => {
       const { routes } = this.#transport;
       const isOwner = (node: Node): boolean => node === route.owner;
-      // The standby and all configured nodes can be isolated together with the owner.
-      const isRandom = !prefersStandby || !route.standby || Math.random() < 0.25;
+      // The standby and all configured nodes can be isolated together with an owner that answers pings.
+      const isRandom = !prefersStandby || !route.standby || (!silentOwner && Math.random() < 0.25);
       return (isRandom ? routes.findAnyNode(isOwner) : undefined) ?? routes.findUsableNode(route, isOwner);
-    });
+    };
+    this.#startLookup(table, target, selectNode, silentOwner);
   }
 
   async #loadTable(site: string | undefined, table: RouteTable): Promise<void> {
@@ -108,23 +109,31 @@ export class RouteDiscovery {
     network.notifyChange();
   }
 
-  #startLookup(table: RouteTable, target: Target, selectNode: (route: Route) => Node | undefined): void {
+  #startLookup(
+    table: RouteTable,
+    target: Target,
+    selectNode: (route: Route) => Node | undefined,
+    formerOwner?: Node,
+  ): void {
     const now = performance.now();
     const route = findRoute(table, target);
-    if (!route || now < route.nextLookupTime) return;
+    if (!route || (now < route.nextLookupTime && route.lookupNode?.isUsable !== false)) return;
     route.nextLookupTime = now + LOOKUP_OPTIONS.timeoutMs;
-    const node = selectNode(route);
+    const node = (route.lookupNode = selectNode(route));
     if (!node) return;
     const request = this.#transport.requestFactory.createRequest(
       target,
-      "location",
+      formerOwner ? `location?former_owner=${encodeURIComponent(formerOwner.url)}` : "location",
       undefined,
       LOOKUP_OPTIONS,
     );
     // The lookup must not wait behind the entity's backlog.
     const attempt = new Attempt(node, { ...request, target: CLUSTER_TARGET }, (result) => {
       clearTimeout(timer);
-      route.nextLookupTime = now + MIN_LOOKUP_INTERVAL_MS;
+      if (route.lookupNode === node) {
+        route.lookupNode = undefined;
+        route.nextLookupTime = now + MIN_LOOKUP_INTERVAL_MS;
+      }
       if (result instanceof PindbError || result.status !== 200) return;
       try {
         this.#applyLocation(table, route, JSON.parse(result.body) as EncodedLocation);

@@ -12,6 +12,8 @@ export interface Route {
   /** The owner's epoch if a lookup has reported it, and otherwise 0. */
   epoch: number;
   nextLookupTime: number;
+  /** The node that a running lookup asks. If it becomes unusable, `nextLookupTime` does not apply. */
+  lookupNode?: Node;
 }
 
 export class RouteTable {

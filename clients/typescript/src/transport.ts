@@ -16,6 +16,7 @@ export class Transport {
   readonly network: Network;
   readonly routes: Routes;
   readonly discovery: RouteDiscovery = new RouteDiscovery(this);
+  /** For the requests whose owner is not known. */
   readonly retryBudget = new RetryBudget();
   /** The requests that have not ended, in no order. The discarded tables of a `Set` would keep ended ones from being collected. */
   readonly deliveries: Delivery[] = [];

@@ -7,7 +7,8 @@ import asyncio
 import math
 import random
 import time
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
+from functools import partial
 from typing import Any, Literal
 
 from ._changes import CHANGES_PATH
@@ -34,6 +35,8 @@ _MAX_STANDBY_LOOKUP_AGE_SECONDS = 2
 _BODY_BYTES_PER_SECOND = 2**20
 # On a slow link a larger body delays the pings behind it, so silence does not show a failed connection.
 _MAX_SMALL_BODY_BYTES = 64 * 1024
+# An attempt that has not failed within this time counts as accepted, so a long call does not keep its token.
+_REFUND_DELAY_SECONDS = 0.25
 
 
 class Transport:
@@ -43,6 +46,7 @@ class Transport:
         self.network = Network(config, self._notify_change)
         self.routes = Routes(self.network)
         self.discovery = RouteDiscovery(self.network, self.routes, self.start_delivery)
+        # For the requests whose owner is not known.
         self.retry_budget = RetryBudget()
         # The requests that have not ended, in their order of arrival.
         self.deliveries: dict[Request[Any], _Delivery] = {}
@@ -53,7 +57,6 @@ class Transport:
     def start_delivery(self, request: Request[Any], handle_completion: CompletionHandler) -> None:
         request.generate_key(self.clock_offset_ms)
         delivery = self.deliveries[request] = _Delivery(self, request, handle_completion)
-        self.retry_budget.record_request()
         delivery.start()
 
     def cancel_delivery(self, request: Request[Any]) -> None:
@@ -77,11 +80,36 @@ class Transport:
             delivery.handle_change()
 
 
+def _is_replaced(attempt: Attempt, route: Route) -> bool:
+    return attempt.is_direct and route.owner not in (None, attempt.node)
+
+
+def _may_delay_pings(attempt: Attempt) -> bool:
+    return attempt.exchange is not None and len(attempt.request.body or b"") > _MAX_SMALL_BODY_BYTES
+
+
+def _find_silent_owner(request: Request[Any], route: Route) -> Node | None:
+    """Return the owner if it is silent. It may only be slow, and any other node would forward to it."""
+    return route.owner if route.owner and route.owner.is_silent and not request.max_staleness_ms else None
+
+
+def _is_on_silent_owner(attempt: Attempt, route: Route) -> bool:
+    return attempt.node is _find_silent_owner(attempt.request, route) and not _may_delay_pings(attempt)
+
+
 def _is_stalled(attempt: Attempt, route: Route) -> bool:
-    """Whether the attempt's node is silent, or has been replaced as the owner."""
-    may_delay_pings = attempt.exchange and len(attempt.request.body or b"") > _MAX_SMALL_BODY_BYTES
-    is_silent = not attempt.node.is_usable and not may_delay_pings
-    return is_silent or (attempt.is_direct and route.owner not in (None, attempt.node))
+    """Whether the attempt's node is unusable, unless as a silent owner, or has been replaced as the owner."""
+    is_usable = attempt.node.is_usable or _may_delay_pings(attempt) or _is_on_silent_owner(attempt, route)
+    return not is_usable or _is_replaced(attempt, route)
+
+
+def _refund_token_if_due(attempt: Attempt, now: float) -> None:
+    if (refund_token := attempt.refund_token) and now >= attempt.refund_time:
+        activity_time = attempt.exchange.activity_time if attempt.exchange and attempt.node.is_usable else now
+        attempt.refund_time = activity_time + _REFUND_DELAY_SECONDS
+        if now >= attempt.refund_time:
+            attempt.refund_token, attempt.refund_time = None, math.inf
+            refund_token(is_answered=False)
 
 
 # Attempts start only in the state "sending". In "draining", only those that were sent can still succeed.
@@ -116,7 +144,8 @@ class _Delivery:
         self._attempts: list[Attempt] = []
         self._attempt_timeout_seconds = config.attempt_timeout_seconds
         self._backoff_seconds = _INITIAL_BACKOFF_SECONDS
-        self._has_taken_token = False
+        # The budget at which the request waits in the state "awaiting_token".
+        self._awaited_budget = transport.retry_budget
         self._last_error: PindbError | None = None
         self._avoided_node: Node | None = None
         # Whether an attempt that has ended or was cancelled may have had an effect.
@@ -127,18 +156,21 @@ class _Delivery:
         target = self._request.target
         if target is not CLUSTER_TARGET and self._transport.network.config.use_direct_routing:
             self._table = self._transport.discovery.refresh_table(target.site, self._start_time)
+        route = self._find_route()
+        self._get_budget(route).record_request()
         if self._table and not self._table.is_initialized:
             self._state = "awaiting_table"
             self._resume_time = self._start_time + min(_MAX_TABLE_WAIT_SECONDS, self._timeout_seconds / 4)
         else:
             self._start_next_attempt()
+            self._look_for_successor(route, is_scheduled=False)
         self._schedule_timer()
 
     def handle_change(self) -> None:
         """React to a change of a route, or of whether a node is usable."""
         if self._state == "awaiting_table" and self._table and self._table.is_initialized:
             self._start_next_attempt()
-        elif not self._bypass_stalled_attempts():
+        elif not self._follow_route():
             return
         self._schedule_timer()
 
@@ -178,41 +210,97 @@ class _Delivery:
             return self._table.get_site_route(self._request.target.hash)
         return self._table.get_route(self._request.target.hash) if self._table else NO_ROUTE
 
+    def _get_budget(self, route: Route) -> RetryBudget:
+        return route.owner.retry_budget if route.owner else self._transport.retry_budget
+
+    def _has_live_attempt(self, route: Route) -> bool:
+        """Whether an attempt is running on whose response the request still counts."""
+        return any(not attempt.is_overdue and not _is_stalled(attempt, route) for attempt in self._attempts)
+
+    def _find_node(self, route: Route, excluded_nodes: Container[Node | None] = ()) -> Node | None:
+        """Return the first usable node that is not excluded. A silent owner counts as usable."""
+        if (owner := _find_silent_owner(self._request, route)) and owner not in excluded_nodes:
+            return owner
+        return self._transport.routes.find_usable_node(route, excluded_nodes)
+
+    def _look_for_successor(self, route: Route, *, is_scheduled: bool) -> None:
+        """Start a lookup if ``is_scheduled``, or if the owner is silent."""
+        silent_owner = _find_silent_owner(self._request, route)
+        if self._table and (is_scheduled or silent_owner):
+            prefers_standby = time.monotonic() - self._start_time < _MAX_STANDBY_LOOKUP_AGE_SECONDS
+            self._transport.discovery.look_for_successor(
+                self._table, self._request.target, silent_owner, prefers_standby=prefers_standby
+            )
+
     def _schedule_timer(self) -> None:
         if self._timer:
             self._timer.cancel()
         if self._state == "ended":
             return
         wake_time = min(self._send_deadline, self._resume_time, self._lookup_time, self._copy_time)
+        if self._attempts:
+            wake_time = min(wake_time, self._attempts[-1].refund_time)
         delay_seconds = (self._deadline if self._state == "draining" else wake_time) - time.monotonic()
         self._timer = self._transport.network.loop.call_later(delay_seconds, self._handle_timer)
 
-    def _start_next_attempt(self) -> None:
+    def _start_next_attempt(self) -> Attempt:
         """Start an attempt on the best node, preferably not one that has the request or has failed it."""
-        routes, route = self._transport.routes, self._find_route()
+        route = self._find_route()
         node = (
-            routes.find_usable_node(
-                route, [self._avoided_node, *[attempt.node for attempt in self._attempts]]
-            )
-            or routes.find_usable_node(route)
-            or routes.select_fallback_node()
+            self._find_node(route, [self._avoided_node, *[attempt.node for attempt in self._attempts]])
+            or self._find_node(route)
+            or self._transport.routes.select_fallback_node()
         )
         self._state, self._resume_time = "sending", math.inf
-        self._start_attempt(node, route)
+        return self._start_attempt(node, route)
 
-    def _bypass_stalled_attempts(self) -> bool:
-        """If every attempt is stalled, start one on another usable node. Return whether one started."""
+    def _follow_route(self) -> bool:
+        """Apply the present route, and the state of its nodes. Return whether the timer must be set again."""
+        route = self._find_route()
+        self._look_for_successor(route, is_scheduled=False)
+        are_all_stalled = all(_is_stalled(attempt, route) for attempt in self._attempts)
+        if self._state == "awaiting_token" and self._awaited_budget is not self._get_budget(route):
+            self._cancel_retry("sending")
+            if not (are_all_stalled and any(_is_replaced(attempt, route) for attempt in self._attempts)):
+                self._wait_for_token()
+                return True
         if self._state != "sending" or time.monotonic() >= self._send_deadline:
             return False
-        route = self._find_route()
-        if not all(_is_stalled(attempt, route) for attempt in self._attempts):
-            return False
-        node = self._transport.routes.find_usable_node(route, [attempt.node for attempt in self._attempts])
-        if node:
-            self._start_attempt(node, route)
-        return node is not None
+        return self._bypass_stalled_attempts(route) if are_all_stalled else self._test_other_path(route)
 
-    def _start_attempt(self, node: Node, route: Route) -> None:
+    def _bypass_stalled_attempts(self, route: Route) -> bool:
+        """Move an unsent request to a usable node, or send a copy there. Return whether there is one."""
+        if not (node := self._find_node(route, [attempt.node for attempt in self._attempts])):
+            return False
+        # A new owner gets each request once without a token, like any owner.
+        if self._attempts and self._attempts[-1].exchange and not _is_replaced(self._attempts[-1], route):
+            self._wait_for_token()
+        else:
+            self._start_attempt(node, route)
+        return True
+
+    def _test_other_path(self, route: Route) -> bool:
+        """Send the request to its silent owner through another node, if due. Return whether it was sent."""
+        if not (
+            (owner := _find_silent_owner(self._request, route))
+            and all(
+                _is_on_silent_owner(other, route) or _is_stalled(other, route) for other in self._attempts
+            )
+            and owner.try_start_path_test()
+            and (
+                node := self._transport.routes.find_usable_node(
+                    route, [other.node for other in self._attempts]
+                )
+            )
+        ):
+            return False
+        owner.retry_budget.borrow_token()
+        self._start_attempt(node, route).path_test = owner, time.monotonic()
+        return True
+
+    def _start_attempt(self, node: Node, route: Route) -> Attempt:
+        # A copy is cancelled if an earlier attempt is answered, which it could not be in a batch.
+        allows_batch = all(not other.exchange or _is_replaced(other, route) for other in self._attempts)
         # Any other attempt may be about to finish a long call.
         self._cancel_attempts(
             attempt
@@ -223,9 +311,10 @@ class _Delivery:
             # Each attempt downloads the page from the object store, so only two run.
             self._cancel_attempts([other for other in self._attempts if not _is_stalled(other, route)][1:])
         attempt = Attempt(node, self._request, self._deadline, self._handle_result)
-        attempt.is_direct = route.owner is node
+        attempt.is_direct, attempt.allows_batch = route.owner is node, allows_batch
         self._attempts.append(attempt)
         self._schedule_copy(time.monotonic())
+        return attempt
 
     def _schedule_copy(self, activity_time: float) -> None:
         transfer_seconds = len(self._request.body or b"") / _BODY_BYTES_PER_SECOND
@@ -248,12 +337,15 @@ class _Delivery:
             if result.kind in ("unavailable", "timeout"):
                 attempt.node.replace_connection(attempt)
             self._handle_failure(attempt.node, result)
-            self._bypass_stalled_attempts()
+            self._follow_route()
             self._schedule_timer()
             return
         self.finish(result)
-        if self._has_taken_token:
-            self._transport.retry_budget.record_successful_retry()
+        if attempt.refund_token:
+            attempt.refund_token(is_answered=True)
+        if attempt.path_test:
+            owner, start_time = attempt.path_test
+            owner.finish_path_test(start_time)
 
     def _read_reply(self, node: Node, reply: Reply) -> bytes | PindbError:
         # Any node may answer a stale read, so its reply says nothing about the owner.
@@ -268,6 +360,7 @@ class _Delivery:
 
     def _handle_failure(self, node: Node, error: PindbError) -> None:
         now, route = time.monotonic(), self._find_route()
+        self._get_budget(route).record_failure(is_overload=error.kind == "overloaded")
         is_unreachable = error.outcome == "not_applied" and not node.is_usable
         can_retry_at_once = error.kind == "connection" and (self._last_error is None or is_unreachable)
         # A later refusal says nothing about an earlier attempt that may still be in transit.
@@ -277,10 +370,9 @@ class _Delivery:
         self._avoided_node = node if error.kind in ("unavailable", "timeout") else None
         retry_time = now + (error.retry_after_seconds or 0) + self._backoff_seconds * random.uniform(0.5, 1)
         self._backoff_seconds = min(2 * self._backoff_seconds, _MAX_BACKOFF_SECONDS)
-        needs_retry = all(attempt.is_overdue or _is_stalled(attempt, route) for attempt in self._attempts)
         if self._state == "draining" or retry_time >= self._send_deadline:
             self._stop_sending(now)
-        elif self._state == "sending" and needs_retry:
+        elif self._state == "sending" and not self._has_live_attempt(route):
             if can_retry_at_once and self._transport.routes.find_usable_node(route):
                 self._start_next_attempt()
             else:
@@ -291,36 +383,43 @@ class _Delivery:
         if self._state == "draining" or now >= self._send_deadline:
             self._stop_sending(now)
         else:
+            for attempt in self._attempts:
+                _refund_token_if_due(attempt, now)
             if now >= self._resume_time:
                 self._resume_sending()
             if now >= self._lookup_time:
                 self._lookup_time = now + max(_MIN_LOOKUP_INTERVAL_SECONDS, (now - self._start_time) / 4)
-                if self._table:
-                    self._transport.discovery.look_for_successor(
-                        self._table,
-                        self._request.target,
-                        prefers_standby=now - self._start_time < _MAX_STANDBY_LOOKUP_AGE_SECONDS,
-                    )
+                self._look_for_successor(self._find_route(), is_scheduled=True)
             if now >= self._copy_time:
                 self._copy_overdue_attempt(now)
-            self._bypass_stalled_attempts()
+            self._follow_route()
         self._schedule_timer()
 
     def _resume_sending(self) -> None:
         if self._state == "awaiting_table":
             self._start_next_attempt()
         else:
-            self._state, self._resume_time = "awaiting_token", math.inf
-            self._transport.retry_budget.add_waiter(self._request.target.path, self._start_retry)
+            self._wait_for_token()
+
+    def _wait_for_token(self) -> None:
+        self._state, self._resume_time = "awaiting_token", math.inf
+        self._awaited_budget = self._get_budget(self._find_route())
+        self._awaited_budget.add_waiter(self._request.target.path, self._start_retry)
 
     def _start_retry(self) -> None:
-        self._has_taken_token = True
-        self._start_next_attempt()
+        now, self._state = time.monotonic(), "sending"
+        refund_token = partial(self._awaited_budget.refund_token, now)
+        # A stalled node may have been heard during the wait. A synchronous refund would recurse.
+        if self._has_live_attempt(self._find_route()):
+            self._transport.network.loop.call_soon(partial(refund_token, is_answered=False))
+            return
+        attempt = self._start_next_attempt()
+        attempt.refund_token, attempt.refund_time = refund_token, now + _REFUND_DELAY_SECONDS
         self._schedule_timer()
 
     def _cancel_retry(self, next_state: _State) -> None:
         if self._state == "awaiting_token":
-            self._transport.retry_budget.remove_waiter(self._request.target.path, self._start_retry)
+            self._awaited_budget.remove_waiter(self._request.target.path, self._start_retry)
         self._state = next_state
 
     def _copy_overdue_attempt(self, now: float) -> None:
@@ -330,13 +429,22 @@ class _Delivery:
         if now < self._copy_time:
             return
         self._schedule_copy(now)
-        attempt = self._attempts[-1]
+        attempt, route = self._attempts[-1], self._find_route()
+        if not attempt.exchange or _is_on_silent_owner(attempt, route):
+            return
+        # The owner has the request, so a copy would only add to its load.
+        if (
+            attempt.node is route.owner
+            and attempt.node.is_usable
+            and attempt.node.is_monitored(attempt.exchange.link)
+        ):
+            return
         # The probe would hold back every call to the only usable URL, although that may be a load balancer.
         if self._transport.routes.find_usable_node(NO_ROUTE, [attempt.node]):
             attempt.node.probe_for_silence(attempt)
         attempt.is_overdue = True
         attempt.node.replace_connection(attempt)
-        if self._state == "sending" and self._transport.retry_budget.try_take_token():
+        if self._state == "sending" and self._get_budget(route).try_take_token():
             self._attempt_timeout_seconds *= 2
             self._start_next_attempt()
 

@@ -1,5 +1,6 @@
 """One HTTP request and its response. It carries one attempt, or a batch of calls."""
 
+import math
 import re
 import time
 from collections.abc import Callable, Mapping
@@ -53,6 +54,12 @@ class Attempt:
         self.is_direct = False
         # Whether attempt_timeout_seconds has passed, after which the request no longer relies on a response.
         self.is_overdue = False
+        self.allows_batch = True
+        # The silent owner that this attempt tries to reach through its node, and since when.
+        self.path_test: tuple[Node, float] | None = None
+        # Refunds the token that the attempt has spent, which is due at refund_time unless the attempt fails.
+        self.refund_token: Callable[..., None] | None = None
+        self.refund_time = math.inf
         self._handle_result = handle_result
         node.send_attempt(self)
 

@@ -81,7 +81,7 @@ class Link:
         self._node.record_ready(self, connection)
 
     def handle_silence(self) -> None:
-        self._node.record_failure(self, TimeoutError("the server does not respond"))
+        self._node.record_silence(self)
 
     def handle_close(self, cause: Exception | None) -> None:
         self._node.close_link(self, cause)

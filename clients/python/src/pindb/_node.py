@@ -10,6 +10,7 @@ from ._exchange import Attempt, Exchange
 from ._link import Link
 from ._network import Network
 from ._outbox import Outbox
+from ._retry_budget import RetryBudget
 
 _MIN_RECONNECT_INTERVAL_SECONDS = 0.1
 _MAX_RECONNECT_INTERVAL_SECONDS = 5
@@ -19,6 +20,9 @@ _PROBE_INTERVAL_SECONDS = 0.1
 _MIN_CONNECTION_AGE_SECONDS = 1
 # An older request does not count against max_concurrent_attempts, so that slow calls cannot block all others.
 _MAX_RECENT_AGE_SECONDS = 1
+# How long after an owner has become silent one request tries another path. A dead owner is replaced by then.
+_FIRST_PATH_TEST_DELAY_SECONDS = 0.75
+_PATH_TEST_INTERVAL_SECONDS = 1
 
 
 class Node:
@@ -30,6 +34,12 @@ class Node:
         # Why the node last failed or became silent, unless it has responded since.
         self.failure: Exception | None = None
         self.failure_time = -math.inf
+        # For the requests whose owner is this node, whichever node they are sent to.
+        self.retry_budget = RetryBudget()
+        # When the next path test is due. It is present while the failure is only silence.
+        self._path_test_time: float | None = None
+        # When the latest period of silence began.
+        self._silence_start_time = -math.inf
         self._network = network
         self._outbox = Outbox()
         # The links that are opening, or accept requests. There are several only if streams have run out.
@@ -47,6 +57,35 @@ class Node:
     @property
     def is_usable(self) -> bool:
         return self.failure is None and (self.is_configured or self._network.direct_access != "failing")
+
+    @property
+    def is_silent(self) -> bool:
+        """Whether the node is unusable only because it has not answered, as may be due to overload."""
+        return self._path_test_time is not None and (
+            self.is_configured or self._network.direct_access != "failing"
+        )
+
+    def is_monitored(self, link: Link) -> bool:
+        """Whether pings on ``link`` would detect the node's silence."""
+        return link in self._links and link.is_multiplexed
+
+    def try_start_path_test(self) -> bool:
+        """Return whether one request may now go to this silent node through another one."""
+        now = time.monotonic()
+        if self._path_test_time is None or now < self._path_test_time:
+            return False
+        self._path_test_time = now + _PATH_TEST_INTERVAL_SECONDS
+        return True
+
+    def finish_path_test(self, start_time: float) -> None:
+        """Record an answer. If the node has been silent since ``start_time``, the direct path has failed."""
+        if self._silence_start_time <= start_time:
+            self._record_path_failure()
+
+    def _record_path_failure(self) -> None:
+        if self._path_test_time is not None:
+            self._network.notify_change()
+        self._path_test_time = None
 
     def reconnect_if_due(self) -> None:
         """Start a connection to an unusable node, unless the last one failed too recently."""
@@ -99,11 +138,18 @@ class Node:
         if not self.is_configured:
             self._network.direct_access = "available"
         link.connection, self.failure, self._reconnect_interval_seconds = connection, None, 0
+        self._path_test_time = None
         self._schedule_flush()
 
-    def record_failure(self, link: Link, cause: Exception) -> None:
+    def record_silence(self, link: Link) -> None:
         if link not in self._links:
             return
+        if self.failure is None:
+            self._silence_start_time = time.monotonic()
+            self._path_test_time = self._silence_start_time + _FIRST_PATH_TEST_DELAY_SECONDS
+        self._record_failure(TimeoutError("the server does not respond"))
+
+    def _record_failure(self, cause: Exception) -> None:
         if self.is_usable:
             self._network.notify_change()
         self.failure, self.failure_time = cause, time.monotonic()
@@ -117,7 +163,8 @@ class Node:
         if not link.has_sent and self._outbox.can_send():
             cause = cause or ConnectionError("the connection closed before its first request")
         if cause:
-            self.record_failure(link, cause)
+            self._record_failure(cause)
+            self._record_path_failure()
         # After a failure no link sends, so only a new handshake could end it.
         for closed_link in list(self._links) if self.failure else [link]:
             self._links.remove(closed_link)

@@ -1,5 +1,6 @@
 """The attempts that wait to be sent to one node, and how they are divided into HTTP requests."""
 
+import math
 from collections import deque
 
 from ._exchange import Attempt
@@ -43,7 +44,7 @@ class Outbox:
         free_bytes: float = MAX_BATCH_BYTES if allows_batch else 0
         while entity := self._find_next_queue():
             request = entity.attempts[0].request
-            free_bytes -= count_batch_bytes(request)
+            free_bytes -= count_batch_bytes(request) if entity.attempts[0].allows_batch else math.inf
             if free_bytes < 0 and attempts:
                 break
             attempts.append(entity.attempts.popleft())

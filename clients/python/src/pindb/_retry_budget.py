@@ -1,12 +1,20 @@
-"""Bounds the retries of all of a client's requests."""
+"""Bounds the retries and copies that one owner gets from a client."""
 
 import asyncio
+import math
 import time
 from collections import OrderedDict
 from collections.abc import Callable
 
 _MAX_TOKENS = 100.0
 _REFILL_INTERVAL_SECONDS = 0.1
+_TOKENS_PER_REQUEST = 0.05
+# The retries in flight therefore double with each round trip once an outage has ended.
+_FULL_REFUND = 2
+# With _TOKENS_PER_REQUEST, retries therefore add at most a tenth to the load of an owner that refuses calls.
+_PARTIAL_REFUND = 0.5
+# For this long after a 429, an attempt without an answer is more likely queued than accepted.
+_OVERLOAD_DURATION_SECONDS = 1
 
 
 class RetryBudget:
@@ -18,16 +26,29 @@ class RetryBudget:
         self._token_count = _MAX_TOKENS
         self._refill_time = time.monotonic()
         self._is_refill_scheduled = False
+        self._last_failure_time = self._last_overload_time = -math.inf
 
     def record_request(self) -> None:
-        """Retries that fail therefore add at most a tenth to the load."""
-        self._token_count += 0.1
+        self._token_count += _TOKENS_PER_REQUEST
         self._start_waiters()
 
-    def record_successful_retry(self) -> None:
-        """The retries in flight therefore double with each round trip once an outage has ended."""
-        self._token_count += 2
+    def record_failure(self, *, is_overload: bool) -> None:
+        """Record the transient failure of any attempt, with or without a token."""
+        self._last_failure_time = time.monotonic()
+        if is_overload:
+            self._last_overload_time = self._last_failure_time
+
+    def refund_token(self, take_time: float, *, is_answered: bool) -> None:
+        """``is_answered`` is false for an attempt that is still running, and so may yet fail."""
+        failure_time = self._last_overload_time
+        if not is_answered:
+            failure_time = max(self._last_failure_time, failure_time + _OVERLOAD_DURATION_SECONDS)
+        self._token_count += _PARTIAL_REFUND if failure_time >= take_time else _FULL_REFUND
         self._start_waiters()
+
+    def borrow_token(self) -> None:
+        """Take a token ahead of the waiters, even if that leaves a debt."""
+        self._token_count = min(self._token_count, _MAX_TOKENS) - 1
 
     def try_take_token(self) -> bool:
         now = time.monotonic()

@@ -58,18 +58,22 @@ class RouteDiscovery:
             # Behind a load balancer even the owner's responses come from another URL than the route's.
             is_behind_proxy = not route.owner.is_configured and self._network.direct_access == "failing"
             is_confirmed = route.owner is node or is_behind_proxy
-        if not is_confirmed and time.monotonic() >= route.next_lookup_time:
+        if not is_confirmed and route.is_lookup_due:
             self._start_lookup(table, route, target, node)
 
-    def look_for_successor(self, table: RouteTable, target: Target, *, prefers_standby: bool) -> None:
-        """Ask a node other than the owner whether ``target`` has a new one."""
+    def look_for_successor(
+        self, table: RouteTable, target: Target, silent_owner: Node | None, *, prefers_standby: bool
+    ) -> None:
+        """Ask another node whether ``target`` has a new owner. With ``silent_owner``, it waits for one."""
         route = table.get_route(target.hash)
-        if time.monotonic() >= route.next_lookup_time:
-            # The standby and all configured nodes can be isolated together with the owner.
-            is_random = not prefers_standby or route.standby is None or random.random() < 0.25
+        if route.is_lookup_due:
+            # The standby and all configured nodes can be isolated together with an owner that answers pings.
+            is_random = (
+                not prefers_standby or route.standby is None or (not silent_owner and random.random() < 0.25)
+            )
             node = self._routes.find_random_node([route.owner]) if is_random else None
             if node := node or self._routes.find_usable_node(route, [route.owner]):
-                self._start_lookup(table, route, target, node)
+                self._start_lookup(table, route, target, node, silent_owner)
 
     def _finish_load(self, table: RouteTable, result: bytes | PindbError) -> None:
         if isinstance(result, bytes):
@@ -90,17 +94,23 @@ class RouteDiscovery:
         self._routes.remove_unused_nodes()
         self._network.notify_change()
 
-    def _start_lookup(self, table: RouteTable, route: Route, target: Target, node: Node) -> None:
+    def _start_lookup(
+        self, table: RouteTable, route: Route, target: Target, node: Node, former_owner: Node | None = None
+    ) -> None:
         def handle_result(_attempt: Attempt, result: Reply | PindbError) -> None:
-            route.next_lookup_time = start_time + _MIN_LOOKUP_INTERVAL_SECONDS
+            if route.lookup_node is node:
+                route.lookup_node, route.next_lookup_time = None, start_time + _MIN_LOOKUP_INTERVAL_SECONDS
             if isinstance(result, Reply) and result.status == 200:
                 with suppress(*_DECODING_ERRORS):
                     self._apply_location(table, route, json.loads(result.body))
 
         start_time = time.monotonic()
         route.next_lookup_time = deadline = start_time + _LOOKUP_TIMEOUT_SECONDS
+        route.lookup_node = node
         # With the cluster as its target, the lookup does not wait behind the entity's backlog.
         suffix = target.path.removeprefix(f"{CLUSTER_TARGET.path}/") + "/location"
+        if former_owner:
+            suffix += f"?former_owner={quote(former_owner.url, safe='')}"
         attempt = Attempt(
             node, Request(CLUSTER_TARGET, suffix, None, READ_ONLY, dict), deadline, handle_result
         )

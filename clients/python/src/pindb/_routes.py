@@ -43,6 +43,13 @@ class Route:
     # The owner's epoch if a lookup has reported it.
     epoch: int = 0
     next_lookup_time: float = 0
+    # The node that a running lookup asks. If it becomes unusable, next_lookup_time does not apply.
+    lookup_node: Node | None = None
+
+    @property
+    def is_lookup_due(self) -> bool:
+        is_abandoned = self.lookup_node is not None and not self.lookup_node.is_usable
+        return is_abandoned or time.monotonic() >= self.next_lookup_time
 
 
 NO_ROUTE = Route()

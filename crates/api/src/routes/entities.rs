@@ -11,6 +11,7 @@ use pindb_cluster::Route;
 use pindb_runtime::Operation;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::Instant;
 
 use super::calls::call_method_through_router;
 use super::error::ApiResult;
@@ -100,10 +101,30 @@ async fn erase_results(State(node): State<Arc<Node>>, target: EntityTarget) -> A
     respond_with_operation(&node, &target, Operation::EraseResults, "result").await
 }
 
-async fn get_location(State(node): State<Arc<Node>>, target: EntityTarget) -> ApiResult<Json<Value>> {
+#[derive(Deserialize)]
+struct LocationParameters {
+    /// The response waits until the owner has another URL, or until the deadline.
+    former_owner: Option<String>,
+}
+
+async fn get_location(
+    State(node): State<Arc<Node>>,
+    target: EntityTarget,
+    QueryParameters(LocationParameters { former_owner }): QueryParameters<LocationParameters>,
+) -> ApiResult<Json<Value>> {
     node.deployments.check_class(target.key.class())?;
     let deadline = node.router.compute_deadline(target.timeout_ms);
-    let (relays, owner, url, epoch) = match node.router.wait_for_route(&target.key, deadline).await? {
+    let parse_url = |url: &str| url::Url::parse(url.trim_end_matches('/')).ok();
+    let former_owner = former_owner.as_deref().and_then(parse_url);
+    let mut route = node.router.wait_for_route(&target.key, deadline).await?;
+    while let Route::Remote { url, .. } = &route
+        && former_owner.is_some()
+        && parse_url(url) == former_owner
+        && node.router.refresh_route(&target.key, &route, Instant::now()..deadline).await.is_ok()
+    {
+        route = node.router.wait_for_route(&target.key, deadline).await?;
+    }
+    let (relays, owner, url, epoch) = match route {
         Route::Local { epoch } => {
             (node.cluster.get_relays(), node.context.instance.node_id.clone(), node.url.clone(), epoch)
         }
