@@ -16,6 +16,7 @@ use crate::administration::explain_refused_deletion;
 use crate::host::Host;
 use crate::idempotency::RestoredKeys;
 use crate::job::{Job, RequestJob};
+use crate::page_fault_permit::PageFaultPermit;
 use crate::partition::Partition;
 use crate::purge::MAX_CONCURRENT_PURGES;
 use crate::restore_queue::{MAX_RESTORES, MAX_RESTORES_DURING_PREFETCH, RestoreTarget};
@@ -87,6 +88,8 @@ pub(crate) enum Restore {
     Requested(Result<RestoredEntity, RestoreError>, OwnedSemaphorePermit),
     Prefetched(CachedCopy, OwnedSemaphorePermit),
     Keys(RestoredKeys, OwnedSemaphorePermit),
+    /// It restores nothing, but lets the entity fetch pages on demand.
+    PageFaultPermit(OwnedSemaphorePermit),
 }
 
 /// Fills the cache with a new partition's databases while it has room, at a low CPU priority. Those on the local disk are
@@ -255,6 +258,10 @@ impl EntityState {
 
     fn end_restore(&mut self) {
         self.is_restoring = false;
+        self.record_restore_end();
+    }
+
+    fn record_restore_end(&self) {
         for responder in self.deferred_jobs.iter().filter_map(Job::get_responder) {
             responder.get_clock().end_restore();
         }
@@ -276,6 +283,10 @@ impl EntityState {
                 if let Err(error) = self.install_restored(slot, result) {
                     self.fail_restore(slot, &error);
                 }
+            }
+            Restore::PageFaultPermit(permit) => {
+                self.page_fault_permit = PageFaultPermit::Held(Box::new(permit));
+                self.record_restore_end();
             }
             _ => {}
         }

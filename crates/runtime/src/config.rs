@@ -30,8 +30,8 @@ pub struct HostConfig {
     /// Threads that run long turns, and the backlog of the event loops. 0 selects the number of cores that no event
     /// loop for calls uses.
     pub worker_threads: usize,
-    /// Long turns that may wait for a worker, each on a thread of its own. Past that, the newest gets 429. As many
-    /// turns may wait for pages.
+    /// Long turns that may wait for a worker, each on a thread of its own. Past that, the newest gets 429. Three
+    /// quarters as many entities may wait for pages in a turn, and the others wait before theirs.
     pub max_threads: usize,
     /// Idle in-memory instances that are kept for later calls.
     pub max_cached_instances: usize,

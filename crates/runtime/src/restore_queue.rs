@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use crate::activation::{BUSY_JOB_COUNT, Restore};
 use crate::idempotency::restore_keys;
 use crate::job::Job;
+use crate::page_fault_permit::create_page_fault_permits;
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::{CallError, HostConfig};
@@ -30,6 +31,8 @@ pub(crate) struct RestoreMemory {
     object_store_pool: MemoryPool,
     /// For restores that read only the local disk, which must not wait for a stalled object store.
     disk_pool: MemoryPool,
+    /// For the threads that wait for the pages which a restore has left in the object store.
+    pub page_fault_permits: Arc<Semaphore>,
 }
 
 impl RestoreMemory {
@@ -38,6 +41,7 @@ impl RestoreMemory {
         Self {
             object_store_pool: MemoryPool::new(capacity_mib),
             disk_pool: MemoryPool::new(capacity_mib / 2),
+            page_fault_permits: create_page_fault_permits(config),
         }
     }
 }

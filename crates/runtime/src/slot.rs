@@ -229,7 +229,7 @@ impl Slot {
         let max_queue_time = Duration::from_millis(self.get_host().config.max_queue_ms);
         restore_time.max(pause_end_time).is_some_and(|end_time| now - end_time < max_queue_time)
             || pause_start_time.is_some_and(|start_time| now - start_time >= MIN_PAUSE_DURATION)
-            || self.state.try_lock().is_some_and(|state| state.is_restoring)
+            || self.state.try_lock().is_some_and(|state| state.is_waiting_for_pages())
     }
 
     /// Records whether a deploy, a migration, a transaction, an import or an event block keeps requests from starting.
@@ -330,7 +330,7 @@ impl Task for Slot {
         self.latest_slice_id.store(get_slice_id(), Ordering::Relaxed);
         take_blocked_duration();
         let mut state = self.state.lock();
-        let was_restoring = state.is_restoring;
+        let was_restoring = state.is_waiting_for_pages();
         while let Some(job) = self.take_next_job(&mut state) {
             let running_job = RunningJob { key: &self.key, is_sql: job.is_sql() };
             let handle_job = || running_job.run_as_current(|| state.handle_job(&self, job));
@@ -350,6 +350,7 @@ impl Task for Slot {
         }
         let has_run = state.stored.is_some() || state.deferred_jobs.len() >= BUSY_JOB_COUNT;
         let has_resumable_job = state.has_resumable_job(&self);
+        state.release_page_fault_permit(has_resumable_job);
         let deferred_request_flow =
             state.deferred_jobs.iter().find_map(|job| self.get_caller_flow(&self.inbox.lock(), job));
         if state.web_sockets.is_empty() {

@@ -45,7 +45,7 @@ fn count_waiting_calls(slot: &Slot) -> Option<i64> {
     if slot.is_scheduled() {
         return None;
     }
-    let state = slot.state.try_lock().filter(|state| !state.is_restoring)?;
+    let state = slot.state.try_lock().filter(|state| !state.is_waiting_for_pages())?;
     let mut count = state.deferred_jobs.iter().filter_map(Job::get_responder).count() as i64;
     count += state.postponed_writes.as_ref().map_or(0, |writes| writes.0.len()) as i64;
     if let Some(instance) = &state.instance {

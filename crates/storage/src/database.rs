@@ -301,6 +301,12 @@ impl Database {
         self.0.pages.release_marked_pages();
     }
 
+    /// Whether reading a page may wait for the object store.
+    pub fn has_remote_pages(&self) -> bool {
+        self.get_source().is_some_and(|source| !source.is_local())
+            && self.0.pages.count_contained_pages() < self.lock_state().page_count
+    }
+
     pub(crate) fn get_source(&self) -> Option<Arc<dyn PageSource>> {
         self.0.source.lock().clone()
     }

@@ -1,5 +1,5 @@
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -244,4 +244,32 @@ async fn first_calls_of_one_method_leave_memory_for_other_requests() {
     assert_eq!(other_call.await.unwrap(), 1);
     assert!(calls.len() >= 100 && join_all(calls).await.iter().all(Result::is_ok));
     assert_eq!(send_calls(&host, 120_000).await, []);
+}
+
+#[tokio::test]
+async fn turns_that_wait_for_pages_leave_threads_for_cached_entities() {
+    let mut host = start_host_with(HostConfig { worker_threads: 1, max_threads: 8, ..Default::default() });
+    assert_eq!(send_calls(&host, 120_000).await, []);
+    host.source.enable_pages_on_demand();
+    host.source.set_prefetch_delay(Duration::from_secs(3600));
+    host.fail_over();
+    let (store_lock, read_count) = (Arc::new(tokio::sync::RwLock::new(())), Arc::new(AtomicUsize::new(0)));
+    let outage = store_lock.clone().write_owned().await;
+    let observed_count = read_count.clone();
+    host.source.set_page_read_hook(move || {
+        observed_count.fetch_add(1, Ordering::Relaxed);
+        drop(futures::executor::block_on(store_lock.read()));
+        Ok(())
+    });
+    let call_cached_entity = async {
+        wait_until(async || host.source.get_restore_count() >= 20 && read_count.load(Ordering::Relaxed) >= 6)
+            .await;
+        for _ in 0..40 {
+            host.runtime.execute(with_timeout(create_call("add", json!([1])), 20_000)).await.unwrap();
+        }
+        assert_eq!(read_count.load(Ordering::Relaxed), 6);
+        drop(outage);
+    };
+    assert_eq!(tokio::join!(send_calls(&host, 120_000), call_cached_entity).0, []);
+    assert_eq!(get_value(&host, "Counter", "19").await, 2);
 }

@@ -81,6 +81,11 @@ impl PageTable {
         slots.resident_count + slots.spilled_count
     }
 
+    /// Counts the pages for which [`Self::contains_page`] is true.
+    pub fn count_contained_pages(&self) -> u32 {
+        self.state.lock().slots.content_count
+    }
+
     pub fn get_cached_bytes(&self) -> u64 {
         self.state.lock().slots.get_cached_bytes()
     }

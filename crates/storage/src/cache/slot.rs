@@ -62,6 +62,8 @@ pub(super) struct SlotArray {
     groups: Vec<SlotGroup>,
     pub resident_count: u32,
     pub spilled_count: u32,
+    /// The slots for which [`Slot::has_content`] is true.
+    pub content_count: u32,
     pub resident_bytes: u64,
 }
 
@@ -94,7 +96,9 @@ impl SlotArray {
         let (was_resident, was_spilled) =
             (u32::from(slot.frame.is_some()), u32::from(slot.address.is_some()));
         let previous_bytes = slot.get_memory_bytes();
+        let had_content = u32::from(slot.has_content());
         let result = update(slot);
+        self.content_count = self.content_count + u32::from(slot.has_content()) - had_content;
         self.resident_bytes = self.resident_bytes + slot.get_memory_bytes() - previous_bytes;
         let is_resident = u32::from(slot.frame.is_some());
         group.resident_count = group.resident_count + is_resident - was_resident;
