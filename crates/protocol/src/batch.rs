@@ -176,7 +176,14 @@ pub struct BatchBuilder {
 
 impl BatchBuilder {
     pub fn push_record(&mut self, record: &LogRecord) {
-        self.push_fragment(record, 0..record.deltas.len());
+        self.push_owned_record(record.clone());
+    }
+
+    pub(crate) fn push_owned_record(
+        &mut self,
+        LogRecord { key, partition, epoch, metadata, deltas }: LogRecord,
+    ) {
+        self.entries.push(Entry { key, partition, epoch, metadata, offset: 0, is_last: true, data: deltas });
     }
 
     /// Adds `record.deltas[range]` as one entry.
@@ -194,6 +201,19 @@ impl BatchBuilder {
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
+    }
+
+    pub(crate) fn count_entries(&self) -> usize {
+        self.entries.len()
+    }
+
+    /// Loads the entries, which other cores have written, into the CPU cache. Unlike those of encoding, these loads overlap.
+    pub(crate) fn load_entries(&self) {
+        const CACHE_LINE_BYTES: usize = 64;
+        const MAX_LOADED_BYTES: usize = 2 << 10;
+        let buffers = self.entries.iter().flat_map(|entry| [&entry.data[..], entry.key.as_bytes()]);
+        let bytes = buffers.flat_map(|buffer| buffer.iter().take(MAX_LOADED_BYTES).step_by(CACHE_LINE_BYTES));
+        std::hint::black_box(bytes.fold(0, |sum, byte| sum ^ byte));
     }
 
     /// Replaces consecutive records of one entity by one record with their range of sequences, where that is allowed.

@@ -1,5 +1,6 @@
 //! Entity keys, and their mapping to placement groups and hashes.
 
+use std::borrow::Cow;
 use std::fmt;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
@@ -15,11 +16,13 @@ pub const MAX_NAME_BYTES: usize = 512;
 const KEY_STORE_PREFIX: &str = "\u{1}";
 
 /// A class and a name. Keys are cheap to clone and are ordered by class, then by name.
-#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Eq, PartialOrd, Ord)]
 pub struct EntityKey {
     /// The class, a NUL byte and the name.
     text: Arc<str>,
     class_length: u16,
+    /// Whether `text` starts with `KEY_STORE_PREFIX`, so that a scan of many keys need not load their texts.
+    is_key_store: bool,
     hash: u64,
 }
 
@@ -46,7 +49,12 @@ impl EntityKey {
             return Err(InvalidEntityKey::NameLength { byte_count: name.len() });
         }
         let text: Arc<str> = [class, "\0", name].concat().into();
-        Ok(Self { hash: xxh3_64(text.as_bytes()), class_length: class.len() as u16, text })
+        Ok(Self {
+            hash: xxh3_64(text.as_bytes()),
+            class_length: class.len() as u16,
+            is_key_store: false,
+            text,
+        })
     }
 
     /// Like [`Self::new`], for the key of a log record, which may be that of a key store.
@@ -61,7 +69,12 @@ impl EntityKey {
     /// the entity's placement group and partition hash, and no request can name it.
     pub fn to_key_store(&self) -> Self {
         let class_length = self.class_length + KEY_STORE_PREFIX.len() as u16;
-        Self { text: [KEY_STORE_PREFIX, &self.text].concat().into(), class_length, hash: self.hash }
+        Self {
+            text: [KEY_STORE_PREFIX, &self.text].concat().into(),
+            class_length,
+            is_key_store: true,
+            hash: self.hash,
+        }
     }
 
     /// The inverse of [`Self::to_key_store`].
@@ -70,12 +83,18 @@ impl EntityKey {
         Self {
             text: text.into(),
             class_length: self.class_length - KEY_STORE_PREFIX.len() as u16,
+            is_key_store: false,
             hash: self.hash,
         }
     }
 
     pub fn is_key_store(&self) -> bool {
-        self.text.starts_with(KEY_STORE_PREFIX)
+        self.is_key_store
+    }
+
+    /// The class, a NUL byte and the name.
+    pub(crate) fn as_bytes(&self) -> &[u8] {
+        self.text.as_bytes()
     }
 
     pub fn class(&self) -> &str {
@@ -98,6 +117,13 @@ impl EntityKey {
 
     pub fn placement_group(&self) -> PlacementGroup {
         self.home_site().map_or(PlacementGroup::DEFAULT, PlacementGroup::for_site)
+    }
+}
+
+impl PartialEq for EntityKey {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.hash == other.hash && (Arc::ptr_eq(&self.text, &other.text) || self.text == other.text)
     }
 }
 
@@ -127,7 +153,11 @@ impl Serialize for EntityKey {
 
 impl<'de> Deserialize<'de> for EntityKey {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (class, name) = <(String, String)>::deserialize(deserializer)?;
+        #[derive(Deserialize)]
+        #[serde(transparent)]
+        struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
+
+        let (Text(class), Text(name)) = Deserialize::deserialize(deserializer)?;
         Self::decode(&class, &name).map_err(serde::de::Error::custom)
     }
 }

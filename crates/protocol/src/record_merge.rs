@@ -27,17 +27,20 @@ pub(crate) fn merge_records(entries: &mut Vec<Entry>) {
     }
     // The sort is stable, and an entity has the hash of its key store.
     entries.sort_by_key(|entry| entry.key.partition_hash());
-    if !entries.windows(2).any(|pair| can_merge(&pair[0], &pair[1])) {
-        return;
-    }
-    let mut merged_entries = Vec::with_capacity(entries.len());
-    for run in entries.chunk_by(can_merge) {
-        match merge_run(run) {
-            Some(entry) => merged_entries.push(entry),
-            None => merged_entries.extend_from_slice(run),
+    let (mut start_index, mut kept_count) = (0, 0);
+    while let Some(run) = entries[start_index..].chunk_by(can_merge).next() {
+        let end_index = start_index + run.len();
+        if let Some(entry) = merge_run(run) {
+            start_index = end_index - 1;
+            entries[start_index] = entry;
         }
+        for index in start_index..end_index {
+            entries.swap(kept_count, index);
+            kept_count += 1;
+        }
+        start_index = end_index;
     }
-    *entries = merged_entries;
+    entries.truncate(kept_count);
 }
 
 /// Returns `None` unless the result is smaller than `run`, whose size the writer has reserved.
@@ -56,8 +59,9 @@ fn merge_run(run: &[Entry]) -> Option<Entry> {
         u32::try_from(last.metadata.sequence.0 - first.metadata.get_first_sequence().0).ok()?;
     let metadata = EntityMetadata { merged_count, ..last.metadata };
     (data.len() < run.iter().map(|entry| entry.data.len()).sum()).then(|| Entry {
+        key: last.key.clone(),
         metadata,
         data,
-        ..last.clone()
+        ..*last
     })
 }

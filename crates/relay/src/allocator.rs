@@ -18,9 +18,13 @@ use crate::{Disk, DiskFile, DiskLimits, DiskLog};
 const MAX_SPARE_BYTES: u64 = 256 << 20;
 /// Zeros are synced in pieces this small so that they do not delay the flusher's fdatasync.
 const ZERO_CHUNK_BYTES: usize = 256 << 10;
+/// Linux caches a write in one folio, and each later write to it or sync of it visits all of its blocks.
+const ZERO_WRITE_BYTES: usize = 16 << 10;
 
 async fn write_zeros(file: &dyn DiskFile, offset: u64) -> io::Result<()> {
-    file.write_at(offset, &vec![0; ZERO_CHUNK_BYTES])?;
+    for offset in (offset..offset + ZERO_CHUNK_BYTES as u64).step_by(ZERO_WRITE_BYTES) {
+        file.write_at(offset, &[0; ZERO_WRITE_BYTES])?;
+    }
     file.sync_data().await
 }
 

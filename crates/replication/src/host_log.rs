@@ -206,7 +206,11 @@ impl HostLog {
         let now = self.context.environment.get_monotonic_time();
         input(&mut writer, now);
         if let Some(batch) = writer.take_due_batch(now) {
-            let batch = MutexGuard::unlocked(&mut writer, || batch.encode());
+            let next_batch_time = writer.predict_batch_time();
+            let batch = MutexGuard::unlocked(&mut writer, || {
+                self.wakeup.schedule_at(next_batch_time);
+                batch.encode()
+            });
             writer.send_encoded_batch(now, batch);
         }
         let (completions, other_actions): (Vec<_>, Vec<_>) = std::iter::from_fn(|| writer.poll_action(now))

@@ -56,6 +56,19 @@ impl CachedPart {
         self.files.lock().iter().find(|file| file.start <= range.start && range.end <= file.end).cloned()
     }
 
+    /// Returns a test of whether one file has a range, for ranges in ascending order. Unlike `find_file`, it takes
+    /// constant time for each.
+    pub fn create_range_filter(&self) -> impl FnMut(Range<u64>) -> bool + use<> {
+        let (mut files, mut max_end) = (self.files.lock().clone(), None);
+        files.sort_unstable_by_key(|file| std::cmp::Reverse(file.start));
+        move |range| {
+            while let Some(file) = files.pop_if(|file| file.start <= range.start) {
+                max_end = max_end.max(Some(file.end));
+            }
+            Some(range.end) <= max_end
+        }
+    }
+
     fn format_file_name(&self, file: &Range<u64>) -> String {
         format!("{:032x}-{:x}-{:x}", self.id, file.start, file.end)
     }

@@ -125,7 +125,7 @@ impl RunWriter {
         let index = RunIndex { time_ms, ..RunIndex::default() };
         Self {
             index,
-            block_content: Vec::new(),
+            block_content: Vec::with_capacity(2 * MIN_BLOCK_BYTES),
             part_index: 0,
             part_bytes: 0,
             part_slices: Vec::new(),
@@ -174,6 +174,9 @@ impl RunWriter {
     }
 
     fn finish_block(&mut self) {
+        if self.block_content.len() >= MIN_BLOCK_BYTES {
+            self.frames.reserve_exact((SLICE_BYTES + 2 * MIN_BLOCK_BYTES).saturating_sub(self.frames.len()));
+        }
         let frame_bytes = append_frame(&self.block_content, &mut self.frames);
         self.index.blocks.push(BlockSummary {
             part_index: self.part_index,

@@ -1,6 +1,6 @@
 //! Compaction: replaces the newest layers of a partition with one layer.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
 use pindb_protocol::page_delta::{PageChecksum, iterate_deltas};
@@ -129,9 +129,12 @@ fn find_last_suspect_layer(reader: &PartitionReader, view: &View) -> Option<usiz
 }
 
 fn find_outweighed_layer(reader: &PartitionReader, layers: &[Run]) -> Option<usize> {
+    if layers.len() < MIN_MERGED_LAYERS {
+        return None;
+    }
     let overlap_factor = if reader.has_ready_standby() { STANDBY_WEIGHT_FACTOR } else { 1 };
     let (mut selected, mut total_bytes, mut largest_bytes) = (None, 0, 0);
-    let (mut distinct_chunks, mut chunk_count) = (BTreeSet::new(), 0);
+    let (mut distinct_chunks, mut chunk_count) = (HashSet::new(), 0);
     for (index, layer) in layers.iter().enumerate().rev() {
         for &(fingerprint, span) in &layer.summary.spans {
             distinct_chunks.extend((span.first_chunk..=span.last_chunk).map(|chunk| (fingerprint, chunk)));

@@ -1,12 +1,12 @@
 //! Streams pieces from existing runs into a new layer, in bounded memory.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join;
 use object_store::PutPayload;
-use pindb_protocol::page_delta::merge_deltas;
+use pindb_protocol::page_delta::{iterate_deltas, merge_deltas};
 use pindb_protocol::partition_manifest::{LayerId, LayerReference, PartitionChange, PartitionRejection};
 use pindb_protocol::{EntityKey, Sequence};
 
@@ -21,7 +21,7 @@ use crate::format::paths::{
 use crate::format::run::{RunWriter, get_sort_key};
 use crate::restore::pieces::{BlockSet, IntactPieces, PieceQuery};
 use crate::restore::reader::{PartitionReader, ReaderState};
-use crate::restore::run::{Run, compute_fingerprint};
+use crate::restore::run::{BlockAddress, Run, compute_fingerprint};
 use crate::restore::view::LogSource;
 use crate::store::read_cache::ReadMode;
 
@@ -66,7 +66,7 @@ pub(crate) fn find_entities<'a>(
     state: &ReaderState,
     runs: impl IntoIterator<Item = &'a Run>,
 ) -> Vec<(EntityKey, Sequence)> {
-    let fingerprints: BTreeSet<u32> =
+    let fingerprints: HashSet<u32> =
         runs.into_iter().flat_map(|run| &run.summary.spans).map(|entry| entry.0).collect();
     let mut entities: Vec<_> = state
         .entities
@@ -74,19 +74,23 @@ pub(crate) fn find_entities<'a>(
         .filter(|(key, _)| fingerprints.contains(&compute_fingerprint(key)))
         .map(|(key, entity)| (key.clone(), entity.layer_sequence))
         .collect();
-    entities.sort_by(|left, right| get_sort_key(&left.0).cmp(&get_sort_key(&right.0)));
+    entities.sort_unstable_by(|left, right| get_sort_key(&left.0).cmp(&get_sort_key(&right.0)));
     entities
 }
 
-/// Merges the versions of one chunk, oldest first, for a database of `page_count` pages.
+/// Merges the versions of one chunk, oldest first, for a database of `page_count` pages. Each is the result of a merge.
 pub(crate) fn merge_chunk(
     key: &EntityKey,
     chunk_index: u32,
     versions: &[Bytes],
     page_count: u32,
 ) -> Result<Bytes> {
+    let is_within_database = |deltas: &[u8]| {
+        chunk_index < page_count / CHUNK_PAGES
+            || iterate_deltas(deltas).all(|delta| delta.is_ok_and(|delta| delta.page_index < page_count))
+    };
     match versions {
-        [deltas] if chunk_index < page_count / CHUNK_PAGES => Ok(deltas.clone()),
+        [deltas] if is_within_database(deltas) => Ok(deltas.clone()),
         _ => merge_deltas(versions.iter().map(|deltas| &deltas[..]), page_count)
             .map_err(|error| ArchiveError::from_damage(key, error)),
     }
@@ -116,7 +120,10 @@ impl Archive {
                 && step_queries.len() < MAX_STEP_QUERIES
                 && let Some(query) = queries.next()
             {
-                let new_blocks = query.blocks.iter().filter(|&address| addresses.insert(address.clone()));
+                let is_new = |address: &&BlockAddress| {
+                    !addresses.contains(*address) && addresses.insert((*address).clone())
+                };
+                let new_blocks = query.blocks.iter().filter(is_new);
                 step_bytes += new_blocks.map(|address| u64::from(address.content_bytes)).sum::<u64>();
                 step_queries.push(query);
                 duty_cycle.pause_if_due();

@@ -97,9 +97,10 @@ async fn fill_disk_cache(reader: &Arc<PartitionReader>) -> Option<()> {
     loop {
         sleep(DISK_CACHE_CHECK_INTERVAL.mul_f64(archive.generate_jitter())).await;
         let plan_ranges = |_: &PartitionReader, state: &ReaderState| {
-            let mut ranges =
-                plan_downloads(state.view.log_runs.iter().flat_map(|log_run| log_run.run.iterate_blocks()));
-            ranges.extend(state.plan_layer_downloads(|_| false).initial);
+            let mut ranges = plan_downloads(
+                state.view.log_runs.iter().flat_map(|log_run| log_run.run.iterate_missing_blocks()),
+            );
+            ranges.extend(state.plan_layer_downloads(&[]).initial);
             ranges
         };
         let ranges = reader.plan_maintenance(plan_ranges).await;

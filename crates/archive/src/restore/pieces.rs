@@ -49,16 +49,29 @@ pub(crate) struct IntactPieces {
     pub pieces: Vec<Piece>,
 }
 
+struct FetchedBlock {
+    /// The frame, until it is decoded. One that spans extents has several slices.
+    slices: Vec<Bytes>,
+    pieces: Option<Result<Vec<Piece>>>,
+}
+
 /// Fetched blocks. Each is decoded at its first use.
 pub(crate) struct BlockSet {
-    /// A frame that spans extents has several slices.
-    frames: BTreeMap<BlockAddress, Vec<Bytes>>,
-    pieces: BTreeMap<BlockAddress, Result<Vec<Piece>>>,
+    blocks: BTreeMap<BlockAddress, FetchedBlock>,
     /// If set, the pieces of other entities are not decoded.
     only_key: Option<EntityKey>,
 }
 
 impl BlockSet {
+    fn new(
+        frames: impl IntoIterator<Item = (BlockAddress, Vec<Bytes>)>,
+        only_key: Option<EntityKey>,
+    ) -> Self {
+        let blocks =
+            frames.into_iter().map(|(address, slices)| (address, FetchedBlock { slices, pieces: None }));
+        Self { blocks: blocks.collect(), only_key }
+    }
+
     /// Removes and returns the query's pieces, oldest first. This is CPU-bound.
     pub fn take_pieces(&mut self, query: &PieceQuery) -> Result<Vec<Piece>> {
         let IntactPieces { damage, pieces } = self.take_intact_pieces(query);
@@ -106,21 +119,22 @@ impl BlockSet {
     /// # Panics
     /// If the block was not fetched.
     pub fn decode_block(&mut self, address: &BlockAddress) -> Result<&mut Vec<Piece>> {
-        if let Some((address, slices)) = self.frames.remove_entry(address) {
+        let FetchedBlock { slices, pieces } = self.blocks.get_mut(address).expect("the block was fetched");
+        let decode_frame = || {
+            let slices = std::mem::take(slices);
             let frame = if let [slice] = &slices[..] { slice.clone() } else { slices.concat().into() };
             let pieces = self
                 .only_key
                 .as_ref()
                 .map_or_else(|| decode_block(&frame), |key| decode_entity_pieces(&frame, key));
-            let pieces = pieces.map_err(|error| {
+            pieces.map_err(|error| {
                 ArchiveError::from_damage(
                     format_args!("{} at offset {}", address.region.path, address.start),
                     error,
                 )
-            });
-            self.pieces.insert(address, pieces);
-        }
-        self.pieces.get_mut(address).expect("the block was fetched").as_mut().map_err(|error| error.clone())
+            })
+        };
+        pieces.get_or_insert_with(decode_frame).as_mut().map_err(|error| error.clone())
     }
 }
 
@@ -161,11 +175,8 @@ impl Archive {
             (!self.suspect_damaged_block(address, &slices))
                 .then(|| (address.clone(), extract_frame(address, &slices)))
         };
-        Some(BlockSet {
-            frames: query.blocks.iter().map(get_frame).collect::<Option<_>>()?,
-            only_key: Some(query.key.clone()),
-            pieces: BTreeMap::new(),
-        })
+        let frames: Vec<_> = query.blocks.iter().map(get_frame).collect::<Option<_>>()?;
+        Some(BlockSet::new(frames, Some(query.key.clone())))
     }
 
     /// Returns whether the block is damaged in `slices`, and the next read may get another copy.
@@ -227,6 +238,6 @@ impl Archive {
                 frames.insert(address, frame);
             }
         }
-        Ok(BlockSet { frames, pieces: BTreeMap::new(), only_key: None })
+        Ok(BlockSet::new(frames, None))
     }
 }

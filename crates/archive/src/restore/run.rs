@@ -193,11 +193,24 @@ impl Run {
         (0..self.summary.blocks.len()).map(|block_index| self.locate_block(block_index))
     }
 
+    /// The indexes of the blocks that the disk cache lacks, in ascending order.
+    pub fn find_missing_blocks(&self) -> Vec<u32> {
+        let mut filters = Vec::from_iter(self.cached_parts.iter().map(|part| part.create_range_filter()));
+        let blocks = (0..).zip(&self.summary.blocks).filter(|&(_, &(offset, block))| {
+            !filters[block.part_index as usize](offset..offset + u64::from(block.stored_bytes))
+        });
+        blocks.map(|(block_index, _)| block_index).collect()
+    }
+
+    pub fn iterate_missing_blocks(&self) -> impl Iterator<Item = BlockAddress> + '_ {
+        self.find_missing_blocks().into_iter().map(|block_index| self.locate_block(block_index as usize))
+    }
+
     pub fn iterate_cached_parts(&self) -> impl Iterator<Item = &Arc<CachedPart>> {
         self.cached_parts.iter().chain([&self.index_part])
     }
 
-    fn locate_block(&self, block_index: usize) -> BlockAddress {
+    pub fn locate_block(&self, block_index: usize) -> BlockAddress {
         let (offset, block) = self.summary.blocks[block_index];
         let start = self.first_block_offset + offset;
         let region = self.regions[block.part_index as usize].clone();

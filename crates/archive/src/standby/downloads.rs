@@ -1,6 +1,6 @@
 //! Chooses which of a partition's blocks the disk cache should hold, and downloads them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::{EntityKey, Sequence};
@@ -25,33 +25,42 @@ pub(crate) struct LayerDownloads {
 }
 
 impl ReaderState {
-    /// Leaves out the entities for which `is_prepared` holds. A busy entity fills most of each new layer, and the
-    /// standby already has those commits from the segments.
-    pub(crate) fn plan_layer_downloads(&self, is_prepared: impl Fn(&EntityKey) -> bool) -> LayerDownloads {
+    /// Leaves out `prepared_keys`. A busy entity fills most of each new layer, and the standby already has those commits
+    /// from the segments. This follows every segment, so it visits the entities only if a block is missing.
+    pub(crate) fn plan_layer_downloads(&self, prepared_keys: &[EntityKey]) -> LayerDownloads {
         let (mut initial, mut remaining) = (Vec::new(), Vec::new());
+        let prepared_fingerprints = Vec::from_iter(prepared_keys.iter().map(compute_fingerprint));
         // After a split, layers also hold the entities of other partitions.
         let fingerprints = std::cell::LazyCell::new(|| {
-            BTreeSet::from_iter(self.entities.keys().filter(|key| !is_prepared(key)).map(compute_fingerprint))
+            HashSet::<u32>::from_iter(self.entities.keys().map(compute_fingerprint))
         });
         for layer in self.view.layers.iter().rev() {
-            if layer.iterate_blocks().all(|block| block.is_on_disk()) {
+            let missing_indexes = layer.find_missing_blocks();
+            if missing_indexes.is_empty() {
                 continue;
             }
-            let mut first_chunks = vec![u32::MAX; layer.iterate_blocks().len()];
-            for (_, span) in layer.summary.spans.iter().filter(|entry| fingerprints.contains(&entry.0)) {
-                let first_chunk = &mut first_chunks[span.block_index as usize];
-                *first_chunk = span.first_chunk.min(*first_chunk);
+            let mut first_chunks = vec![u32::MAX; missing_indexes.len()];
+            for (fingerprint, span) in &layer.summary.spans {
+                if let Ok(index) = missing_indexes.binary_search(&span.block_index)
+                    && !prepared_fingerprints.contains(fingerprint)
+                    && fingerprints.contains(fingerprint)
+                {
+                    first_chunks[index] = span.first_chunk.min(first_chunks[index]);
+                }
             }
-            for (block, first_chunk) in layer.iterate_blocks().zip(first_chunks) {
+            for (block_index, first_chunk) in missing_indexes.into_iter().zip(first_chunks) {
+                let locate_block = || layer.locate_block(block_index as usize);
                 match first_chunk {
                     u32::MAX => {}
-                    _ if first_chunk < MAX_COMPLETE_PAGES / CHUNK_PAGES => initial.push(block),
-                    _ => remaining.push(block),
+                    _ if first_chunk < MAX_COMPLETE_PAGES / CHUNK_PAGES => initial.push(locate_block()),
+                    _ => remaining.push(locate_block()),
                 }
             }
         }
         // Until their next checkpoint, these entities start from a dormant snapshot.
-        let awakened = self.entities.iter().filter(|(_, entity)| entity.layer_sequence == Sequence(0));
+        let entities =
+            self.view.dormant.iterate_layers().next().map(|_| &self.entities).into_iter().flatten();
+        let awakened = entities.filter(|(_, entity)| entity.layer_sequence == Sequence(0));
         let snapshots = awakened.filter_map(|(key, _)| self.view.dormant.find_blocks(key)).flatten();
         let mut initial = plan_downloads(initial.into_iter());
         initial.extend(BTreeSet::from_iter(snapshots.filter(|block| !block.is_on_disk())));

@@ -133,7 +133,7 @@ impl PartitionStandby {
         self.select_prepared_entities(archive, busy_keys).await?;
         self.advance_prepared_entities(archive, mode).await?;
         let prepared_keys = Vec::from_iter(self.prepared_entities.lock().keys().cloned());
-        let downloads = self.index.read().plan_layer_downloads(|key| prepared_keys.contains(key));
+        let downloads = self.index.read().plan_layer_downloads(&prepared_keys);
         if !archive.download_ranges(downloads.initial, should_stop).await? {
             return Ok(false);
         }
@@ -255,6 +255,6 @@ impl PartitionStandby {
 }
 
 async fn download_log_runs(archive: &Archive, runs: &[LogRun]) -> Result<()> {
-    let ranges = plan_downloads(runs.iter().flat_map(|log_run| log_run.run.iterate_blocks()));
+    let ranges = plan_downloads(runs.iter().flat_map(|log_run| log_run.run.iterate_missing_blocks()));
     archive.download_ranges(ranges, &|| false).await.map(drop)
 }

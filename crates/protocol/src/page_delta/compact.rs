@@ -34,8 +34,8 @@ impl CompactEncoder {
         let header = u64::from(delta.page_index - self.next_index) << 2
             | u64::from(delta.checksum.to_full().is_none()) << 1
             | u64::from(delta.has_zero_base);
-        postcard::to_extend(&(header, delta.ranges.len()), &mut *output)
-            .expect("serialization into memory cannot fail");
+        append_leb128(header, output);
+        append_leb128(delta.ranges.len() as u64, output);
         output.extend_from_slice(delta.ranges);
         self.next_index = delta.page_index + 1;
     }
@@ -43,6 +43,14 @@ impl CompactEncoder {
     pub fn append_checksums(self, output: &mut Vec<u8>) {
         output.extend(self.checksums.iter().rev());
     }
+}
+
+fn append_leb128(mut value: u64, output: &mut Vec<u8>) {
+    while value >= 0x80 {
+        output.push(value as u8 | 0x80);
+        value >>= 7;
+    }
+    output.push(value as u8);
 }
 
 /// Removes the first entry and its checksum from `input`. The entry's page is `next_index` or a later one.

@@ -9,6 +9,9 @@ use super::{
 };
 use crate::PAGE_BYTES;
 
+/// The pages of a few small commits. Growing a vector several times costs more than merging those.
+const INITIAL_DELTA_CAPACITY: usize = 64;
+
 /// Merges the deltas of consecutive commits, oldest first, into deltas with the same effect. The database is
 /// not needed. `page_count` is its size after the last commit; entries past that size are dropped.
 pub fn merge_deltas<'a>(
@@ -40,11 +43,17 @@ fn merge_pages<'a>(
     is_selected: impl Fn(u32) -> bool,
     chunk_pages: u32,
 ) -> Result<Vec<(u32, Bytes)>, DeltaError> {
-    let mut deltas = commits.into_iter().flat_map(iterate_deltas).collect::<Result<Vec<_>, _>>()?;
-    deltas.retain(|delta| is_selected(delta.page_index));
+    let (mut deltas, mut input_bytes) = (Vec::with_capacity(INITIAL_DELTA_CAPACITY), 0);
+    for commit in commits {
+        input_bytes += commit.len();
+        for delta in iterate_deltas(commit) {
+            deltas.extend(Some(delta?).filter(|delta| is_selected(delta.page_index)));
+        }
+    }
     // The sort is stable, so each page's entries stay in commit order.
     deltas.sort_by_key(|delta| delta.page_index);
-    let (mut chunks, mut builder, mut ranges) = (Vec::new(), DeltaBuilder::default(), Vec::new());
+    let (mut chunks, mut ranges) = (Vec::new(), Vec::with_capacity(input_bytes.min(PAGE_BYTES)));
+    let mut builder = DeltaBuilder::with_capacity((2 * input_bytes).min(2 * PAGE_BYTES));
     for chunk in
         deltas.chunk_by(|left, right| left.page_index / chunk_pages == right.page_index / chunk_pages)
     {

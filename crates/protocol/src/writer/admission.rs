@@ -7,6 +7,7 @@
 
 use std::time::Duration;
 
+use super::fair_queue::ByteCounts;
 use super::member::Member;
 use super::{LogWriter, State};
 use crate::{AppendRefusal, EntityKey, LogEnded, LogRecord, Mutation};
@@ -46,8 +47,8 @@ impl<T> LogWriter<T> {
             return Err(AppendRefusal::NoQuorum);
         }
         let share_bytes = self.compute_share_bytes(now, commit_bytes);
-        let entity_bytes = self.queue.get_unarchived_bytes(&record.key).total + commit_bytes;
-        if entity_bytes > share_bytes && !Mutation::R12AdmitEverything.is_active() {
+        let held_bytes = self.count_held_bytes(&record.key, commit_bytes, share_bytes);
+        if held_bytes.total + commit_bytes > share_bytes && !Mutation::R12AdmitEverything.is_active() {
             let capacity_bytes = self.combine_relay_bytes(|member| member.capacity_bytes);
             let limit_bytes = (capacity_bytes / 2).max(MIN_RELAY_COMMIT_LIMIT_BYTES);
             if commit_bytes > limit_bytes {
@@ -62,7 +63,7 @@ impl<T> LogWriter<T> {
         {
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }
-        Ok(self.queue_record(now, record, queue_time, token, share_bytes))
+        Ok(self.queue_record(now, record, queue_time, token, held_bytes, share_bytes))
     }
 
     /// See [`crate::CommitLog::must_wait_for_throughput`]. A queue of `max_in_flight_kib` fills any window, so the wait
@@ -77,11 +78,12 @@ impl<T> LogWriter<T> {
     /// See [`crate::CommitLog::try_reserve`].
     pub fn try_reserve(&mut self, now: Duration, key: &EntityKey, byte_count: u64) -> bool {
         let commit_bytes = self.queue.add_header_bytes(key, byte_count);
-        let entity_bytes = self.queue.get_unarchived_bytes(key).total + commit_bytes;
+        let share_bytes = self.compute_share_bytes(now, commit_bytes);
+        let entity_bytes = self.count_held_bytes(key, commit_bytes, share_bytes).total + commit_bytes;
         let is_admitted = self.state == State::Open
             && commit_bytes <= self.config.get_max_commit_bytes()
             && self.membership.get_quorum_value(Member::is_responsive)
-            && entity_bytes <= self.compute_share_bytes(now, commit_bytes);
+            && entity_bytes <= share_bytes;
         self.queue.reserved_bytes += if is_admitted { commit_bytes } else { 0 };
         is_admitted
     }
@@ -104,8 +106,21 @@ impl<T> LogWriter<T> {
         if self.state != State::Open {
             return Err(LogEnded);
         }
-        let share_bytes = self.compute_share_bytes(now, self.queue.compute_record_bytes(&record));
-        Ok(self.queue_record(now, record, queue_time, token, share_bytes))
+        let commit_bytes = self.queue.compute_record_bytes(&record);
+        let share_bytes = self.compute_share_bytes(now, commit_bytes);
+        let held_bytes = self.count_held_bytes(&record.key, commit_bytes, share_bytes);
+        Ok(self.queue_record(now, record, queue_time, token, held_bytes, share_bytes))
+    }
+
+    /// The entity's unarchived bytes. The result can be too high, but only if a commit of `commit_bytes` is then still
+    /// neither throttled nor refused.
+    fn count_held_bytes(&mut self, key: &EntityKey, commit_bytes: u64, share_bytes: u64) -> ByteCounts {
+        let charged_bytes = self.queue.get_charged_bytes(key);
+        if charged_bytes.total + commit_bytes <= share_bytes / 2 {
+            return charged_bytes;
+        }
+        self.queue.release_charges(usize::MAX);
+        self.queue.get_charged_bytes(key)
     }
 
     fn fits_one_entry(&self, record: &LogRecord) -> bool {
@@ -119,10 +134,10 @@ impl<T> LogWriter<T> {
         record: LogRecord,
         queue_time: Duration,
         token: T,
+        held_bytes: ByteCounts,
         share_bytes: u64,
     ) -> Duration {
         self.pacer.count_commit(queue_time);
-        let held_bytes = self.queue.get_unarchived_bytes(&record.key);
         let entity_bytes = held_bytes.total + self.queue.compute_record_bytes(&record);
         // Delaying a small commit would not shrink a backlog of large ones.
         let throttled_bytes =
@@ -142,8 +157,9 @@ impl<T> LogWriter<T> {
         if !self.membership.get_quorum_value(Member::is_responsive) {
             return Err(AppendRefusal::NoQuorum);
         }
-        let entity_bytes = self.queue.get_unarchived_bytes(key).total + ORDINARY_COMMIT_BYTES;
-        if entity_bytes > self.compute_share_bytes(now, ORDINARY_COMMIT_BYTES) {
+        let share_bytes = self.compute_share_bytes(now, ORDINARY_COMMIT_BYTES);
+        let held_bytes = self.count_held_bytes(key, ORDINARY_COMMIT_BYTES, share_bytes);
+        if held_bytes.total + ORDINARY_COMMIT_BYTES > share_bytes {
             self.archiver.has_refused_commit = true;
             return Err(AppendRefusal::Backlog { retry_after: BACKLOG_RETRY_AFTER });
         }

@@ -88,9 +88,8 @@ impl<T> LogWriter<T> {
     fn trim(&mut self, archived_index: BatchIndex) {
         assert!(archived_index <= self.commit_index);
         self.tail.trim(archived_index);
-        // Only completed records are released.
+        self.queue.set_archived_index(archived_index);
         self.complete_records();
-        self.queue.release_archived(archived_index);
         for member in &mut self.membership.members {
             member.advance_durable_index(archived_index);
         }

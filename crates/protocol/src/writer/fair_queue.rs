@@ -12,11 +12,12 @@ const ENTRY_HEADER_BYTES: usize = 128;
 const MIN_BULK_RECORD_BYTES: usize = 512 << 10;
 const MAX_STARTED_BULK_RECORDS: usize = 8;
 
-/// Exists while its entity has unarchived bytes. It also holds the records of the entity's key store, so that a recovery
+/// Exists while its entity has charges. It also holds the records of the entity's key store, so that a recovery
 /// yields a prefix of the appends to the two.
 #[derive(Clone, Debug)]
 struct Account<T> {
-    key: EntityKey,
+    /// Absent while the account is free.
+    key: Option<EntityKey>,
     /// Each record with its token and the time of its append.
     records: VecDeque<(LogRecord, T, Duration)>,
     /// How many bytes of the first record's deltas are already in batches.
@@ -68,6 +69,7 @@ pub(super) struct FairQueue<T> {
     pub reserved_bytes: u64,
     unconfirmed_charges: VecDeque<(Charge, Option<T>)>,
     confirmed_charges: VecDeque<Charge>,
+    archived_index: BatchIndex,
     /// The earliest append time among the entries of an unarchived batch and of all later ones. Both fields ascend.
     batch_append_times: VecDeque<(BatchIndex, Duration)>,
 }
@@ -92,6 +94,7 @@ impl<T> FairQueue<T> {
             reserved_bytes: 0,
             unconfirmed_charges: VecDeque::new(),
             confirmed_charges: VecDeque::new(),
+            archived_index: BatchIndex(0),
             batch_append_times: VecDeque::new(),
         }
     }
@@ -114,7 +117,8 @@ impl<T> FairQueue<T> {
         self.find_account_index(key).map_or(0, |index| self.accounts[index].unconfirmed_bytes)
     }
 
-    pub fn get_unarchived_bytes(&self, key: &EntityKey) -> ByteCounts {
+    /// Includes the archived charges that have not been released yet.
+    pub fn get_charged_bytes(&self, key: &EntityKey) -> ByteCounts {
         self.find_account_index(key).map(|index| self.accounts[index].unarchived_bytes).unwrap_or_default()
     }
 
@@ -167,7 +171,7 @@ impl<T> FairQueue<T> {
             && record.deltas.len() <= self.fragment_bytes
             && self.assigned_bytes + bytes + 2 * self.fragment_bytes as u64 <= budget_bytes
         {
-            self.builder.push_record(&record);
+            self.builder.push_owned_record(record);
             self.assigned_bytes += bytes;
             self.record_append_time(batch_index, now);
             return self
@@ -196,7 +200,7 @@ impl<T> FairQueue<T> {
         }
         let key = key.to_entity();
         let account = Account {
-            key: key.clone(),
+            key: Some(key.clone()),
             records: VecDeque::new(),
             sent_bytes: 0,
             deficit_bytes: 0,
@@ -324,18 +328,25 @@ impl<T> FairQueue<T> {
         }
     }
 
-    pub fn release_archived(&mut self, archived_index: BatchIndex) {
+    /// The charges up to `archived_index` stay in their accounts until `release_charges`.
+    pub fn set_archived_index(&mut self, archived_index: BatchIndex) {
         while self.batch_append_times.pop_front_if(|(index, _)| *index <= archived_index).is_some() {}
-        while let Some(charge) =
-            self.confirmed_charges.pop_front_if(|charge| charge.batch_index <= archived_index)
-        {
+        self.archived_index = archived_index;
+    }
+
+    /// Takes up to `max_count` archived charges from their accounts. Each misses the CPU cache several times, and a
+    /// segment can have over 10,000.
+    pub fn release_charges(&mut self, max_count: usize) {
+        for _ in 0..max_count {
+            let is_archived = |charge: &mut Charge| charge.batch_index <= self.archived_index;
+            let Some(charge) = self.confirmed_charges.pop_front_if(is_archived) else { return };
             let account = &mut self.accounts[charge.account_index];
             account.unarchived_bytes.total -= charge.bytes;
             if charge.is_fragment {
                 account.unarchived_bytes.fragments -= charge.bytes;
             }
             if account.unarchived_bytes.total == 0 {
-                self.account_indexes.remove(&account.key);
+                self.account_indexes.remove(&account.key.take().expect("an account with a charge is open"));
                 self.free_account_indexes.push(charge.account_index);
             }
         }
@@ -354,4 +365,38 @@ impl<T> FairQueue<T> {
 
 fn compute_entry_bytes(key: &EntityKey, data_bytes: usize) -> u64 {
     (ENTRY_HEADER_BYTES + key.class().len() + key.name().len() + data_bytes) as u64
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{EntityMetadata, Epoch, PartitionId, PlacementGroup};
+
+    #[test]
+    fn archived_charges_are_released_in_steps_and_close_their_accounts() {
+        let (mut queue, budget) = (FairQueue::new(1024), ByteCounts { total: 1 << 20, fragments: 0 });
+        for batch_index in [1, 2].map(BatchIndex) {
+            for index in 0..100 {
+                let record = LogRecord {
+                    key: EntityKey::new("Flight", &format!("{batch_index}-{index}")).unwrap(),
+                    partition: PartitionId {
+                        group: PlacementGroup::DEFAULT,
+                        first_hash: 0,
+                        last_hash: u64::MAX,
+                    },
+                    epoch: Epoch(1),
+                    metadata: EntityMetadata::default(),
+                    deltas: Default::default(),
+                };
+                queue.push_record(Duration::ZERO, record, (), batch_index, budget.total);
+            }
+            queue.fill_batch(batch_index, budget, &mut BatchBuilder::default());
+        }
+        while queue.pop_confirmed(BatchIndex(2)).is_some() {}
+        queue.set_archived_index(BatchIndex(1));
+        for (max_count, expected_count) in [(0, 200), (30, 170), (usize::MAX, 100)] {
+            queue.release_charges(max_count);
+            assert_eq!(queue.account_indexes.len(), expected_count);
+        }
+    }
 }

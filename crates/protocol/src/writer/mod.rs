@@ -32,6 +32,9 @@ use crate::{
     Mutation, NodeId, NodeInstance, RelayMessage, RelayResponse, WriterMessage,
 };
 
+/// The archived charges that each step of the writer releases, beside one for each record that it completes.
+const MIN_RELEASED_CHARGES: usize = 16;
+
 /// What a [`LogWriter`] asks its caller to do.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum WriterAction<T> {
@@ -106,6 +109,8 @@ pub struct LogWriter<T> {
     spare_builder: Option<BatchBuilder>,
     tail: Tail,
     pacer: Pacer,
+    /// The number of records and fragments in the last batch.
+    last_entry_count: usize,
     fragment_window: FragmentWindow,
     /// Every batch up to this index is on a quorum.
     commit_index: BatchIndex,
@@ -149,6 +154,7 @@ impl<T> LogWriter<T> {
             membership: Membership::new(manifest.ensemble.clone(), &config),
             archiver: Archiver::default(),
             pacer: Pacer::new(&config),
+            last_entry_count: 0,
             fragment_window: FragmentWindow::new(&config),
             round: HeartbeatRound::default(),
             heartbeat_round: HeartbeatRound::default(),
@@ -392,8 +398,12 @@ impl<T> LogWriter<T> {
         } else {
             self.completed_index
         };
+        // Releases outpace confirmations, and are spread over them so that no commit waits for those of a whole segment.
+        let mut release_count = MIN_RELEASED_CHARGES;
         while let Some(token) = self.queue.pop_confirmed(index) {
             self.actions.push_back(WriterAction::Complete { token, result: Ok(()) });
+            release_count += 1;
         }
+        self.queue.release_charges(release_count);
     }
 }

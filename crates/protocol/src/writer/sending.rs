@@ -8,6 +8,8 @@ use crate::{Batch, BatchBuilder, BatchIndex, NodeId, RelayMessage};
 
 /// A relay that is behind is sent `max_batch_kib` per interval, so that it delays no append to the others.
 const CATCH_UP_INTERVAL: Duration = Duration::from_millis(1);
+/// With random arrivals at this rate for each interval, one interval in 20 has none.
+const MIN_PREDICTIVE_ENTRY_COUNT: usize = 3;
 
 /// The entries of a batch that has its index, but no payload yet.
 pub struct UnencodedBatch {
@@ -26,6 +28,7 @@ impl UnencodedBatch {
     /// Merges and compresses the entries, which takes several microseconds for each record.
     pub fn encode(self) -> EncodedBatch {
         let Self { index, mut builder, has_fragments } = self;
+        builder.load_entries();
         builder.merge_records();
         // Fragments arrive at hundreds of megabytes a second, so compressing them would occupy the event loop.
         let batch =
@@ -62,6 +65,12 @@ impl<T> LogWriter<T> {
         Some(time.max(self.fragment_window.get_batch_time(queued_bytes)))
     }
 
+    /// The earliest time of the next batch, if commits are so frequent that it will almost certainly have one. A timer
+    /// that is set to this time after a batch saves the first commit of the next one from waking the timer's thread.
+    pub fn predict_batch_time(&self) -> Option<Duration> {
+        (self.last_entry_count >= MIN_PREDICTIVE_ENTRY_COUNT).then(|| self.pacer.get_batch_time(false, false))
+    }
+
     pub(super) fn get_catch_up_time(&self) -> Option<Duration> {
         let behind = self
             .membership
@@ -93,6 +102,7 @@ impl<T> LogWriter<T> {
         budget.fragments = budget.fragments.min(self.fragment_window.get_paced_bytes(now));
         let size = self.queue.fill_batch(index, budget, &mut builder);
         self.pacer.count_batch(now);
+        self.last_entry_count = builder.count_entries();
         if size.total > size.fragments {
             self.fragment_window.count_small_commit(now);
         }
