@@ -21,7 +21,7 @@ pub struct LogWriterConfig {
     pub relay_selection_interval_ms: u64,
     /// The least time between two batches while an earlier batch is unconfirmed. An idle log sends at once.
     pub batch_interval_us: u64,
-    /// Batches are spaced by a twelfth of the quorum's round trip and their calls' queue time, by less on idle machines and by more on busy ones, but by at most this.
+    /// Batches are spaced by a twelfth of the quorum's round trip and their calls' queue time, by less on idle machines and by more on busy ones, but by at most this. If the host and its relays are all saturated, the result grows by up to a factor of two.
     pub max_batch_interval_us: u64,
     /// The size at which a batch takes no further entity's records.
     pub max_batch_kib: u64,

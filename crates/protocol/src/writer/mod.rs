@@ -291,12 +291,12 @@ impl<T> LogWriter<T> {
         self.send(recipients, RelayMessage::Dismissed { log_id: self.log_id, description });
     }
 
-    /// Reports the idle share of the host's CPU. Until the next call, batches are paced by that share or, if it is
-    /// lower, by the mean of the shares that the relays have reported.
+    /// Reports the idle share of the host's CPU. Until the next call, batches are paced by that share and by the
+    /// mean of the shares that the relays have reported.
     pub fn set_idle_cpu_percent(&mut self, idle_cpu_percent: u8) {
         let members = &self.membership.members;
         let relay_sum: usize = members.iter().map(|member| usize::from(member.idle_cpu_percent)).sum();
-        self.pacer.set_idle_cpu_percent(idle_cpu_percent.min((relay_sum / members.len()) as u8));
+        self.pacer.set_idle_cpu_percent(idle_cpu_percent, (relay_sum / members.len()) as u8);
         self.fragment_window.load_factor = self.pacer.get_load_factor();
     }
 

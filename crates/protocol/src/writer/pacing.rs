@@ -12,8 +12,12 @@ use super::LogWriterConfig;
 
 /// On idle machines, waiting for a batch adds at most one part in this many to a commit's latency.
 const LATENCY_DIVISOR: u32 = 12;
-/// Without any idle CPU time, waiting for a batch adds at most half to a commit's latency.
+/// On busy machines, waiting for a batch adds at most half to a commit's latency.
 const MAX_LOAD_FACTOR: f64 = LATENCY_DIVISOR as f64 / 2.0;
+/// Below this idle share on both the host and its relays, batches take CPU time that calls lack, so the interval grows
+/// in inverse proportion to the share, by up to `MAX_SATURATION_FACTOR`.
+const SATURATION_IDLE_PERCENT: f64 = 25.0;
+const MAX_SATURATION_FACTOR: f64 = 2.0;
 /// Below this busy share of the CPU, the round trip counts only in proportion to the busy share.
 const LIGHT_LOAD_SHARE: f64 = 1.0 / 3.0;
 /// Full batches at a shorter interval would fill `max_in_flight_kib`, and small commits would wait for it.
@@ -33,6 +37,8 @@ pub(super) struct Pacer {
     last_batch_time: Option<Duration>,
     /// Multiplies every interval. It is 1 on idle machines.
     load_factor: f64,
+    /// Multiplies the interval after `max_interval` has limited it.
+    saturation_factor: f64,
     /// The share of `round_trip` that counts for the interval between batches.
     round_trip_weight: f64,
 }
@@ -43,6 +49,7 @@ impl Pacer {
             min_interval: Duration::from_micros(config.batch_interval_us),
             max_interval: Duration::from_micros(config.max_batch_interval_us),
             load_factor: 1.0,
+            saturation_factor: 1.0,
             round_trip_weight: 1.0,
             ..Self::default()
         }
@@ -50,7 +57,11 @@ impl Pacer {
 
     /// Queueing delay is inversely proportional to the idle share, so its growth per unit of additional work is
     /// inversely proportional to the square of that share.
-    pub fn set_idle_cpu_percent(&mut self, idle_cpu_percent: u8) {
+    pub fn set_idle_cpu_percent(&mut self, host_percent: u8, relay_percent: u8) {
+        let (idle_cpu_percent, higher_percent) =
+            (host_percent.min(relay_percent), host_percent.max(relay_percent));
+        self.saturation_factor =
+            (SATURATION_IDLE_PERCENT / f64::from(higher_percent)).clamp(1.0, MAX_SATURATION_FACTOR);
         self.load_factor = (100.0 / f64::from(idle_cpu_percent)).powi(2).clamp(1.0, MAX_LOAD_FACTOR);
         let busy_share = 1.0 - f64::from(idle_cpu_percent) / 100.0;
         self.round_trip_weight = (busy_share / LIGHT_LOAD_SHARE).clamp(0.0, 1.0);
@@ -79,7 +90,10 @@ impl Pacer {
     }
 
     fn compute_interval(&self, latency: Duration) -> Duration {
-        (latency / LATENCY_DIVISOR).mul_f64(self.load_factor).min(self.max_interval)
+        (latency / LATENCY_DIVISOR)
+            .mul_f64(self.load_factor)
+            .min(self.max_interval)
+            .mul_f64(self.saturation_factor)
     }
 
     /// The time between two heartbeats for reads.
@@ -126,13 +140,25 @@ mod tests {
     fn light_load_shortens_the_interval_but_not_for_queued_calls() {
         let mut pacer = Pacer::new(&LogWriterConfig::default());
         for (idle_percent, expected_us) in [(100, 250), (90, 370), (80, 937), (60, 2777), (0, 6000)] {
-            pacer.set_idle_cpu_percent(idle_percent);
+            pacer.set_idle_cpu_percent(idle_percent, 100);
             assert!(measure_interval_us(&mut pacer, 12, 1).abs_diff(expected_us) <= 1, "{pacer:?}");
         }
-        pacer.set_idle_cpu_percent(100);
+        pacer.set_idle_cpu_percent(100, 100);
         pacer.count_commit(Duration::from_millis(48));
         assert_eq!(pacer.get_batch_time(false, false), Duration::from_millis(4));
         assert_eq!(pacer.get_round_interval(), Duration::from_millis(1));
+    }
+
+    #[test]
+    fn the_interval_doubles_only_if_the_host_and_its_relays_are_saturated() {
+        let mut pacer = Pacer::new(&LogWriterConfig::default());
+        for (host_percent, relay_percent, expected_us) in
+            [(0, 25, 6000), (25, 0, 6000), (20, 10, 7500), (10, 20, 7500), (12, 12, 12_000), (0, 0, 12_000)]
+        {
+            pacer.set_idle_cpu_percent(host_percent, relay_percent);
+            assert!(measure_interval_us(&mut pacer, 12, 1).abs_diff(expected_us) <= 1, "{pacer:?}");
+            assert_eq!(pacer.get_batch_time(true, false), Duration::from_millis(3));
+        }
     }
 
     #[test]

@@ -240,7 +240,8 @@ fn batch_rate_follows_the_idle_cpu_of_host_and_relays_and_an_idle_log_sends_at_o
         (70, [100; 5], 634),
         (100, [10, 30, 50, 70, 90], 292),
         (60, [80; 5], 420),
-        (0, [0; 5], 195),
+        (0, [25; 5], 195),
+        (0, [0; 5], 98),
     ] {
         let mut harness = Harness::start(5);
         for (relay, percent) in harness.relays.iter_mut().zip(relay_percents) {
