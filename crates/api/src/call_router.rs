@@ -746,7 +746,9 @@ impl Router for EntityCallRouter {
                 router.route_with_span(&mut request, SpanKind::Client, Forwarding::Enabled, None).await;
             // The sender repeats such an attempt, so it is no call of its own.
             if !result.as_ref().is_err_and(CallOrder::is_predecessor_missing) {
-                metrics.record_call(start_time.elapsed(), result.as_ref().err().map(|error| error.code));
+                metrics
+                    .counts
+                    .record_call(start_time.elapsed(), result.as_ref().err().map(|error| error.code));
             }
             result
         })

@@ -1,4 +1,4 @@
-//! Latency and errors by class and method.
+//! The latency of requests, and latency and errors by class and method.
 //!
 //! They bypass the recorder, whose histograms all threads write to, and which the console parses every 2 seconds.
 
@@ -22,10 +22,12 @@ pub(crate) const UNKNOWN_NAME: &str = "(unknown)";
 const MAX_METHOD_COUNT: usize = 1000;
 /// More than a node's default number of event loops.
 const SHARD_COUNT: usize = 32;
+const REQUEST_DURATION_METRIC: &str = "pindb_request_duration_seconds";
 const DURATION_METRIC: &str = "pindb_method_duration_seconds";
 const ERROR_METRIC: &str = "pindb_method_errors_total";
 
 pub(crate) static METHOD_TABLE: LazyLock<MethodTable> = LazyLock::new(MethodTable::default);
+pub(crate) static REQUEST_DURATION: LazyLock<CallCounts> = LazyLock::new(CallCounts::default);
 
 thread_local! {
     static SHARD_INDEX: usize = {
@@ -47,10 +49,45 @@ struct Counts {
 pub(crate) struct MethodMetrics {
     pub class: String,
     pub method: String,
+    pub counts: CallCounts,
+}
+
+#[derive(Default)]
+pub(crate) struct CallCounts {
     shards: [Mutex<Counts>; SHARD_COUNT],
 }
 
-impl MethodMetrics {
+impl Counts {
+    /// `labels` is empty, or a list without braces.
+    fn write_histogram(&self, text: &mut String, name: &str, labels: &str) -> std::fmt::Result {
+        let (bucket_prefix, labels) = match labels {
+            "" => Default::default(),
+            _ => (format!("{labels},"), format!("{{{labels}}}")),
+        };
+        let bounds = LATENCY_BUCKETS_SECONDS.iter().map(f64::to_string).chain(["+Inf".into()]);
+        let mut total_count = 0;
+        for (bound, count) in bounds.zip(self.call_counts) {
+            total_count += count;
+            writeln!(text, r#"{name}_bucket{{{bucket_prefix}le="{bound}"}} {total_count}"#)?;
+        }
+        writeln!(text, "{name}_sum{labels} {}\n{name}_count{labels} {total_count}", self.total_seconds)
+    }
+}
+
+fn write_description(text: &mut String, name: &str) -> std::fmt::Result {
+    let description = METRIC_CATALOG.iter().find(|metric| metric.name == name);
+    let MetricDescription { kind, help, .. } = description.expect("the catalog has the metric");
+    writeln!(text, "# HELP {name} {help}\n# TYPE {name} {}", kind.as_str())
+}
+
+/// Appends [`REQUEST_DURATION`] in the Prometheus text format.
+pub(crate) fn write_request_durations(text: &mut String) {
+    write_description(text, REQUEST_DURATION_METRIC)
+        .and_then(|()| REQUEST_DURATION.sum_shards().write_histogram(text, REQUEST_DURATION_METRIC, ""))
+        .expect("writing to a String cannot fail");
+}
+
+impl CallCounts {
     pub fn record_call(&self, duration: Duration, error_code: Option<ErrorCode>) {
         let seconds = duration.as_secs_f64();
         let mut counts = self.shards[SHARD_INDEX.with(|index| *index)].lock();
@@ -101,7 +138,7 @@ impl MethodTable {
             Box::leak(Box::new(MethodMetrics {
                 class: class.into(),
                 method: method.into(),
-                shards: Default::default(),
+                counts: CallCounts::default(),
             }))
         });
         self.methods.store(Arc::new(methods));
@@ -114,23 +151,15 @@ impl MethodTable {
         for metrics in self.methods.load_full().values() {
             let [class, method] = [&metrics.class, &metrics.method].map(|name| sanitize_label_value(name));
             let labels = format!(r#"class="{class}",method="{method}""#);
-            let Counts { call_counts, total_seconds, error_counts } = metrics.sum_shards();
-            let bounds = LATENCY_BUCKETS_SECONDS.iter().map(f64::to_string).chain(["+Inf".into()]);
-            let mut total_count = 0;
-            for (bound, count) in bounds.zip(call_counts) {
-                total_count += count;
-                writeln!(durations, r#"{DURATION_METRIC}_bucket{{{labels},le="{bound}"}} {total_count}"#)?;
-            }
-            writeln!(durations, "{DURATION_METRIC}_sum{{{labels}}} {total_seconds}")?;
-            writeln!(durations, "{DURATION_METRIC}_count{{{labels}}} {total_count}")?;
-            for (code, count) in error_counts {
+            let counts = metrics.counts.sum_shards();
+            counts.write_histogram(&mut durations, DURATION_METRIC, &labels)?;
+            for (code, count) in counts.error_counts {
                 writeln!(errors, r#"{ERROR_METRIC}{{{labels},code="{code}"}} {count}"#)?;
             }
         }
         for (name, lines) in [(DURATION_METRIC, durations), (ERROR_METRIC, errors)] {
-            let description = METRIC_CATALOG.iter().find(|metric| metric.name == name);
-            let MetricDescription { kind, help, .. } = description.expect("the catalog has both metrics");
-            write!(text, "# HELP {name} {help}\n# TYPE {name} {}\n{lines}", kind.as_str())?;
+            write_description(text, name)?;
+            text.push_str(&lines);
         }
         Ok(())
     }
@@ -146,7 +175,7 @@ mod tests {
         std::thread::scope(|scope| {
             for (milliseconds, code) in [(1, None), (500, Some(ErrorCode::Overloaded)), (60_000, None)] {
                 let metrics = table.register_method("Flight", "a\"b");
-                scope.spawn(move || metrics.record_call(Duration::from_millis(milliseconds), code));
+                scope.spawn(move || metrics.counts.record_call(Duration::from_millis(milliseconds), code));
             }
         });
         table.write_metrics(&mut text).unwrap();

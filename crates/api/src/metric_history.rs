@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use prometheus_parse::{Scrape, Value};
 use serde::{Deserialize, Serialize};
 
+use crate::method_metrics::write_request_durations;
 use crate::node::Node;
 use crate::process_metrics::{LATENCY_BUCKETS_SECONDS, read_cpu_seconds, read_resident_bytes};
 
@@ -117,10 +118,12 @@ struct MetricSnapshot {
 
 impl MetricSnapshot {
     fn read_from(node: &Node) -> Self {
+        let mut text = node.metrics.render();
+        write_request_durations(&mut text);
         Self {
             cpu_seconds: read_cpu_seconds(),
             resident_bytes: read_resident_bytes().unwrap_or_default(),
-            ..Self::parse(&node.metrics.render())
+            ..Self::parse(&text)
         }
     }
 

@@ -7,7 +7,7 @@ use metrics_exporter_prometheus::{Matcher, PrometheusBuilder, PrometheusHandle};
 use pindb_executor::TaskScope;
 use rustix::time::{ClockId, clock_gettime};
 
-use crate::method_metrics::METHOD_TABLE;
+use crate::method_metrics::{METHOD_TABLE, write_request_durations};
 use crate::metric_catalog::{METRIC_CATALOG, MetricDescription, describe_metrics};
 
 pub(crate) const LATENCY_BUCKETS_SECONDS: [f64; 20] = [
@@ -37,6 +37,7 @@ pub fn install_recorder(tasks: &TaskScope) -> anyhow::Result<PrometheusHandle> {
 pub(crate) fn render_metrics(recorder: &PrometheusHandle) -> String {
     let count_entries = |path| std::fs::read_dir(path).ok().map(|entries| entries.count() as f64);
     let mut text = recorder.render();
+    write_request_durations(&mut text);
     METHOD_TABLE.write_metrics(&mut text).expect("writing to a String cannot fail");
     for &MetricDescription { name, kind, help, .. } in METRIC_CATALOG {
         let value = match name {

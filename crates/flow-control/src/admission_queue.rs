@@ -81,6 +81,9 @@ pub struct AdmissionQueue {
     can_overload: bool,
     requests: BTreeMap<Ticket, QueueEntry>,
     next_index: u64,
+    /// Before it, at most `MAX_HARMLESS_COUNT` requests are late. An arrival then need not read the first of `requests`,
+    /// which another core is changing.
+    min_late_period_start: Option<Instant>,
     /// The estimated time for the requests that have not started.
     waiting_work: Duration,
     waiting_work_by_flow: BTreeMap<u64, Duration>,
@@ -98,6 +101,7 @@ impl AdmissionQueue {
             can_overload,
             requests: BTreeMap::new(),
             next_index: 0,
+            min_late_period_start: None,
             waiting_work: Duration::ZERO,
             waiting_work_by_flow: BTreeMap::new(),
             costs: BTreeMap::new(),
@@ -170,6 +174,7 @@ impl AdmissionQueue {
             .max(MIN_LATE_DURATION);
         let ticket = Ticket { late_time: request.arrival_time + late_duration, index: self.next_index };
         self.next_index += 1;
+        self.min_late_period_start = self.min_late_period_start.map(|time| time.min(ticket.late_time));
         let cost = self.costs.entry(request.handler_id).or_default();
         cost.request_count += 1;
         // Requests that cannot be refused must not take the shares of those that can.
@@ -185,9 +190,15 @@ impl AdmissionQueue {
 
     pub fn mark_started(&mut self, ticket: Ticket) {
         let Some(QueueEntry { request, work, .. }) = self.requests.get_mut(&ticket) else { return };
-        let work = std::mem::take(work);
+        let (flow_id, work) = (request.flow_id, std::mem::take(work));
+        self.subtract_waiting_work(flow_id, work);
+    }
+
+    fn subtract_waiting_work(&mut self, flow_id: u64, work: Duration) {
         self.waiting_work -= work;
-        if let Entry::Occupied(mut flow_work) = self.waiting_work_by_flow.entry(request.flow_id) {
+        if !work.is_zero()
+            && let Entry::Occupied(mut flow_work) = self.waiting_work_by_flow.entry(flow_id)
+        {
             *flow_work.get_mut() -= work;
             if flow_work.get().is_zero() {
                 flow_work.remove();
@@ -197,8 +208,8 @@ impl AdmissionQueue {
 
     /// `is_served` means that the request's first turn has just ended.
     pub fn remove_request(&mut self, now: Instant, ticket: Ticket, is_served: bool) -> Option<QueuedRequest> {
-        self.mark_started(ticket);
-        let request = self.requests.remove(&ticket)?.request;
+        let QueueEntry { request, work, .. } = self.requests.remove(&ticket)?;
+        self.subtract_waiting_work(request.flow_id, work);
         let cost = self.costs.entry(request.handler_id).or_default();
         cost.request_count -= 1;
         if is_served && let Some(start_time) = self.sample_start_time.replace(now) {
@@ -222,7 +233,12 @@ impl AdmissionQueue {
     fn update_periods(&mut self, now: Instant) {
         self.refusal_period.take_if(|period| now >= period.end_time);
         let request_count = self.requests.len();
+        if request_count <= MAX_HARMLESS_COUNT || self.min_late_period_start.is_some_and(|time| now < time) {
+            self.late_period = None;
+            return;
+        }
         let late_request = self.requests.iter().nth(MAX_HARMLESS_COUNT);
+        self.min_late_period_start = late_request.map(|(ticket, _)| ticket.late_time);
         let Some((_, QueueEntry { request, .. })) =
             late_request.filter(|(ticket, _)| ticket.late_time <= now)
         else {

@@ -42,7 +42,8 @@ impl HttpServer {
         connection: &Connection,
         caller: ApiResult<Caller>,
     ) -> impl Future<Output = Response> {
-        if connection.request_count.fetch_add(1, Ordering::Relaxed) == 0 {
+        let is_first_request = connection.request_count.fetch_add(1, Ordering::Relaxed) == 0;
+        if is_first_request {
             _ = connection.first_request.set(());
         }
         let headers = CallHeaders::collect(request.headers());
@@ -84,7 +85,10 @@ impl HttpServer {
                 response = create_memory_refusal();
             }
             identity.log_response(&mut response, path);
-            response.headers_mut().insert(REQUEST_ID, identity.format_request_id());
+            let mut request_id = identity.format_request_id();
+            // The first id puts the header's name into HTTP/2's table, so that later responses need not spell it.
+            request_id.set_sensitive(!is_first_request);
+            response.headers_mut().insert(REQUEST_ID, request_id);
             response
         }
     }

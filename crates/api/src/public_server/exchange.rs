@@ -27,7 +27,8 @@ use super::request_limits::{check_head_size, read_small_body};
 use super::revocable_body::{BodyGuard, create_revocable_body};
 use super::{Client, PublicServer, STREAM_WINDOW_BYTES};
 use crate::draining_body::DrainingBody;
-use crate::routes::{REQUEST_DURATION, count_error, create_upgrade_headers, spawn_web_socket};
+use crate::method_metrics::REQUEST_DURATION;
+use crate::routes::{count_error, create_upgrade_headers, spawn_web_socket};
 
 /// A body of a known length up to this is read before the Worker starts, which saves it a turn.
 const MAX_BUFFERED_BODY_BYTES: u64 = 64 << 10;
@@ -142,7 +143,7 @@ impl PublicServer {
             .unwrap_or_else(|status| create_error_response(status, is_head));
         let class = ["1xx", "2xx", "3xx", "4xx", "5xx"][usize::from(response.status().as_u16() / 100) - 1];
         metrics::counter!("pindb_worker_responses_total", "status" => class).increment(1);
-        REQUEST_DURATION.record(start_time.elapsed());
+        REQUEST_DURATION.record_call(start_time.elapsed(), None);
         if let Some(code) = find_failure_code(response.status()) {
             count_error(code);
         }

@@ -1,7 +1,6 @@
 //! Runs a request on its entity's owner, records its metrics, and encodes its response.
 
 use std::pin::pin;
-use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -15,11 +14,9 @@ use tokio::time::Instant;
 use super::error::{ApiError, ApiResult, OwnerLocation, create_json_response};
 use super::extractors::EntityTarget;
 use crate::call_router::{BatchPosition, Forwarding};
+use crate::method_metrics::REQUEST_DURATION;
 use crate::node::Node;
 use crate::request_log::{LoggedError, RequestTimings, is_failure};
-
-pub(crate) static REQUEST_DURATION: LazyLock<metrics::Histogram> =
-    LazyLock::new(|| metrics::histogram!("pindb_request_duration_seconds"));
 
 /// A request that its token allows, with the options that only this node needs.
 pub(crate) struct PreparedRequest {
@@ -45,8 +42,10 @@ impl PreparedRequest {
         let is_local = matches!(report, Some(TimingReport::Local { .. }));
         let owner_timings = report.map(|report| report.compute_timings(end_time));
         let timings = RequestTimings { total_duration: end_time - start_time, owner_timings, is_local };
-        REQUEST_DURATION.record(timings.total_duration);
-        method_metrics.record_call(timings.total_duration, result.as_ref().err().map(|error| error.code));
+        REQUEST_DURATION.record_call(timings.total_duration, None);
+        method_metrics
+            .counts
+            .record_call(timings.total_duration, result.as_ref().err().map(|error| error.code));
         (result.map_err(|error| add_error_details(node, &self.request.key, error)), timings)
     }
 

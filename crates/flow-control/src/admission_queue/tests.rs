@@ -248,3 +248,31 @@ fn slow_calls_start_early_enough_to_finish() {
 fn a_few_callers_that_wait_for_their_answers_are_served() {
     assert_property(check_few_callers, &[Mutation::IgnoreTimeout]);
 }
+
+#[test]
+fn a_late_period_lasts_exactly_while_too_many_requests_are_late() {
+    let mut random = StdRng::seed_from_u64(0);
+    let (mut queue, mut now) = (AdmissionQueue::new(Duration::from_millis(200), true), Instant::now());
+    let (mut tickets, mut late_step_count) = (Vec::<Ticket>::new(), 0);
+    for _ in 0..20_000 {
+        now += Duration::from_millis(random.random_range(0..3));
+        if random.random_range(0..30) >= tickets.len() {
+            let timeout = Duration::from_millis([40, 200, 30_000][random.random_range(0..3)]);
+            let request = QueuedRequest {
+                arrival_time: now,
+                timeout,
+                handler_id: 0,
+                flow_id: 0,
+                delay_factor: Some(1),
+            };
+            tickets.push(queue.insert_request(now, request));
+        } else {
+            queue.remove_request(now, tickets.swap_remove(random.random_range(0..tickets.len())), true);
+        }
+        queue.update_periods(now);
+        let late_count = tickets.iter().filter(|ticket| ticket.late_time <= now).count();
+        assert_eq!(queue.late_period.is_some(), late_count > MAX_HARMLESS_COUNT);
+        late_step_count += usize::from(queue.late_period.is_some());
+    }
+    assert!((1000..19_000).contains(&late_step_count), "{late_step_count}");
+}

@@ -7,7 +7,14 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Deeper JSON is hashed by its bytes.
 const MAX_DEPTH: usize = 256;
-const SEPARATORS: [char; 6] = [' ', '\t', '\r', '\n', ',', ':'];
+
+fn is_separator(byte: u8) -> bool {
+    matches!(byte, b' ' | b'\t' | b'\r' | b'\n' | b',' | b':')
+}
+
+fn skip_separators(json: &str) -> &str {
+    &json[json.bytes().take_while(|byte| is_separator(*byte)).count()..]
+}
 
 /// Returns a hash of `first` followed by `second`.
 pub(crate) fn combine_hashes(first: u64, second: u64) -> u64 {
@@ -35,6 +42,14 @@ fn hash_string(json: &str) -> Option<(usize, u64)> {
 
 /// Hashes the significant digits and the exponent. A conversion to `f64` would make different numbers equal.
 fn hash_number(text: &str) -> Option<u64> {
+    let digits = text.as_bytes();
+    if digits.first() != Some(&b'0') && digits.iter().all(u8::is_ascii_digit) {
+        let zero_count = digits.iter().rev().take_while(|digit| **digit == b'0').count();
+        return Some(combine_hashes(
+            hash_token(b'+', &digits[..digits.len() - zero_count]),
+            zero_count as u64,
+        ));
+    }
     let (mantissa, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
     let (sign, mantissa) = mantissa.strip_prefix('-').map_or((b'+', mantissa), |rest| (b'-', rest));
     let (integer, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
@@ -51,26 +66,25 @@ fn hash_number(text: &str) -> Option<u64> {
 
 /// Removes one value from the start of `json`, together with the separators before it.
 fn take_value_hash(json: &mut &str, depth: usize) -> Option<u64> {
-    *json = json.trim_start_matches(SEPARATORS);
+    *json = skip_separators(json);
     let first_byte = *json.as_bytes().first().filter(|_| depth < MAX_DEPTH)?;
     let (length, hash) = match first_byte {
         b'[' | b'{' => {
             let mut hash = 0_u64;
-            *json = json[1..].trim_start_matches(SEPARATORS);
-            while !json.starts_with([']', '}']) {
+            *json = skip_separators(&json[1..]);
+            while !matches!(json.as_bytes().first(), Some(b']' | b'}')) {
                 let item_hash = take_value_hash(json, depth + 1)?;
                 hash = match first_byte {
                     b'[' => combine_hashes(hash, item_hash),
                     _ => hash.wrapping_add(combine_hashes(item_hash, take_value_hash(json, depth + 1)?)),
                 };
-                *json = json.trim_start_matches(SEPARATORS);
+                *json = skip_separators(json);
             }
             (1, hash_token(first_byte, &hash.to_le_bytes()))
         }
         b'"' => hash_string(json)?,
         _ => {
-            let length =
-                json.find(|character| SEPARATORS.contains(&character) || matches!(character, ']' | '}'));
+            let length = json.bytes().position(|byte| is_separator(byte) || matches!(byte, b']' | b'}'));
             let text = Some(&json[..length.unwrap_or(json.len())]).filter(|text| !text.is_empty())?;
             let number_hash = (!first_byte.is_ascii_alphabetic()).then(|| hash_number(text)).flatten();
             (text.len(), number_hash.unwrap_or_else(|| hash_token(b'l', text.as_bytes())))
@@ -88,7 +102,7 @@ pub(crate) fn hash_json_value(json: &str) -> u64 {
 /// Like [`take_value_hash`], for a node of a structured clone. `object_hashes` has an entry for each object so far, which
 /// is `None` until that object's end.
 fn take_node_hash(json: &mut &str, object_hashes: &mut Vec<Option<u64>>, depth: usize) -> Option<u64> {
-    *json = json.trim_start_matches(SEPARATORS);
+    *json = skip_separators(json);
     let Some((tag, fields)) = json.strip_prefix("[\"").and_then(|node| node.split_once('"')) else {
         return take_value_hash(json, depth);
     };
@@ -178,7 +192,8 @@ mod tests {
             &["50", "50.0", "5e1", "0.5E+2", "500e-1"],
             &[r#""50""#],
             &["-50"],
-            &["5"],
+            &["5", "5.0"],
+            &["1020300", "102.03e4"],
             &["0", "0.0", "-0", "0e5"],
             &["0.00001", "1e-05"],
             &["9007199254740993"],
