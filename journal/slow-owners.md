@@ -18,6 +18,11 @@ A client cannot tell these apart by itself. The cluster decides whether an owner
 
 A path test counts only if the owner has not been heard since it started. A saturated owner is heard once in each round, and is silent again when the test's answer arrives.
 
+Neither is the timeout of a handshake a failed path, once TCP has connected: a new connection needs several rounds of the same event loop.
+
+In an overloaded fleet some node is always becoming silent, and each such change woke every waiting request of the Rust client. A request that waits only for its owner now
+listens to that owner alone. The other clients still visit all requests.
+
 A copy to a new owner takes no token. It is that host's first attempt, and 1,800 waiting calls would need five round trips of doubling.
 
 `scripts/measure-faults` on 8 cores of a machine with a load average of 70, which misses the targets with either client. Cells are the slowest hold in ms, and none failed.

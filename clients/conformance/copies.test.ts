@@ -66,7 +66,8 @@ testScenario("a silent owner's calls wait for it, but for one a second", HTTP2, 
   const calls = driver.startOperations(repeatItem(100, () => ({})));
   await waitUntil("the standby gets a call", () => standby.calls.length > 0);
   calls.push(...driver.startOperations(repeatItem(100, () => ({}))));
-  await sleep(300);
+  // By then the client has abandoned its connection, and the handshake of the next one has timed out.
+  await sleep(6000);
   owner.resume();
   const maxCopyCount = (performance.now() - startTime) / 1000;
   const copyCount = standby.calls.length;

@@ -11,12 +11,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
+use tokio::sync::Notify;
+use tokio::sync::futures::OwnedNotified;
 use tokio::time::Instant;
 
+use crate::attempt::{Attempt, MAX_SMALL_BODY_BYTES, REFUND_DELAY};
 use crate::changes::CHANGES_PATH;
 use crate::client::Shared;
 use crate::node::Node;
-use crate::outbox::PendingReply;
 use crate::request::{Reply, Request};
 use crate::retries::Retries;
 use crate::retry_budget::{RetryBudget, Token};
@@ -31,73 +33,6 @@ const MIN_LOOKUP_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_STANDBY_LOOKUP_AGE: Duration = Duration::from_secs(2);
 /// Each this many bytes of a request's body add a second to its `attempt_timeout`.
 const BODY_BYTES_PER_SECOND: f64 = (1 << 20) as f64;
-/// On a slow link a larger body delays the pings behind it, so silence does not show that its connection has failed.
-const MAX_SMALL_BODY_BYTES: usize = 64 << 10;
-/// An attempt that has not failed within this time counts as accepted, so a long call does not keep its token.
-const REFUND_DELAY: Duration = Duration::from_millis(250);
-
-struct Attempt {
-    node: Arc<Node>,
-    /// Whether the route named `node` as the owner when the attempt started.
-    is_direct: bool,
-    /// Whether `attempt_timeout` has passed, after which the request no longer counts on a response.
-    is_overdue: bool,
-    has_large_body: bool,
-    /// Whether only the owner can answer, so that no other node is a way around a slow one.
-    needs_owner: bool,
-    /// The silent owner that this attempt tries to reach through `node`, and since when.
-    path_test: Option<(Arc<Node>, Instant)>,
-    /// The token that the attempt has spent, and when its refund is due.
-    token: Option<(Token, Instant)>,
-    reply: PendingReply,
-}
-
-impl Attempt {
-    fn is_sent(&self) -> bool {
-        self.reply.get_progress().is_some()
-    }
-
-    /// Leaves the connection on which this attempt failed, if a TCP load balancer may have chosen its node.
-    fn replace_connection(&self) {
-        if let Some(progress) =
-            self.reply.get_progress().filter(|_| self.node.is_configured && !self.is_direct)
-        {
-            self.node.replace_connection(progress.link_id);
-        }
-    }
-
-    fn is_replaced(&self, route: Option<&Route>) -> bool {
-        self.is_direct && route.is_some_and(|route| route.owner.is_some() && !route.is_owner(&self.node))
-    }
-
-    fn is_on_owner(&self, route: Option<&Route>) -> bool {
-        route.is_some_and(|route| route.is_owner(&self.node))
-    }
-
-    fn may_delay_pings(&self) -> bool {
-        self.has_large_body && self.is_sent()
-    }
-
-    /// Whether the attempt's node is the owner, and silent. It may only be slow, and any other node would forward to it.
-    fn is_on_silent_owner(&self, route: Option<&Route>) -> bool {
-        self.needs_owner && self.is_on_owner(route) && !self.may_delay_pings() && self.node.is_silent()
-    }
-
-    /// Whether the attempt's node is unusable, unless as a silent owner, or has been replaced as the owner.
-    fn is_stalled(&self, route: Option<&Route>) -> bool {
-        (!self.node.is_usable() && !self.may_delay_pings() && !self.is_on_silent_owner(route))
-            || self.is_replaced(route)
-    }
-
-    fn refund_token_if_due(&mut self, now: Instant) {
-        let Some((token, _)) = self.token.take_if(|(_, refund_time)| *refund_time <= now) else { return };
-        let activity_time = self.reply.get_progress().map(|progress| *progress.activity_time.lock());
-        match activity_time.filter(|_| self.node.is_usable()).unwrap_or(now) + REFUND_DELAY {
-            refund_time if refund_time <= now => token.refund(false),
-            refund_time => self.token = Some((token, refund_time)),
-        }
-    }
-}
 
 fn suggests_isolation(error: &Error) -> bool {
     matches!(error.kind, ErrorKind::Unavailable | ErrorKind::Timeout)
@@ -183,11 +118,8 @@ impl Client {
 
 impl<'a> Delivery<'a> {
     async fn run(&mut self) -> Result<Bytes, Error> {
-        let changes = &self.shared.network.changes;
-        let mut change = pin!(changes.notified());
-        if self.start_first_attempt() {
-            self.look_for_successor(false);
-        }
+        let (mut changes, change) = self.start_first_attempt();
+        let mut change = pin!(change);
         let mut timer = pin!(tokio::time::sleep_until(self.get_wake_time(self.start_time)));
         loop {
             tokio::select! {
@@ -200,12 +132,22 @@ impl<'a> Delivery<'a> {
                     }
                     Event::TokenTaken(token) => self.start_retry(token),
                 },
-                () = &mut change => change.set(changes.notified()),
+                () = &mut change => change.set(changes.clone().notified_owned()),
                 () = &mut timer => self.handle_timer()?,
             }
-            self.look_for_successor(false);
-            self.follow_route();
-            self.bypass_stalled_attempts();
+            loop {
+                self.look_for_successor(false);
+                self.follow_route();
+                self.bypass_stalled_attempts();
+                let routes = self.shared.routes.read();
+                let next_changes = self.select_changes(self.find_route(&routes));
+                if Arc::ptr_eq(next_changes, &changes) {
+                    break;
+                }
+                // The next iteration sees any change before the subscription.
+                changes = next_changes.clone();
+                change.set(changes.clone().notified_owned());
+            }
             timer.as_mut().reset(self.get_wake_time(Instant::now()));
         }
     }
@@ -284,13 +226,38 @@ impl<'a> Delivery<'a> {
         silent_owner.cloned().or_else(|| routes.find_usable_node(route, is_excluded))
     }
 
-    /// Returns whether the attempt waits for a silent owner.
-    fn start_first_attempt(&mut self) -> bool {
+    /// Returns the signal of the changes that concern the request. In an overloaded cluster some node is always becoming
+    /// silent, which must not wake the requests that wait for all the others.
+    fn select_changes<'r>(&self, route: Option<&'r Route>) -> &'r Arc<Notify>
+    where
+        'a: 'r,
+    {
+        let awaits_owner = |attempt: &Attempt| attempt.is_on_owner(route) && !attempt.is_stalled(route);
+        let owner = route.and_then(|route| route.owner.as_ref()).filter(|_| self.request.staleness.is_none());
+        owner
+            .filter(|_| self.attempts.iter().all(awaits_owner))
+            .map_or(&self.shared.network.changes, |owner| &owner.changes)
+    }
+
+    /// Returns the result of `select_changes`, and a subscription to it that precedes the choice of the node.
+    fn start_first_attempt(&mut self) -> (Arc<Notify>, OwnedNotified) {
         let routes = self.shared.routes.read();
         let route = self.find_route(&routes);
         self.get_budget(route).record_request();
+        let mut changes = self.select_changes(route);
+        let mut change = changes.clone().notified_owned();
         self.start_next_attempt(&routes, route);
-        self.find_silent_owner(route).is_some()
+        if !self.attempts.iter().all(|attempt| attempt.is_direct) {
+            // The first lookup's timer covers a change between the choice and this subscription.
+            changes = &self.shared.network.changes;
+            change = changes.clone().notified_owned();
+        }
+        let (changes, has_silent_owner) = (changes.clone(), self.find_silent_owner(route).is_some());
+        drop(routes);
+        if has_silent_owner {
+            self.look_for_successor(false);
+        }
+        (changes, change)
     }
 
     /// Starts an attempt on the best node, preferably not one that has the request already or has just failed it.

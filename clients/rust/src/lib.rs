@@ -11,6 +11,7 @@
 //! # }
 //! ```
 
+mod attempt;
 mod certificates;
 mod changes;
 mod client;

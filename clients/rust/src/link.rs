@@ -35,6 +35,8 @@ pub(crate) enum LinkEvent {
     /// The link takes no more requests. Its open ones can still be answered.
     Closed,
     Failed(Error),
+    /// The node's machine has accepted the connection, but the handshake has not ended in time.
+    TimedOut(Error),
 }
 
 /// It does not keep its node alive, so dropping the client closes the connection.
@@ -58,7 +60,11 @@ impl LinkTask {
     }
 
     async fn run(mut self, url: Uri, network: Arc<Network>) {
-        match self.connect(&url, &network).await {
+        let mut is_accepted = false;
+        match self.connect(&url, &network, &mut is_accepted).await {
+            Err(error) if is_accepted && error.kind() == io::ErrorKind::TimedOut => {
+                self.report_event(LinkEvent::TimedOut(Error::from_transport(&error, true)));
+            }
             Err(error) => self.report_event(LinkEvent::Failed(Error::from_transport(&error, true))),
             Ok(None) => {
                 self.report_event(LinkEvent::Opened(Transport::Http1));
@@ -83,11 +89,12 @@ impl LinkTask {
         }
     }
 
-    /// Returns `None` if the server is to be reached over HTTP/1.1.
+    /// Returns `None` if the server is to be reached over HTTP/1.1. It sets `is_accepted` once TCP has connected.
     async fn connect(
         &self,
         url: &Uri,
         network: &Network,
+        is_accepted: &mut bool,
     ) -> io::Result<Option<(Connection, Driver, Monitor)>> {
         let host = url.host().unwrap_or_default().trim_matches(['[', ']']);
         let port = url.port_u16().unwrap_or(if uses_tls(url) { 443 } else { 80 });
@@ -96,6 +103,7 @@ impl LinkTask {
         let mut addresses = lookup.await??;
         addresses.iter_mut().for_each(|address| address.set_port(port));
         let socket = self.run_step(TcpStream::connect(&*addresses)).await??;
+        *is_accepted = true;
         socket.set_nodelay(true)?;
         if !uses_tls(url) {
             if network.use_http2

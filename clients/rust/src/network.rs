@@ -36,7 +36,7 @@ pub(crate) struct Network {
     pub use_http2: bool,
     /// Signals that a node has become usable or unusable, or that a route has changed.
     /// It wakes requests in the order of their start, so that a node gets their copies in that order too.
-    pub changes: Notify,
+    pub changes: Arc<Notify>,
     direct_access: Mutex<DirectAccess>,
 }
 
@@ -96,7 +96,7 @@ impl Network {
             http,
             resolver,
             use_http2: config.use_http2,
-            changes: Notify::new(),
+            changes: Arc::default(),
             direct_access: Mutex::new(DirectAccess::Untried),
         })
     }

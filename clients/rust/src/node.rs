@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use http::Uri;
 use http::uri::Scheme;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::connection::STREAM_RESET_CODE;
@@ -68,6 +69,8 @@ pub(crate) struct Node {
     pub network: Arc<Network>,
     /// For the requests whose owner is this node, whichever node they are sent to.
     pub retry_budget: Arc<RetryBudget>,
+    /// Like `Network::changes`, but only for this node and the routes that it has lost.
+    pub changes: Arc<Notify>,
     state: Mutex<State>,
     is_flush_scheduled: AtomicBool,
     /// Whether `State::path_test_time` was present after the latest link event, so that a call to a responsive node takes no further lock.
@@ -98,10 +101,16 @@ impl Node {
             is_advertised,
             network,
             retry_budget: RetryBudget::new(),
+            changes: Arc::default(),
             state: Mutex::default(),
             is_flush_scheduled,
             may_be_silent,
         })
+    }
+
+    fn notify_change(&self) {
+        self.changes.notify_waiters();
+        self.network.changes.notify_waiters();
     }
 
     pub fn get_failure_time(&self) -> Option<Instant> {
@@ -144,7 +153,7 @@ impl Node {
         let mut state = self.state.lock();
         if state.silence_start_time <= Some(start_time) && state.path_test_time.take().is_some() {
             drop(state);
-            self.network.changes.notify_waiters();
+            self.notify_change();
         }
     }
 
@@ -301,6 +310,11 @@ impl Node {
                 // Only a new handshake could end the failure.
                 LinkEvent::Closed | LinkEvent::Abandoned => state.links.clear(),
                 LinkEvent::Failed(error) => self.record_failure(state, error.message),
+                LinkEvent::TimedOut(error) => {
+                    let path_test_time = state.path_test_time;
+                    self.record_failure(state, error.message);
+                    state.path_test_time = path_test_time;
+                }
             }
             self.may_be_silent.store(state.path_test_time.is_some(), Release);
             if !self.is_configured {
@@ -308,7 +322,7 @@ impl Node {
             }
         });
         if (self.is_usable(), self.is_silent()) != initial_status {
-            self.network.changes.notify_waiters();
+            self.notify_change();
         }
     }
 

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use http::Method;
+use parking_lot::RwLockWriteGuard;
 use serde::Deserialize;
 use tokio::time::Instant;
 
@@ -85,8 +86,7 @@ impl Client {
         let table_routes = response.ok().and_then(|response| response.build_routes(&mut routes, &key));
         routes.get_table_mut(&key).finish_load(table_routes);
         routes.remove_unused_nodes();
-        drop(routes);
-        self.shared.network.changes.notify_waiters();
+        RwLockWriteGuard::downgrade(routes).notify_changes();
     }
 }
 
@@ -170,7 +170,8 @@ impl Entity {
         let Some(owner) = routes.register_node(&location.url) else { return };
         let standby = location.standby_url.and_then(|url| routes.register_node(&url));
         let table = routes.get_table_mut(&self.key);
-        let has_moved = !table.get_route(self.key.hash).is_owner(&owner);
+        let former_route =
+            Some(table.get_route(self.key.hash)).filter(|route| !route.is_owner(&owner)).cloned();
         let route = Route {
             first_hash,
             owner: Some(owner),
@@ -181,7 +182,8 @@ impl Entity {
         };
         table.insert_route(route, last_hash);
         drop(routes);
-        if has_moved {
+        if let Some(former_route) = former_route {
+            former_route.owner.inspect(|owner| owner.changes.notify_waiters());
             shared.network.changes.notify_waiters();
         }
     }

@@ -71,6 +71,12 @@ impl Routes {
         Some(node.clone())
     }
 
+    /// Wakes every request.
+    pub fn notify_changes(&self) {
+        self.nodes.values().for_each(|node| node.changes.notify_waiters());
+        self.network.changes.notify_waiters();
+    }
+
     /// Closes the connections to nodes that no route or request refers to.
     pub fn remove_unused_nodes(&mut self) {
         self.nodes.retain(|_, node| Arc::strong_count(node) > 1);

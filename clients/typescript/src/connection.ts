@@ -5,6 +5,9 @@ export const CONNECT_TIMEOUT_MS = 3000;
 /** A node is silent while a round trip of its handshake takes longer. */
 export const MAX_HANDSHAKE_STEP_MS = 250;
 
+/** The node's machine has accepted the connection, but the handshake has not ended in time. */
+export class HandshakeTimeoutError extends Error {}
+
 /** A POST with `body`, or a GET without one. */
 export interface HttpRequest {
   path: string;

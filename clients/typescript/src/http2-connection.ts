@@ -8,6 +8,7 @@ import {
   CONNECT_TIMEOUT_MS,
   type Connection,
   type ConnectionListener,
+  HandshakeTimeoutError,
   type HttpRequest,
   MAX_HANDSHAKE_STEP_MS,
   type ResponseHandler,
@@ -183,9 +184,10 @@ class Http2Connection implements Connection {
 
   #checkLiveness(): void {
     if (this.#state === "connecting" || this.#state === "awaiting_settings") {
+      const isAccepted = !this.#socket.connecting;
       this.#close();
       const message = `the handshake took over ${CONNECT_TIMEOUT_MS} ms, or its name lookup over ${LOOKUP_TIMEOUT_MS} ms`;
-      return this.#listener.onClose(new Error(message));
+      return this.#listener.onClose(isAccepted ? new HandshakeTimeoutError(message) : new Error(message));
     }
     if (this.#state !== "open") return;
     const [liveness, elapsedMs] = [this.#liveness, performance.now() - this.#livenessTime];

@@ -1,5 +1,10 @@
 // A node or a load balancer as the client sees it: its connections, and whether calls should go to it.
-import { type Connection, type Connector, MAX_HANDSHAKE_STEP_MS } from "./connection.ts";
+import {
+  type Connection,
+  type Connector,
+  HandshakeTimeoutError,
+  MAX_HANDSHAKE_STEP_MS,
+} from "./connection.ts";
 import { createConnectionError, type PindbError } from "./error.ts";
 import { type Attempt, Exchange, type Link } from "./exchange.ts";
 import { Outbox } from "./outbox.ts";
@@ -241,7 +246,7 @@ export class Node {
     if (!link.hasSent && this.#outbox.canSend()) cause ??= "the connection closed before its first request";
     if (cause !== undefined) {
       this.#recordFailure(cause);
-      this.#recordPathFailure();
+      if (!(cause instanceof HandshakeTimeoutError)) this.#recordPathFailure();
     }
     // After a failure no link sends, so only a new handshake could end it.
     const closedLinks = this.failure ? this.#links : [link];

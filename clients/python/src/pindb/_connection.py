@@ -12,6 +12,13 @@ MAX_HANDSHAKE_STEP_SECONDS = 0.25
 Header = tuple[str, str]
 
 
+class HandshakeTimeoutError(TimeoutError):
+    """The node's machine has accepted the connection, but the handshake has not ended in time."""
+
+    def __init__(self) -> None:
+        super().__init__(f"the handshake took over {CONNECT_TIMEOUT_SECONDS} s")
+
+
 class HttpRequest(NamedTuple):
     """A POST with ``body``, or a GET without one."""
 

@@ -21,6 +21,7 @@ from ._connection import (
     CONNECT_TIMEOUT_SECONDS,
     MAX_HANDSHAKE_STEP_SECONDS,
     ConnectionListener,
+    HandshakeTimeoutError,
     HttpRequest,
     ResponseHandler,
 )
@@ -293,7 +294,7 @@ class Http2Connection(asyncio.Protocol):
         quiet_seconds = time.monotonic() - self._activity_time
         if self._state == "awaiting_settings":
             self.close()
-            self._listener.handle_close(TimeoutError(f"the handshake took over {CONNECT_TIMEOUT_SECONDS} s"))
+            self._listener.handle_close(HandshakeTimeoutError())
         elif self._liveness == "silent" or (not self._streams and quiet_seconds >= _IDLE_TIMEOUT_SECONDS):
             self._retire()
         elif self._liveness == "pinged":

@@ -7,7 +7,12 @@ from typing import TYPE_CHECKING
 
 import httpx
 
-from ._connection import CONNECT_TIMEOUT_SECONDS, MAX_HANDSHAKE_STEP_SECONDS, Connection
+from ._connection import (
+    CONNECT_TIMEOUT_SECONDS,
+    MAX_HANDSHAKE_STEP_SECONDS,
+    Connection,
+    HandshakeTimeoutError,
+)
 from ._http1 import Http1Connection
 from ._http2 import Http2Connection
 from ._network import Network
@@ -44,11 +49,14 @@ class Link:
         # An eager task factory must not report a failure synchronously.
         await asyncio.sleep(0)
         host, uses_tls = self._url.raw_host.decode(), self._url.scheme == "https"
+        is_accepted = False
 
         async def open_connection(addresses: list[Address]) -> Http2Connection:
+            nonlocal is_accepted
+            sock, is_accepted = await connect_socket(addresses), True
             _, connection = await self._network.loop.create_connection(
                 lambda: Http2Connection(self._node.url, self),
-                sock=await connect_socket(addresses),
+                sock=sock,
                 ssl=self._network.config.tls_context if uses_tls else None,
                 server_hostname=host if uses_tls else None,
             )
@@ -74,7 +82,8 @@ class Link:
             self.handle_close(None)
             raise
         except Exception as cause:
-            self.handle_close(cause)
+            is_late = is_accepted and isinstance(cause, asyncio.TimeoutError)
+            self.handle_close(HandshakeTimeoutError() if is_late else cause)
 
     def handle_ready(self, connection: Connection) -> None:
         self._handshake_timer.cancel()

@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 
-from ._connection import Connection
+from ._connection import Connection, HandshakeTimeoutError
 from ._errors import PindbError, create_connection_error
 from ._exchange import Attempt, Exchange
 from ._link import Link
@@ -164,7 +164,8 @@ class Node:
             cause = cause or ConnectionError("the connection closed before its first request")
         if cause:
             self._record_failure(cause)
-            self._record_path_failure()
+            if not isinstance(cause, HandshakeTimeoutError):
+                self._record_path_failure()
         # After a failure no link sends, so only a new handshake could end it.
         for closed_link in list(self._links) if self.failure else [link]:
             self._links.remove(closed_link)
