@@ -91,7 +91,7 @@ impl Catalog {
         let max_staleness = Duration::from_millis(max_staleness_ms);
         let read = BoundedRead { start_time: simulator.get_time(), max_staleness, min_sequence, rows };
         let router = process.runtime_host.as_ref()?.get_call_router()?;
-        let routing = async move { router.route_request(request, Forwarding::Enabled, None).await };
+        let routing = async move { router.route_request(&mut request, Forwarding::Enabled, None).await };
         match process.context.tasks.spawn(routing).await.ok()?? {
             Ok(response) => {
                 let (head_token, token_sum) =
