@@ -18,6 +18,9 @@ const TIMEOUT_DIVISOR: u32 = 4;
 const MIN_LATE_DURATION: Duration = Duration::from_millis(10);
 /// Nor does a shorter stall show congestion. A request with a shorter timeout is refused only on arrival.
 const MIN_CONGESTION_INTERVAL: Duration = Duration::from_millis(200);
+/// A backlog that will be gone within this time is no overload. Requests with shorter timeouts are still refused if they
+/// would miss them, and those refusals keep the backlog from counting as draining.
+const MIN_DRAIN_DURATION: Duration = Duration::from_secs(30);
 /// Older samples of a handler's cost lose half of their weight each time that the samples add up to this.
 const COST_WINDOW: Duration = Duration::from_millis(250);
 
@@ -130,7 +133,14 @@ impl AdmissionQueue {
         }
         if self.can_overload
             && self.requests.len().max(handler_request_count) > MAX_SMALL_BACKLOG_COUNT
-            && self.late_period.as_ref().is_some_and(|period| self.is_congested(now, period.longest_timeout))
+            && self.late_period.as_ref().is_some_and(|period| {
+                period.has_lasted(now, period.longest_timeout)
+                    && !period.is_draining(
+                        now,
+                        self.requests.len(),
+                        period.longest_timeout.max(MIN_DRAIN_DURATION),
+                    )
+            })
             && !std::mem::replace(&mut self.extend_refusal_period(now).is_overload, true)
         {
             self.write_off_backlog();
@@ -262,11 +272,7 @@ impl AdmissionQueue {
     /// within `timeout`.
     fn is_congested(&self, now: Instant, timeout: Duration) -> bool {
         self.late_period.as_ref().is_some_and(|period| {
-            let cleared_count = period.peak_count.saturating_sub(period.count_demand(self.requests.len()));
-            now - period.start_time
-                >= (timeout / TIMEOUT_DIVISOR).clamp(MIN_CONGESTION_INTERVAL, CONGESTION_INTERVAL)
-                && timeout.as_nanos() * cleared_count as u128
-                    <= (now - period.peak_time).as_nanos() * period.peak_count as u128
+            period.has_lasted(now, timeout) && !period.is_draining(now, self.requests.len(), timeout)
         })
     }
 
@@ -315,6 +321,18 @@ impl LatePeriod {
     /// Returns the backlog as it would be without refusals. One that shrinks only through them is not draining.
     fn count_demand(&self, request_count: usize) -> usize {
         request_count + self.refused_count
+    }
+
+    fn has_lasted(&self, now: Instant, timeout: Duration) -> bool {
+        now - self.start_time
+            >= (timeout / TIMEOUT_DIVISOR).clamp(MIN_CONGESTION_INTERVAL, CONGESTION_INTERVAL)
+    }
+
+    /// Whether the backlog has shrunk fast enough since its peak to be gone within `duration`.
+    fn is_draining(&self, now: Instant, request_count: usize, duration: Duration) -> bool {
+        let cleared_count = self.peak_count.saturating_sub(self.count_demand(request_count));
+        duration.as_nanos() * cleared_count as u128
+            > (now - self.peak_time).as_nanos() * self.peak_count as u128
     }
 }
 

@@ -196,6 +196,22 @@ fn check_burst(random: &mut StdRng, mutation: Option<Mutation>) -> bool {
     run_loads(random, &loads, mutation).iter().all(|call| call.latency.is_some())
 }
 
+/// A stall has the effect of a burst. Its backlog is far below the timeout, but takes longer than that to drain.
+fn check_stall(random: &mut StdRng, mutation: Option<Mutation>) -> bool {
+    let (cost, timeout) =
+        (generate_cost(random, 0.05..0.2), Duration::from_millis(random.random_range(1500..3000)));
+    let steady = Load { timeout, ..Load::new(cost, random.random_range(0.8..0.92), 0.0..6.0) };
+    let burst = Load { timeout, ..Load::new(cost, random.random_range(30.0..50.0), 1.0..1.01) };
+    run_loads(random, &[steady, burst], mutation).iter().all(|call| call.latency.is_some())
+}
+
+fn check_small_excess(random: &mut StdRng, mutation: Option<Mutation>) -> bool {
+    let (cost, utilization) = (generate_cost(random, 0.1..0.5), random.random_range(1.05..1.3));
+    let outcomes = run_loads(random, &[Load::new(cost, utilization, 0.0..10.0)], mutation);
+    let (served_count, call_count) = count_timely_calls(&outcomes, 0, 0.0..10.0, Duration::MAX);
+    served_count < call_count && served_count * cost.as_secs_f64() >= 0.99 * 10.0
+}
+
 fn check_slow_calls(random: &mut StdRng, mutation: Option<Mutation>) -> bool {
     let (cost, timeout) = (generate_cost(random, 50.0..200.0), Duration::from_secs(3));
     let load = Load { timeout, ..Load::new(cost, random.random_range(1.5..3.0), 0.0..40.0) };
@@ -237,6 +253,16 @@ fn a_flood_of_one_flow_does_not_starve_another() {
 #[test]
 fn a_burst_that_fits_its_timeout_is_served() {
     assert_property(check_burst, &[Mutation::IgnoreTimeout]);
+}
+
+#[test]
+fn a_draining_backlog_is_no_overload_for_short_timeouts() {
+    assert_property(check_stall, &[Mutation::IgnoreTimeout]);
+}
+
+#[test]
+fn only_the_excess_of_a_small_overload_is_refused() {
+    assert_property(check_small_excess, &[]);
 }
 
 #[test]
