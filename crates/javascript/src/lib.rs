@@ -15,6 +15,7 @@ mod dispatch;
 mod engine;
 mod free_memory;
 mod heap_budget;
+mod heap_prefetch;
 mod host;
 mod isolate;
 mod module_table;

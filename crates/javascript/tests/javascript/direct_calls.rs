@@ -3,7 +3,7 @@
 use pindb_runtime::Outcome;
 use serde_json::json;
 
-use crate::support::{assert_contains, call_method, start_class};
+use crate::support::{InstanceKind, assert_contains, call_method, read_log, start_class};
 
 #[tokio::test]
 async fn the_code_that_a_synchronous_call_leaves_behind_runs_later() {
@@ -34,6 +34,83 @@ async fn a_failure_that_only_follows_the_method_rolls_the_turn_back() {
         assert_contains(&error.message, "late");
         assert_eq!(error.outcome, Outcome::NotApplied, "{ending}");
         assert_eq!(call_method(&host, "a", "readLog").await.unwrap(), json!([]), "{ending}");
+    }
+}
+
+#[tokio::test]
+async fn a_failure_among_the_jobs_of_an_async_method_rolls_the_turn_back() {
+    for ending in [
+        "throw new Error('late');",
+        "await Promise.reject(new Error('late'));",
+        "return { get value() { throw new Error('late'); } };",
+        "Promise.reject(new Error('late')); await null;",
+        "queueMicrotask(() => { throw new Error('late'); }); await null; await null; this.append(3);",
+        "Promise.resolve().then().then().then(() => { throw new Error('late'); });",
+        "this.ctx.storage.transactionSync(() => this.append(3)); await null; throw new Error('late');",
+        "this.ctx.abort('late');",
+    ] {
+        for kind in [InstanceKind::Shared, InstanceKind::DeclaredPerCall] {
+            let host = kind.start_host(&format!(
+                "async run() {{ this.append(1); await null; this.append(2); {ending} }}"
+            ));
+            let error = call_method(&host, "a", "run").await.expect_err(ending);
+            assert_contains(&error.message, "late");
+            assert_eq!(
+                (error.outcome, read_log(&host).await),
+                (Outcome::NotApplied, json!([])),
+                "{kind:?}: {ending}"
+            );
+        }
+    }
+}
+
+/// `setTimeout` makes the built-ins track the call from that point on.
+#[tokio::test]
+async fn jobs_run_in_the_same_order_wherever_tracking_begins() {
+    let members = "async run(trackingIndex) {
+        const order = [];
+        const record = (label) => { if (order.push(label) === trackingIndex) clearTimeout(setTimeout(() => {})); };
+        const runChain = async (name, length) => { for (let index = 0; index < length; index++) { await null; record(name + index); } };
+        record('start');
+        void runChain('background', 6).then(() => this.append(order.join()));
+        const rejection = Promise.reject(new Error('handled later'));
+        await Promise.all([runChain('a', 1), runChain('b', 2)]);
+        await rejection.catch(() => record('caught'));
+        return order;
+    }";
+    for kind in InstanceKind::ALL {
+        let host = kind.start_host(members);
+        let expected_result = host.call_method("Test", "a", "run", json!([1])).await.unwrap();
+        for tracking_index in 2..14 {
+            let result = host.call_method("Test", "a", "run", json!([tracking_index])).await.unwrap();
+            assert_eq!(result, expected_result, "{kind:?}, {tracking_index}");
+        }
+        let log = read_log(&host).await;
+        assert_eq!(log, json!(vec![&log[0]; 13]), "{kind:?}");
+    }
+}
+
+/// The interpreter records the addresses of the 16th and the 256th turn of a handler.
+#[tokio::test]
+async fn recording_the_heap_changes_no_result() {
+    let host = start_class(
+        "static #offset = 1; #count = 0;
+         #step() { return ++this.#count; }
+         *generate() { yield* [1, 2]; }
+         async run(iterationCount) {
+           const proxy = new Proxy({}, { get: (_, key) => key.length });
+           let sum = proxy.four + 'text'.length + Test.#offset + (this.#step(), 0) + ({ 7: 1, 'a': '1' })[7];
+           try { null.value; } catch { sum++; }
+           try { Test.prototype.run.call(1, 0).catch(() => {}); } finally { await null; }
+           for (const value of this.generate()) sum += value;
+           for (let index = 0; index < iterationCount; index++) sum += [{ index }].map((item) => item.index - index + 1)[0];
+           return sum;
+         }",
+    );
+    for call_index in 1..=260 {
+        let iteration_count = if call_index == 256 { 50_000 } else { 1 };
+        let result = host.call_method("Test", "a", "run", json!([iteration_count])).await.unwrap();
+        assert_eq!(result, 14 + iteration_count);
     }
 }
 
