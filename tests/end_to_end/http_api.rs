@@ -192,7 +192,7 @@ async fn connections_that_stall_are_closed() {
     let responses = tokio::join!(send_and_stall(""), send_and_stall(&head), send_and_stall(&partial_body));
     assert_eq!((responses.0.as_str(), responses.1.as_str()), ("", ""));
     assert!(
-        responses.2.starts_with("HTTP/1.1 400") && responses.2.contains("did not arrive"),
+        responses.2.starts_with("HTTP/1.1 429") && responses.2.contains("did not arrive"),
         "{}",
         responses.2
     );

@@ -461,3 +461,49 @@ async fn a_lagging_connection_gets_repeated_refusals_without_effect_and_only_for
     }
     assert_eq!(call_method(&cluster, "hot", "countEntries", 0).await, success_count);
 }
+
+/// The node reads a head whose body follows only after the call's timeout, as a lagging connection's next turn would.
+#[tokio::test]
+async fn a_call_whose_timeout_passes_before_it_is_read_never_runs() {
+    const HEAD_END_INDEX: usize = 9;
+    let cluster = start_cluster("").await;
+    let call = build_call(&cluster, OWNER, "cold", "append", 0).build().unwrap();
+    let frames = encode_call(&call, 1);
+    let body_frame = encode_frame(0, 1, 1, b"[0]");
+    let block = &frames[HEAD_END_INDEX..frames.len() - body_frame.len()];
+    let head_frame = encode_frame(1, 4, 1, &[block, b"\x00\x10pindb-timeout-ms\x041000"].concat());
+    let mut stream = send_unread_requests(&cluster, "/", 0).await;
+    // The response to the second stream shows that the node has read the first one's head.
+    let other_call = build_call(&cluster, OWNER, "cold", "countEntries", 0).build().unwrap();
+    stream.write_all(&[head_frame, encode_call(&other_call, 3)].concat()).await.unwrap();
+    assert_eq!(read_response_body(&mut stream).await.0, 3);
+    tokio::time::sleep(Duration::from_millis(1100)).await;
+    stream.write_all(&body_frame).await.unwrap();
+    let (_, body) = read_response_body(&mut stream).await;
+    assert_eq!(
+        (&body["error"]["code"], &body["error"]["outcome"]),
+        (&json!("overloaded"), &json!("not_applied")),
+        "{body}"
+    );
+    assert_eq!(call_method(&cluster, "cold", "countEntries", 0).await, 0);
+}
+
+#[tokio::test]
+async fn unread_responses_without_a_body_are_charged() {
+    let cluster = start_cluster("--set node.memory_mib=768").await;
+    let request = cluster.build_request(OWNER, Method::HEAD, "/healthz").build().unwrap();
+    let token = request.headers()["authorization"].as_bytes();
+    // The response repeats the id of 120 bytes, so that the socket fills soon.
+    let id_field = [&b"\x00\x10pindb-request-id\x78"[..], &[b'~'; 120]].concat();
+    let block =
+        [&b"\x02\x04HEAD\x86\x04\x08/healthz\x0f\x08"[..], &[token.len() as u8], token, &id_field].concat();
+    let mut stream = send_unread_requests(&cluster, "/", 0).await;
+    for first_index in (0..).step_by(1000) {
+        let frames = (first_index..first_index + 1000).map(|index| encode_frame(1, 5, 2 * index + 1, &block));
+        stream.write_all(&Vec::from_iter(frames).concat()).await.unwrap();
+        if cluster.get_metric(OWNER, "pindb_node_message_bytes").await > f64::from(2 << 20) {
+            break;
+        }
+        assert!(first_index < 500_000, "the responses are not charged");
+    }
+}

@@ -26,6 +26,7 @@ pub use self::certificates::create_tls_acceptor;
 pub(crate) use self::certificates::{load_on_certificate_change, read_certificate_file};
 pub(crate) use self::connection::{Connection, MeteredStream};
 use self::handoff_delay::HandoffDelay;
+pub(crate) use self::http2::ReadDelay;
 pub(crate) use self::limits::{ConnectionLimits, ConnectionPermit};
 pub use self::startup_server::StartupServer;
 pub(crate) use self::unpaced_body::UnpacedBody;
@@ -67,7 +68,6 @@ pub struct HttpServer {
     read_timeout: Duration,
     idle_timeout: Duration,
     anonymous_memory: Arc<MemoryBudget>,
-    backlog_memory: Arc<MemoryBudget>,
 }
 
 impl HttpServer {
@@ -84,7 +84,6 @@ impl HttpServer {
             node,
             tls_acceptor,
             anonymous_memory: MemoryBudget::new(ANONYMOUS_BUDGET_BYTES),
-            backlog_memory: MemoryBudget::new(http2::BACKLOG_BUDGET_BYTES),
         });
         server.node.connection_limits.connections.spawn(server.clone().accept_connections(listener));
         Ok(server)

@@ -169,6 +169,11 @@ impl Runtime {
         self.host.find_class(key).is_ok_and(|class| class.definition.methods.contains(method))
     }
 
+    /// Returns `host.max_queue_ms`.
+    pub fn get_max_queue_delay(&self) -> Duration {
+        Duration::from_millis(self.host.config.max_queue_ms)
+    }
+
     pub fn set_router(&self, router: Arc<dyn Router>) {
         self.host.router.store(Some(Arc::new(router)));
     }

@@ -1,4 +1,4 @@
-//! What a client connection may read, and the output that it has not sent.
+//! What a client connection has transferred, and the output that it has not sent.
 
 use std::io::{self, IoSlice};
 use std::pin::Pin;
@@ -22,17 +22,17 @@ use super::limits::ConnectionPermit;
 const SHORT_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// Writes of less than this, such as answers to pings, do not show that a client reads its responses.
 const MIN_PROGRESS_BYTES: usize = 16 << 10;
+/// What h2 keeps for an unsent response beside its body: the stream, the frames and the headers.
+const RESPONSE_OVERHEAD_BYTES: usize = 1 << 10;
 
 pub(crate) struct Connection {
     pub client_id: u64,
     pub request_count: AtomicUsize,
     pub(super) first_request: SetOnce<()>,
     pub(super) handoff_delay: HandoffDelay,
-    /// The bytes that may still be read. Whoever lowers it must raise it and poll again, since no waker is registered.
-    pub read_quota: AtomicUsize,
-    /// Unless it is set, the last read may exceed `read_quota`.
-    pub(super) is_read_quota_strict: AtomicBool,
-    pub(super) read_bytes: AtomicUsize,
+    /// Whether the node is behind with reading the connection or with encoding its responses.
+    pub(super) is_delayed: AtomicBool,
+    read_bytes: AtomicUsize,
     written_bytes: AtomicUsize,
     is_write_blocked: AtomicBool,
     /// The unsent responses in the request share.
@@ -55,12 +55,11 @@ impl Connection {
             request_count: AtomicUsize::new(0),
             first_request: SetOnce::new(),
             handoff_delay,
-            read_quota: AtomicUsize::new(usize::MAX),
-            is_read_quota_strict: AtomicBool::new(false),
+            is_delayed: AtomicBool::new(false),
             read_bytes: AtomicUsize::new(0),
             written_bytes: AtomicUsize::new(0),
             is_write_blocked: AtomicBool::new(false),
-            output: Account::new(memory.clone(), 0),
+            output: Account::new(memory.clone(), RESPONSE_OVERHEAD_BYTES),
             reads: Account::new(memory, 0),
             anonymous: Account::new(anonymous_memory, MemoryBudget::REQUEST_OVERHEAD_BYTES),
         })
@@ -75,9 +74,13 @@ impl Connection {
         self.output.attach_charge(bytes, 1)
     }
 
+    /// Whether the socket did not accept the latest write.
+    pub(super) fn is_write_blocked(&self) -> bool {
+        self.is_write_blocked.load(Relaxed)
+    }
+
     pub fn has_unsent_output(&self) -> bool {
-        self.output.get_held_bytes() + self.anonymous.get_held_bytes() > 0
-            || self.is_write_blocked.load(Relaxed)
+        self.output.get_held_bytes() + self.anonymous.get_held_bytes() > 0 || self.is_write_blocked()
     }
 
     /// Runs `exchange` until it ends or the client has stopped reading. No timer runs while all output is sent.
@@ -111,10 +114,16 @@ impl Connection {
                 || (self.anonymous.get_held_bytes() > 0 && self.anonymous.is_budget_low());
             if byte_counter.load(Relaxed) - previous_bytes >= MIN_PROGRESS_BYTES {
                 (previous_bytes, deadline) = (byte_counter.load(Relaxed), Instant::now() + timeout);
-            } else if is_memory_low || Instant::now() >= deadline {
+            } else if (is_memory_low || Instant::now() >= deadline) && !self.is_waiting_for_node() {
                 return metrics::counter!("pindb_http_stalled_connections_total").increment(1);
             }
         }
+    }
+
+    /// Unless the socket is full, a delayed connection's output waits for the node: either no write has been tried, or
+    /// the client's window update is unread.
+    fn is_waiting_for_node(&self) -> bool {
+        self.is_delayed.load(Relaxed) && !self.is_write_blocked()
     }
 
     fn record_write<T>(&self, result: Poll<T>) -> Poll<T> {
@@ -159,22 +168,10 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             buffer.put_slice(&self.prefix.split_to(byte_count));
             return Poll::Ready(Ok(()));
         }
-        let (read_quota, initial_bytes) = (self.connection.read_quota.load(Relaxed), buffer.filled().len());
-        if read_quota == 0 {
-            return Poll::Pending;
-        }
-        if self.connection.is_read_quota_strict.load(Relaxed) {
-            let max_bytes = read_quota.min(buffer.remaining());
-            let mut part = ReadBuf::new(buffer.initialize_unfilled_to(max_bytes));
-            ready!(Pin::new(&mut self.inner).poll_read(context, &mut part))?;
-            let byte_count = part.filled().len();
-            buffer.advance(byte_count);
-        } else {
-            ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
-        }
+        let initial_bytes = buffer.filled().len();
+        ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
         let byte_count = buffer.filled().len() - initial_bytes;
         self.connection.read_bytes.fetch_add(byte_count, Relaxed);
-        self.connection.read_quota.store(read_quota.saturating_sub(byte_count), Relaxed);
         Poll::Ready(Ok(()))
     }
 }
@@ -207,5 +204,26 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let result = Pin::new(&mut self.inner).poll_shutdown(context);
         self.connection.record_write(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_connection_that_waits_for_the_node_is_stalled_only_if_its_socket_is_full() {
+        for (is_delayed, is_write_blocked, is_stall_expected) in
+            [(true, false, false), (true, true, true), (false, false, true)]
+        {
+            let memory = MemoryBudget::new(1 << 20);
+            let _other_charge = memory.charge_bytes(1 << 20);
+            let connection = Connection::new(0, memory.clone(), memory, HandoffDelay::default());
+            let _response = connection.output.charge_output(Bytes::from_static(b"429"));
+            connection.is_delayed.store(is_delayed, Relaxed);
+            connection.is_write_blocked.store(is_write_blocked, Relaxed);
+            let stall = connection.run_until_stalled(Duration::from_secs(10), std::future::pending());
+            assert_eq!(tokio::time::timeout(Duration::from_secs(60), stall).await.is_ok(), is_stall_expected);
+        }
     }
 }

@@ -62,8 +62,9 @@ impl HttpServer {
             let body = DrainingBody::from_request(request);
             call.map_or_else(Handler::from_error, |call| Handler::Call(call, body))
         } else if is_direct && path == BATCH_PATH {
-            let batch = caller
-                .and_then(|caller| Batch::new(&self.node, caller, client_id, identity.clone(), &headers));
+            let batch = caller.and_then(|caller| {
+                Batch::new(&self.node, caller, client_id, identity.clone(), &headers, request.extensions())
+            });
             let body = DrainingBody::from_request(request);
             batch.map_or_else(Handler::from_error, |batch| Handler::Other(call_batch(batch, body)))
         } else {

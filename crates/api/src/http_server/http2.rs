@@ -3,10 +3,10 @@
 //! A request needs no task of its own, and the responses that are ready together share one write.
 
 use std::future::poll_fn;
-use std::pin::Pin;
+use std::pin::{Pin, pin};
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, LazyLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
@@ -18,17 +18,21 @@ use futures::{FutureExt, StreamExt};
 use h2::ext::Protocol;
 use h2::server::SendResponse;
 use h2::{Ping, PingPong, Reason, RecvStream, SendStream};
-use http_body_util::BodyExt;
 use hyper::body::{Body, Frame, SizeHint};
 use parking_lot::Mutex;
 use pindb_executor::SLICE_DURATION;
 use pindb_flow_control::MemoryBudget;
-use pindb_runtime::{CallError, ErrorCode};
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use self::exchanges::Exchanges;
-use self::read_lag::{CallIdentity, CatchUpQueue, ReadLag};
+use self::load_shedder::CallIdentity;
+use self::reader::Reader;
+pub(crate) use self::refusals::ReadDelay;
+use self::refusals::send_refusal;
+use self::session_stream::SessionStream;
+use self::wakeup_flag::WakeupFlag;
 use super::admission::{Account, is_repeatable};
 use super::connection::Connection;
 use super::{
@@ -36,23 +40,26 @@ use super::{
     get_buffered_bytes,
 };
 use crate::draining_body::DrainingBody;
-use crate::request_log::{REQUEST_ID, RequestIdentity};
-use crate::routes::{ApiError, CallHeaders, count_error};
 
 mod exchanges;
 mod extended_connect;
+mod load_shedder;
 mod read_lag;
+mod read_queue;
+mod reader;
+mod refusals;
+mod session_stream;
+#[cfg(test)]
+mod storm_tests;
+mod wakeup_flag;
 
 /// A client that runs out of streams queues requests where their delay is invisible, so the memory budget binds first.
 const MAX_STREAMS_PER_CONNECTION: u32 = 32_768;
 const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 /// A connection looks at the clock once it has read this much, which is a few dozen calls.
 const READ_QUOTA_BYTES: usize = 4 << 10;
-/// The exchanges that all connections have read but may not have polled. Once they have half of this, each read is cut
-/// to `SMALL_READ_QUOTA_BYTES`, so that the backlog of many connections also stays in their sockets.
-pub(super) const BACKLOG_BUDGET_BYTES: usize = 32 << 20;
-/// About as many calls as a connection starts before it looks at the clock.
-const SMALL_READ_QUOTA_BYTES: usize = 512;
+/// Replaces `READ_QUOTA_BYTES` after a read without a new request, which has continued a large body.
+const BODY_READ_QUOTA_BYTES: usize = 16 << 10;
 /// Responses wait this long for those that are still to be encoded. A client takes a long pause for a failure.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(30);
 
@@ -62,6 +69,7 @@ impl HttpServer {
         stream: impl AsyncRead + AsyncWrite + Unpin,
         connection: &Arc<Connection>,
     ) {
+        let stream = SessionStream::new(stream, self.tls_acceptor.is_some());
         let handshake = h2::server::Builder::new()
             .max_header_list_size(MAX_HEADER_BYTES as u32)
             .max_concurrent_streams(MAX_STREAMS_PER_CONNECTION)
@@ -69,21 +77,21 @@ impl HttpServer {
             .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
             .initial_window_size(CONNECTION_WINDOW_BYTES / 8)
             .enable_connect_protocol()
-            .handshake::<_, Bytes>(stream);
+            .handshake::<_, Bytes>(&stream);
         let Ok(Ok(mut session)) = tokio::time::timeout(self.read_timeout, handshake).await else { return };
         let ping_pong = session.ping_pong().expect("the first call returns the handle");
-        let has_exchanges = AtomicBool::new(false);
+        let (has_exchanges, ping_request) = (&AtomicBool::new(false), &Notify::new());
+        let reader = &Mutex::new(Reader::for_current_loop());
         // A set polls only the members that were woken.
         let mut closures = FuturesUnordered::from_iter([
             self.wait_for_closure(connection).boxed(),
-            self.ping_until_failure(ping_pong).map(|()| Closure::Immediate).boxed(),
+            self.ping_until_failure(ping_pong, ping_request, reader, connection).boxed(),
         ]);
-        let has_exchanges = &has_exchanges;
-        let lag = &Mutex::new(ReadLag::new(connection.client_id, CatchUpQueue::get_for_current_loop()));
-        let (mut exchanges, mut write_deadline) = (Exchanges::new(), Instant::now());
-        let mut backlog_charge = None;
+        let (mut exchanges, session_flag) = (Exchanges::new(), WakeupFlag::new());
+        let mut write_deadline = Instant::now();
         // Is ready with true when the connection has used its share of the event loop, and with false when it has ended.
         let mut poll_session = |context: &mut Context<'_>| {
+            session_flag.unregister_task();
             has_exchanges.store(!exchanges.is_empty(), Relaxed);
             while let Poll::Ready(Some(closure)) = closures.poll_next_unpin(context) {
                 let Closure::Graceful = closure else { return Poll::Ready(false) };
@@ -94,49 +102,84 @@ impl HttpServer {
             }
             let start_time = Instant::now();
             let end_time = start_time + SLICE_DURATION;
-            loop {
-                let has_backlog = !exchanges.advance(end_time, context);
-                if !has_backlog {
-                    drop(backlog_charge.take());
-                } else if end_time < write_deadline {
+            if stream.has_input() {
+                reader.lock().lag.record_input(start_time);
+            }
+            // A connection with a backlog only writes.
+            let mut has_backlog = !exchanges.advance(end_time, context);
+            if has_backlog {
+                reader.lock().skip_turn(start_time);
+                if end_time < write_deadline {
+                    connection.is_delayed.store(true, Relaxed);
                     return Poll::Ready(true);
                 }
-                write_deadline = end_time + MAX_WRITE_DELAY;
-                // A connection with a backlog only writes.
-                let can_read = !has_backlog && lag.lock().can_read(start_time, context.waker());
-                let is_quota_strict = self.backlog_memory.is_low();
-                let quota_bytes = if is_quota_strict { SMALL_READ_QUOTA_BYTES } else { READ_QUOTA_BYTES };
-                connection.is_read_quota_strict.store(is_quota_strict, Relaxed);
-                connection.read_quota.store(if can_read { quota_bytes } else { 0 }, Relaxed);
-                let (initial_bytes, mut new_exchange_count) = (connection.read_bytes.load(Relaxed), 0);
-                while let Poll::Ready(accepted) = session.poll_accept(context) {
-                    let Some(Ok((request, responder))) = accepted else { return Poll::Ready(false) };
-                    let current_lag = lag.lock();
-                    if current_lag.should_repeat_refusal(&request) && !connection.output.is_backlogged() {
-                        _ = repeat_refusal(request, responder, &connection.output);
-                    } else {
-                        let call = current_lag.identify_call(&request);
-                        exchanges.push(self.serve_stream(request, responder, connection, lag, call));
-                        new_exchange_count += 1;
+            }
+            write_deadline = end_time + MAX_WRITE_DELAY;
+            // Further requests could only be reset, and h2 would keep their streams until the socket has space.
+            let is_paused = connection.is_write_blocked()
+                && !connection.anonymous.has_anonymous_space(MemoryBudget::REQUEST_OVERHEAD_BYTES);
+            if is_paused {
+                reader.lock().skip_turn(start_time);
+            }
+            let can_read = !has_backlog && !is_paused && stream.has_input();
+            let has_turn = can_read && reader.lock().start_turn(start_time, context);
+            let (mut quota_bytes, mut is_cut_short) = (if has_turn { READ_QUOTA_BYTES } else { 0 }, false);
+            loop {
+                stream.set_read_quota(quota_bytes);
+                let (mut has_requests, mut has_new_exchanges) = (false, false);
+                loop {
+                    session_flag.clear();
+                    let Poll::Ready(accepted) = session.poll_accept(&mut session_flag.get_context()) else {
+                        break;
+                    };
+                    let Some(Ok((mut request, responder))) = accepted else { return Poll::Ready(false) };
+                    has_requests = true;
+                    match self.screen_request(&mut request, &mut reader.lock(), connection, start_time) {
+                        Ok(call) => {
+                            exchanges.push(self.serve_stream(request, responder, connection, reader, call));
+                            has_new_exchanges = true;
+                        }
+                        Err(refusal) => _ = send_refusal(refusal, request, responder, &connection.output),
                     }
                 }
-                if has_backlog {
-                    return Poll::Ready(true);
+                if quota_bytes > 0 {
+                    let byte_count = quota_bytes - stream.get_read_quota();
+                    is_cut_short = byte_count == quota_bytes;
+                    reader.lock().lag.record_read(start_time, byte_count, !is_cut_short);
+                } else if !has_new_exchanges {
+                    break;
                 }
-                let is_drained = connection.read_quota.load(Relaxed) > 0;
-                let byte_count = connection.read_bytes.load(Relaxed) - initial_bytes;
-                lag.lock().record_read(start_time, byte_count, is_drained);
-                if !exchanges.advance(end_time, context) {
-                    let backlog_bytes = new_exchange_count * MemoryBudget::REQUEST_OVERHEAD_BYTES;
-                    backlog_charge = Some(self.backlog_memory.charge_bytes(backlog_bytes));
-                    return Poll::Ready(true);
+                has_backlog = !exchanges.advance(end_time, context);
+                let can_continue =
+                    quota_bytes > 0 && is_cut_short && !has_backlog && Instant::now() < end_time;
+                quota_bytes = match (can_continue, has_requests) {
+                    (true, true) => READ_QUOTA_BYTES,
+                    (true, false) => BODY_READ_QUOTA_BYTES,
+                    (false, _) if session_flag.is_set() => 0,
+                    (false, _) => break,
+                };
+            }
+            if let Poll::Ready(Err(_)) = stream.poll_output(context, connection) {
+                return Poll::Ready(false);
+            }
+            let mut reader = reader.lock();
+            if has_turn {
+                reader.end_turn(start_time, Instant::now(), is_cut_short, has_backlog, context);
+                if reader.lag.should_send_ping(start_time) {
+                    ping_request.notify_one();
                 }
-                if is_drained || !can_read {
-                    return Poll::Pending;
-                }
-                if Instant::now() >= end_time {
-                    return Poll::Ready(true);
-                }
+            }
+            let is_lagging = stream.has_input() && reader.lag.is_lagging(start_time);
+            connection.is_delayed.store(has_backlog || is_lagging, Relaxed);
+            session_flag.register_task(context.waker());
+            let has_missed_input = match is_paused {
+                true => !connection.is_write_blocked(),
+                false => stream.has_new_input() && !reader.is_waiting(),
+            };
+            if has_backlog || has_missed_input || session_flag.is_set() {
+                Poll::Ready(true)
+            } else {
+                Poll::Pending
             }
         };
         // tokio's own budget would end a poll after 128 responses, before they are written.
@@ -145,15 +188,26 @@ impl HttpServer {
         }
     }
 
-    /// Detects a client that has vanished.
-    async fn ping_until_failure(&self, mut ping_pong: PingPong) {
+    /// Measures the read lag on each `ping_request`, and otherwise detects a client that has vanished.
+    async fn ping_until_failure(
+        &self,
+        mut ping_pong: PingPong,
+        ping_request: &Notify,
+        reader: &Mutex<Reader>,
+        connection: &Connection,
+    ) -> Closure {
         loop {
-            tokio::time::sleep(self.idle_timeout).await;
-            if !matches!(
-                tokio::time::timeout(self.read_timeout, ping_pong.ping(Ping::opaque())).await,
-                Ok(Ok(_))
-            ) {
-                return;
+            let idle_time = Instant::now() + self.idle_timeout;
+            _ = tokio::time::timeout_at(idle_time, ping_request.notified()).await;
+            let (ping_time, mut pong) = (Instant::now(), pin!(ping_pong.ping(Ping::opaque())));
+            let mut deadline = idle_time + self.read_timeout;
+            loop {
+                match tokio::time::timeout_at(deadline, &mut pong).await {
+                    Ok(Ok(_)) => break reader.lock().lag.record_pong(ping_time),
+                    // The answer may be behind the unread input.
+                    Err(_) if connection.is_delayed.load(Relaxed) => deadline += self.read_timeout,
+                    _ => return Closure::Immediate,
+                }
             }
         }
     }
@@ -163,7 +217,7 @@ impl HttpServer {
         request: Request<RecvStream>,
         mut responder: SendResponse<Bytes>,
         connection: &Arc<Connection>,
-        lag: &Mutex<ReadLag>,
+        reader: &Mutex<Reader>,
         call: Option<Box<CallIdentity>>,
     ) -> Result<(), h2::Error> {
         const REQUEST_BYTES: usize = MemoryBudget::REQUEST_OVERHEAD_BYTES;
@@ -213,9 +267,8 @@ impl HttpServer {
             }
         };
         drop(request_charge);
-        if let Some(call) = call.filter(|_| !is_refused && response.status() == StatusCode::TOO_MANY_REQUESTS)
-        {
-            lag.lock().record_refusal(Instant::now(), *call);
+        if !is_refused && response.status() == StatusCode::TOO_MANY_REQUESTS {
+            reader.lock().record_refusal(Instant::now(), call);
         }
         let is_backlog_refusal = is_read
             && response.status() == StatusCode::TOO_MANY_REQUESTS
@@ -232,8 +285,14 @@ impl HttpServer {
         }
         let has_body = !is_head && !body.is_end_stream();
         let is_paced = head.extensions.get::<UnpacedBody>().is_none();
-        let stream = responder.send_response(Response::from_parts(head, ()), !has_body)?;
-        if has_body { send_body(stream, body, account, is_paced).await } else { Ok(()) }
+        // A head that must wait for the socket is followed by an empty frame, which holds the charge for the stream.
+        let has_data = has_body || connection.is_write_blocked();
+        let mut stream = responder.send_response(Response::from_parts(head, ()), !has_data)?;
+        match (has_body, has_data) {
+            (true, _) => send_body(stream, body, account, is_paced).await,
+            (false, true) => stream.send_data(account.charge_output(Bytes::new()), true),
+            (false, false) => Ok(()),
+        }
     }
 }
 
@@ -246,34 +305,6 @@ fn count_head_bytes<B>(request: &Request<B>) -> usize {
     target_bytes + request.headers().iter().map(count_field_bytes).sum::<usize>()
 }
 
-/// Answers a lagging connection's call without a future, a route or an encoder of JSON.
-fn repeat_refusal(
-    request: Request<RecvStream>,
-    mut responder: SendResponse<Bytes>,
-    account: &Arc<Account>,
-) -> Result<(), h2::Error> {
-    static BODY: LazyLock<Vec<u8>> = LazyLock::new(|| {
-        let message =
-            "the connection sends calls faster than the node reads them, and an earlier one was refused";
-        ApiError::from(CallError::overloaded(message)).encode_body()
-    });
-    let request_id =
-        RequestIdentity::from_headers(&CallHeaders::collect(request.headers())).format_request_id();
-    let request = request.map(|stream| IncomingBody { stream, remaining_bytes: None });
-    // A body that has arrived needs no task to drain it.
-    let mut body = DrainingBody::wrap_request(request).into_body();
-    while !body.is_end_stream() && matches!(body.frame().now_or_never(), Some(Some(Ok(_)))) {}
-    count_error(ErrorCode::Overloaded);
-    let mut head = Response::new(());
-    *head.status_mut() = StatusCode::TOO_MANY_REQUESTS;
-    head.headers_mut().extend([
-        (header::CONTENT_TYPE, HeaderValue::from_static("application/json")),
-        (header::RETRY_AFTER, HeaderValue::from_static("1")),
-        (REQUEST_ID, request_id),
-    ]);
-    responder.send_response(head, false)?.send_data(account.charge_output(Bytes::from_static(&BODY)), true)
-}
-
 /// Returns once the connection has no request in progress, and has transferred nothing for `SHORT_IDLE_TIMEOUT`.
 async fn wait_until_silent(connection: &Connection, has_exchanges: &AtomicBool) {
     loop {
@@ -281,6 +312,7 @@ async fn wait_until_silent(connection: &Connection, has_exchanges: &AtomicBool) 
         tokio::time::sleep(SHORT_IDLE_TIMEOUT).await;
         if connection.count_transferred_bytes() == transferred_bytes
             && !has_exchanges.load(Relaxed)
+            && !connection.is_delayed.load(Relaxed)
             && !connection.has_unsent_output()
         {
             return;
@@ -305,7 +337,7 @@ async fn send_body(
                 stream.send_reset(Reason::INTERNAL_ERROR);
                 return Ok(());
             }
-            None => return stream.send_data(Bytes::new(), true),
+            None => return stream.send_data(account.charge_output(Bytes::new()), true),
         };
         stream.send_data(account.charge_output(bytes), body.is_end_stream())?;
         if body.is_end_stream() {

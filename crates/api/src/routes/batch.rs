@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{HeaderName, HeaderValue, header};
+use axum::http::{Extensions, HeaderName, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
@@ -34,7 +34,7 @@ use super::startup_wait::{StartupDelay, create_startup_error};
 use crate::Scope;
 use crate::call_router::{BatchOrder, BatchPosition};
 use crate::draining_body::ClientBody;
-use crate::http_server::UnpacedBody;
+use crate::http_server::{ReadDelay, UnpacedBody};
 use crate::node::Node;
 use crate::request_log::{RequestIdentity, RequestTimings};
 
@@ -57,7 +57,14 @@ async fn call_batch_through_router(State(node): State<Arc<Node>>, request: Reque
     let identity = request.extensions().get().cloned().expect("the server identifies each request");
     let StartupDelay(startup_delay) = request.extensions().get().copied().unwrap_or_default();
     let caller = Caller::authenticate(request.headers(), &node)?;
-    let batch = Batch::new(&node, caller, client_id, identity, &CallHeaders::collect(request.headers()))?;
+    let batch = Batch::new(
+        &node,
+        caller,
+        client_id,
+        identity,
+        &CallHeaders::collect(request.headers()),
+        request.extensions(),
+    )?;
     Ok(call_batch(Batch { startup_delay, ..batch }, request.into_body()).await)
 }
 
@@ -68,6 +75,7 @@ pub(crate) struct Batch {
     template: EntityTarget<()>,
     identity: RequestIdentity,
     startup_delay: Duration,
+    read_delay: ReadDelay,
 }
 
 struct Answer {
@@ -86,8 +94,8 @@ struct Execution {
 pub(crate) fn call_batch(batch: Batch, mut body: impl ClientBody) -> BoxFuture<'static, Response> {
     Box::pin(async move {
         let node = &batch.node;
-        let body = match RequestBody::read(&mut body, node).await {
-            Ok(body) => body.bytes,
+        let RequestBody { bytes: body, delay } = match RequestBody::read(&mut body, node).await {
+            Ok(body) => body,
             Err(error) => return error.into_response(),
         };
         let calls = match parse_calls(&body) {
@@ -96,7 +104,7 @@ pub(crate) fn call_batch(batch: Batch, mut body: impl ClientBody) -> BoxFuture<'
         };
         let order = BatchOrder::new(node.context.environment.generate_random(), calls.len());
         let start_call = |(index, call)| {
-            let call = batch.prepare_call(call, &body);
+            let call = batch.prepare_call(call, &body, delay);
             // A stale read may precede any call.
             let ordered_call = call.as_ref().ok().filter(|call| !call.has_staleness_bound);
             let position = ordered_call.map(|call| order.add_call(&call.request.key));
@@ -156,6 +164,7 @@ impl Batch {
         client_id: ClientId,
         identity: RequestIdentity,
         headers: &CallHeaders,
+        extensions: &Extensions,
     ) -> ApiResult<Self> {
         let mut template = EntityTarget::from_headers(caller, headers)?;
         template.permissions.require_scope(Scope::Call)?;
@@ -164,11 +173,17 @@ impl Batch {
             return Err(ApiError::new(ErrorCode::BadRequest, message));
         }
         template.client_id = client_id;
-        Ok(Self { node: node.clone(), template, identity, startup_delay: Duration::ZERO })
+        let read_delay = extensions.get().copied().unwrap_or_default();
+        Ok(Self { node: node.clone(), template, identity, startup_delay: Duration::ZERO, read_delay })
     }
 
     /// `call` borrows from `body`.
-    fn prepare_call(&self, call: ApiResult<BatchCall>, body: &Bytes) -> ApiResult<PreparedRequest> {
+    fn prepare_call(
+        &self,
+        call: ApiResult<BatchCall>,
+        body: &Bytes,
+        body_delay: ReadDelay,
+    ) -> ApiResult<PreparedRequest> {
         let call = call?;
         let key = EntityKey::new(&call.class, &call.name)
             .map_err(|error| ApiError::new(ErrorCode::BadRequest, error.to_string()))?;
@@ -187,10 +202,12 @@ impl Batch {
             let remaining_ms @ 1.. = limit_timeout_ms(timeout_ms).saturating_sub(delay_ms) else {
                 return Err(target.include_earlier_requests(create_startup_error()).into());
             };
-            target.timeout_ms = Some(remaining_ms);
+            target.timeout_ms = Some(self.read_delay.shorten_timeout_ms(remaining_ms)?);
         }
         let arguments = call.arguments.map(|json| body.slice_ref(json.into_text().as_bytes()));
-        target.into_call(call.method, arguments.unwrap_or_default())
+        let mut call = target.into_call(call.method, arguments.unwrap_or_default())?;
+        body_delay.apply_to_call(&mut call.request, &self.node)?;
+        Ok(call)
     }
 
     fn write_line(&self, frame: &mut Vec<u8>, answer: &Answer) -> std::io::Result<()> {

@@ -63,6 +63,9 @@ pub(crate) async fn call_method(
     match (RequestBody::read(body, node).await, &mut call.request.operation) {
         (Ok(body), Operation::Call { arguments, .. } | Operation::ReadOnlyCall { arguments, .. }) => {
             *arguments = body.bytes;
+            if let Err(error) = body.delay.apply_to_call(&mut call.request, node) {
+                return ApiError::from(error).into_response();
+            }
         }
         (Ok(_), _) => unreachable!("parse_call returns a call"),
         (Err(error), _) => return error.into_response(),

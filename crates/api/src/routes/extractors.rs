@@ -314,7 +314,7 @@ pub(super) fn check_limit(limit: usize, max_limit: usize) -> ApiResult<usize> {
     Err(ApiError::new(ErrorCode::BadRequest, format!("limit must be 1 to {max_limit}, but is {limit}")))
 }
 
-pub(super) fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
+pub(crate) fn parse_timeout_ms(headers: &HeaderMap) -> ApiResult<Option<u64>> {
     Header::find(headers, "pindb-timeout-ms").parse_timeout_ms()
 }
 

@@ -13,7 +13,7 @@ pub(crate) use self::calls::{call_method, parse_call, split_call_path};
 pub(crate) use self::entity_listing::find_first_entity;
 pub(crate) use self::error::{ApiError, ApiResult, count_error};
 pub(crate) use self::execution::PreparedRequest;
-pub(crate) use self::extractors::{Caller, ClientId};
+pub(crate) use self::extractors::{Caller, ClientId, parse_timeout_ms};
 use self::headers::Header;
 pub(crate) use self::headers::{CallHeader, CallHeaders};
 pub(crate) use self::startup_wait::{

@@ -13,10 +13,13 @@ use tokio::time::Instant;
 
 use super::error::{ApiError, ApiResult};
 use crate::draining_body::ClientBody;
+use crate::http_server::ReadDelay;
 use crate::node::Node;
 
 pub(crate) struct RequestBody {
     pub bytes: Bytes,
+    /// How long the body took after the request's head.
+    pub delay: ReadDelay,
 }
 
 impl FromRequest<Arc<Node>> for RequestBody {
@@ -33,7 +36,7 @@ impl RequestBody {
         let (max_body_mib, timeout_ms) = (node.http_config.max_body_mib, node.http_config.read_timeout_ms);
         let create_error = |message| ApiError::new(ErrorCode::BadRequest, message);
         let (mut first_chunk, mut joined_chunks) = (Bytes::new(), Vec::new());
-        let mut deadline = None;
+        let mut start_time = None;
         loop {
             let received_bytes = first_chunk.len() + joined_chunks.len();
             if (received_bytes as u64).saturating_add(body.size_hint().lower()) > (max_body_mib as u64) << 20
@@ -50,15 +53,19 @@ impl RequestBody {
                         .try_charge_waiting_request(received_bytes)
                         .ok_or_else(CallError::out_of_memory)?;
                     let deadline =
-                        deadline.get_or_insert_with(|| Instant::now() + Duration::from_millis(timeout_ms));
-                    (tokio::time::timeout_at(*deadline, body.frame()).await).map_err(|_| {
-                        create_error(format!("the request body did not arrive within {timeout_ms} ms"))
+                        *start_time.get_or_insert_with(Instant::now) + Duration::from_millis(timeout_ms);
+                    // The body may be unread in the socket of an overloaded node, so the error is retryable.
+                    (tokio::time::timeout_at(deadline, body.frame()).await).map_err(|_| {
+                        CallError::overloaded(&format!(
+                            "the request body did not arrive within {timeout_ms} ms"
+                        ))
                     })?
                 }
             };
             let Some(frame) = frame else {
                 return Ok(Self {
                     bytes: if joined_chunks.is_empty() { first_chunk } else { joined_chunks.into() },
+                    delay: ReadDelay(start_time.map_or(Duration::ZERO, |time: Instant| time.elapsed())),
                 });
             };
             let frame =

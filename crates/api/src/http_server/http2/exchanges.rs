@@ -4,50 +4,32 @@
 //! socket. `FuturesUnordered` cannot tell when that is: it also returns `Pending` once two members have woken
 //! themselves, as each new batch does. Its waker therefore sets a flag. See journal/where-time-goes.md.
 
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::{AcqRel, Acquire};
-use std::task::{Context, Poll, Wake, Waker};
+use std::task::{Context, Poll};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use futures::task::AtomicWaker;
 use tokio::time::Instant;
+
+use super::wakeup_flag::WakeupFlag;
 
 /// The clock is read after this many polls of the set.
 const POLL_QUOTA: usize = 16;
 
-#[derive(Default)]
-struct WakeupFlag {
-    is_set: AtomicBool,
-    task_waker: AtomicWaker,
-}
-
-impl Wake for WakeupFlag {
-    fn wake(self: Arc<Self>) {
-        self.wake_by_ref();
-    }
-
-    fn wake_by_ref(self: &Arc<Self>) {
-        self.is_set.swap(true, AcqRel);
-        self.task_waker.wake();
-    }
-}
-
 pub(super) struct Exchanges<F> {
     futures: FuturesUnordered<F>,
-    flag: Arc<WakeupFlag>,
-    flag_waker: Waker,
+    /// The exchanges that were pushed since the last `advance`.
+    new_count: usize,
+    flag: WakeupFlag,
 }
 
 impl<F: Future> Exchanges<F> {
     pub fn new() -> Self {
-        let flag = Arc::<WakeupFlag>::default();
-        Self { futures: FuturesUnordered::new(), flag_waker: flag.clone().into(), flag }
+        Self { futures: FuturesUnordered::new(), new_count: 0, flag: WakeupFlag::new() }
     }
 
     pub fn push(&mut self, exchange: F) {
         self.futures.push(exchange);
+        self.new_count += 1;
     }
 
     pub fn is_empty(&self) -> bool {
@@ -56,16 +38,18 @@ impl<F: Future> Exchanges<F> {
 
     /// Returns whether all woken exchanges were polled before `end_time`. Only then does the next one wake `context`. One
     /// batch can confirm thousands of a hot entity's calls, whose responses must not hold up other connections.
+    ///
+    /// The set is polled once for each new exchange even after `end_time`, since admission sees only started requests.
     pub fn advance(&mut self, end_time: Instant, context: &Context<'_>) -> bool {
         loop {
-            for _ in 0..POLL_QUOTA {
-                match self.futures.poll_next_unpin(&mut Context::from_waker(&self.flag_waker)) {
+            for _ in 0..POLL_QUOTA.max(std::mem::take(&mut self.new_count)) {
+                match self.futures.poll_next_unpin(&mut self.flag.get_context()) {
                     Poll::Ready(Some(_)) => {}
                     Poll::Ready(None) => return true,
-                    Poll::Pending if self.flag.is_set.swap(false, AcqRel) => {}
+                    Poll::Pending if self.flag.clear() => {}
                     Poll::Pending => {
-                        self.flag.task_waker.register(context.waker());
-                        if !self.flag.is_set.load(Acquire) {
+                        self.flag.register_task(context.waker());
+                        if !self.flag.is_set() {
                             return true;
                         }
                     }
@@ -82,6 +66,7 @@ impl<F: Future> Exchanges<F> {
 mod tests {
     use std::sync::atomic::AtomicUsize;
     use std::sync::atomic::Ordering::Relaxed;
+    use std::task::Waker;
     use std::time::Duration;
 
     use futures::channel::oneshot;
@@ -103,21 +88,19 @@ mod tests {
     fn every_new_batch_starts_and_every_result_is_answered_before_the_next_read() {
         let mut random = StdRng::seed_from_u64(0);
         let (started, answered) = (AtomicUsize::new(0), AtomicUsize::new(0));
-        let task_flag = Arc::<WakeupFlag>::default();
-        let task_waker = task_flag.clone().into();
-        let (context, end_time) =
-            (Context::from_waker(&task_waker), Instant::now() + Duration::from_secs(3600));
+        let task_flag = WakeupFlag::new();
+        let (context, end_time) = (task_flag.get_context(), Instant::now() + Duration::from_secs(3600));
         let (mut exchanges, mut senders) = (Exchanges::new(), Vec::new());
         let (mut batch_count, mut result_count) = (0, 0);
         for _ in 0..500 {
-            task_flag.is_set.store(false, Relaxed);
+            task_flag.clear();
             let new_result_count = random.random_range(0..=senders.len());
             for _ in 0..new_result_count {
                 let sender: oneshot::Sender<()> = senders.swap_remove(random.random_range(0..senders.len()));
                 sender.send(()).unwrap();
             }
             result_count += new_result_count;
-            assert_eq!(task_flag.is_set.load(Relaxed), new_result_count > 0);
+            assert_eq!(task_flag.is_set(), new_result_count > 0);
             for _ in 0..random.random_range(0..40) {
                 let (new_senders, calls): (Vec<_>, _) =
                     (0..random.random_range(1..5)).map(|_| oneshot::channel()).unzip();
@@ -128,6 +111,15 @@ mod tests {
             assert!(exchanges.advance(end_time, &context));
             assert_eq!((started.load(Relaxed), answered.load(Relaxed)), (batch_count, result_count));
         }
+    }
+
+    #[test]
+    fn every_new_exchange_starts_after_the_end_time() {
+        let (started, answered) = (AtomicUsize::new(0), AtomicUsize::new(0));
+        let mut exchanges = Exchanges::new();
+        (0..1000).for_each(|_| exchanges.push(run_batch(Vec::new(), &started, &answered)));
+        exchanges.advance(Instant::now(), &Context::from_waker(Waker::noop()));
+        assert_eq!(started.load(Relaxed), 1000);
     }
 
     #[test]
