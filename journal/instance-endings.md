@@ -33,7 +33,7 @@ The alarm and a durable call start again after the write, so regular writes star
 
 The period belongs to the alarm or the step, not to the entity. Otherwise overlapping durable calls, which all finish, would double it without end.
 
-`random_sql_writes_are_kept_and_starve_neither_calls_nor_a_long_handler` runs up to four writers beside a handler of up to 150 s. In 1,000 seeds that started at most five times, and no call took over 5.2 s.
+`random_sql_writes_are_kept_and_starve_neither_calls_nor_a_long_handler` runs up to four writers beside a handler of up to 150 s. In 1,000 seeds that started at most five times, and no call took over 5.2 s. With a period that does not double, it fails at its first seed.
 
 ## Calls in a module-level queue
 
