@@ -174,3 +174,35 @@ async fn abortable_promise_of_an_aborted_instance_is_rejected_for_other_entities
         }
     }
 }
+
+/// The heaps have space for about eight isolates, and far more turns wait for the object store.
+#[tokio::test]
+async fn turns_that_wait_for_pages_leave_an_isolate_to_cached_entities() {
+    let config = JavaScriptConfig { max_total_heap_mib: 128, ..Default::default() };
+    let mut host = start_host_with_config("appendOne() { this.append(1); }", 10_000, config);
+    assert!(call_all_entities(&host, "appendOne").await.iter().all(Result::is_ok));
+    host.source.enable_pages_on_demand();
+    host.source.set_prefetch_delay(Duration::from_secs(3600));
+    host.fail_over();
+    // The schema is then known, so that the next turns fault only after they have reserved an isolate.
+    assert!(call_all_entities(&host, "release").await.iter().all(Result::is_ok));
+    let store_lock = std::sync::Arc::new(tokio::sync::RwLock::new(()));
+    let outage = store_lock.clone().write_owned().await;
+    let (read_sender, mut read_receiver) = tokio::sync::mpsc::unbounded_channel();
+    host.source.set_page_read_hook(move || {
+        _ = read_sender.send(());
+        drop(futures::executor::block_on(store_lock.read()));
+        Ok(())
+    });
+    let call_cached_entity = async {
+        for _ in 0..5 {
+            read_receiver.recv().await;
+        }
+        for index in 0..ENTITY_COUNT {
+            call_method(&host, &format!("cached-{index}"), "appendOne").await.unwrap();
+        }
+        drop(outage);
+    };
+    let results = tokio::join!(call_all_entities(&host, "readLog"), call_cached_entity).0;
+    assert_eq!(results, vec![Ok(json!([1])); ENTITY_COUNT]);
+}
