@@ -58,3 +58,21 @@ The three changes were measured only together, on 24 hosts. A paused host then h
   their senders had as few idle cores. Each claim also restarted its own delay, so it gave nothing away.
 
 Not changed: the hosts whose standby has died all replace it with the next host of its site, which then follows about 60 partitions instead of 32.
+
+## A host that loses CPU time
+
+On [120 hosts](where-time-goes.md), one that lost two cores to its hypervisor needed 100 s to give a third of its partitions away. The target is 5 s.
+
+| Question | Chosen | Rejected, by reasoning unless a figure is given |
+|---|---|---|
+| What is idle? | The available fraction of the cores, less the running time. Further work loses the same share to steal time as the present work does. | The kernel's idle time. A host with 1.5 running and 1.5 stolen cores shows one idle core, and can get half of one. A stopped process sees idle cores. |
+| How are pauses measured? | A thread sleeps for a random 10 to 30 ms, and subtracts its run queue delay from its lateness. That costs 50 wake-ups a second. | An event loop's timers, which are also late because of the loop's own work. Every thread's `schedstat`, which is hundreds of files. |
+| When is the delay shortened? | When under an eighth of the cores is idle or runs low-priority work, for 1.25 s | Refused or late calls. Refusals begin only after 1.2 s, and five sixths of the slowest calls' time was outside the queues. They also follow one slow entity, which no move helps. |
+| How much moves? | All that restores the headroom, as far as receivers accept it. A host without idle time assumes that its calls need a quarter more than they get. | Four partitions, of the 16 or so that have a site's traffic |
+| Which receivers may become saturated? | Only those of an exhausted host, after all others have refused | Standbys before idle hosts without the data. In the simulation, six standbys then passed partitions on in turn. |
+| What is a partition's demand? | Its share of the calls, times the process's CPU time | Its share of the busy cores, which include the stolen ones and other processes |
+
+A receiver's speed is not measured. A slower machine is busier at the same load, and each takes only one or two large partitions in a round.
+Two rules had let a move saturate its receiver, which then passed it on: "about as idle as the sender" had no lower bound, and the receiver was checked only before the move.
+
+**The cost** is a move's: the partition's calls wait for 0.22 to 0.38 s with an object store of 40 ms, and again when it returns to its site. A host under a competing load that takes all idle time gives all its busy partitions away.

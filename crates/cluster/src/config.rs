@@ -26,8 +26,8 @@ pub struct ClusterConfig {
     pub rebalance_interval_ms: u64,
     /// The call rate from which an entity is hot. Hot entities on one host are moved apart.
     pub hot_entity_calls_per_second: f64,
-    /// A host whose cores are busier than this for `rebalance_delay_ms` moves partitions to less busy hosts. With 100 it
-    /// never does, which suits nodes that share their cores.
+    /// A host whose cores are busier than this for `rebalance_delay_ms` moves partitions to less busy hosts, and sooner if
+    /// they are nearly all busy. With 100 it never does, which suits nodes that share their cores.
     pub saturation_percent: u8,
     /// A node whose latency exceeds its distance by this much can count as slow, if its peers are four times as fast. With
     /// 0 no node does.

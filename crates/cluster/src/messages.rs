@@ -79,6 +79,7 @@ define_requests! {
     EndSplitReads on Control -> BootId;
     GetHostReport on Control -> HostReport;
     ReserveClaims on Control -> ();
+    ReserveUrgentCapacity on Control -> Result<Vec<bool>, NotAccepting>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -323,6 +324,10 @@ pub(crate) struct ReserveCapacity {
     pub demands: Vec<Demand>,
     pub donor_idle_cores: f64,
 }
+
+/// The same from a host with exhausted cores, for which the receiver may become saturated. It needs protocol version 5.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReserveUrgentCapacity(pub ReserveCapacity);
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetHostReport;

@@ -16,7 +16,7 @@ use crate::messages::{self, MESSAGE_VERSION, NotAccepting, NotCoordinator, Reque
 use crate::ownership::claim::start_claims;
 use crate::ownership::early_claim::start_early_claims;
 use crate::ownership::warm_up::{prepare_move, prepare_standby, start_tail_warm_up, start_warm_up};
-use crate::placement::capacity::{get_spare_cores, handle_reservation};
+use crate::placement::capacity::{Urgency, get_spare_cores, handle_reservation};
 use crate::placement::rebalance::donate_partitions;
 use crate::standby::follower::apply_update;
 
@@ -202,7 +202,12 @@ fn handle_request(
             send_reply::<messages::GetSpareCores>(responder, get_spare_cores(&cluster))
         }
         Request::ReserveCapacity(request) => {
-            send_reply::<messages::ReserveCapacity>(responder, handle_reservation(&cluster, &request));
+            let reply = handle_reservation(&cluster, &request, Urgency::Normal);
+            send_reply::<messages::ReserveCapacity>(responder, reply);
+        }
+        Request::ReserveUrgentCapacity(request) => {
+            let reply = handle_reservation(&cluster, &request.0, Urgency::Urgent);
+            send_reply::<messages::ReserveUrgentCapacity>(responder, reply);
         }
         Request::GetTime(_) => {
             send_reply::<messages::GetTime>(responder, cluster.clock.get_local_wall_time_us())

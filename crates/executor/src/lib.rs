@@ -8,6 +8,7 @@ mod descriptor_budget;
 mod environment;
 mod io_backlog;
 mod name_resolver;
+mod pause_meter;
 mod runtime_thread;
 mod scheduler;
 mod seeded_environment;
@@ -17,7 +18,7 @@ mod time_slice;
 mod timer;
 
 pub use combined_wakeups::{combine_wakeups, permit_combined_wakeups};
-pub use cpu_meter::{CpuMeter, count_cores};
+pub use cpu_meter::{CapacityMeter, CpuMeter, count_cores};
 pub use descriptor_budget::{DESCRIPTOR_BUDGET, DescriptorBudget};
 pub use environment::{Environment, SystemEnvironment};
 pub use io_backlog::report_io_backlog;

@@ -50,6 +50,8 @@ pub enum Mutation {
     Q7PublishBeforeTransfer,
     IgnorePeerLatency,
     KeepStalledSlowHost,
+    IgnoreExhaustedCores,
+    GrantEveryReservation,
     MergeEveryCommit,
     TrustLinkBlocks,
     ForgetDeletedNames,

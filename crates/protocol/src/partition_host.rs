@@ -197,6 +197,17 @@ pub struct CpuUsage {
     pub idle_cores: f64,
 }
 
+/// The use of a host's cores in about the last second. Steal time and pauses count as busy.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct CpuLoad {
+    pub core_count: f64,
+    pub idle_cores: f64,
+    /// The idle cores, and those that run threads of a low priority.
+    pub obtainable_cores: f64,
+    /// The CPU time of the host's own process.
+    pub process_cores: f64,
+}
+
 /// Serves the entities of the partitions that a node owns.
 pub trait PartitionHost: Send + Sync + 'static {
     fn open_partition(&self, partition: OwnedPartition);
@@ -224,5 +235,10 @@ pub trait PartitionHost: Send + Sync + 'static {
     /// All zero if the host does not measure it.
     fn get_cpu_usage(&self) -> CpuUsage {
         CpuUsage::default()
+    }
+
+    /// It follows a change sooner than [`Self::get_cpu_usage`]. All zero if the host does not measure it.
+    fn get_cpu_load(&self) -> CpuLoad {
+        CpuLoad::default()
     }
 }

@@ -68,6 +68,12 @@ impl Drain {
         self.earlier_work.len() + self.later_work.len() + self.running_work.count_guards()
     }
 
+    /// Whether no client's request starts any more. One that arrives now must not be queued for its refusal: under load
+    /// those would overlap, and the drain would wait for them until its timeout.
+    pub fn is_closed_to_clients(&self) -> bool {
+        self.is_started() && self.short_requests.lock().is_closed
+    }
+
     /// Whether a call or an SQL batch of `handler` may start.
     pub fn admit_request(&self, handler: &Handler) -> bool {
         if !self.is_started() {

@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_executor::{Environment, Scheduler, TaskScope};
 use pindb_flow_control::{Flow, MemoryBudget};
-use pindb_protocol::{CpuUsage, EntityKey};
+use pindb_protocol::{CpuLoad, CpuUsage, EntityKey};
 use pindb_storage::Storage;
 use tokio::time::Instant;
 
@@ -48,6 +48,7 @@ pub(crate) struct Host {
     pub restore_memory: RestoreMemory,
     /// A moving average.
     pub cpu_usage: Mutex<CpuUsage>,
+    pub cpu_load: Mutex<CpuLoad>,
     pub instances: InstanceCache,
     /// The targets of the imports, restores and forks that have selected their class. Each may create its entity.
     pub pending_replacements: Mutex<Vec<Weak<EntityKey>>>,

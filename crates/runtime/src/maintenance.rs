@@ -4,7 +4,7 @@ use std::sync::Weak;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pindb_executor::CpuMeter;
+use pindb_executor::CapacityMeter;
 use pindb_protocol::EntityKey;
 use tokio::time::Instant;
 
@@ -16,7 +16,10 @@ const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Each partition's archived entities are scanned once in this many rounds.
 const ROUNDS_PER_SCAN: usize = 8;
 const HOT_ENTITIES_PER_PARTITION: usize = 10;
-const CPU_SAMPLE_WEIGHT: f64 = 0.4;
+const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
+/// A sample's weights in the two moving averages, whose time constants are 2 s and 0.5 s.
+const CPU_USAGE_WEIGHT: f64 = 0.12;
+const CPU_LOAD_WEIGHT: f64 = 0.4;
 
 pub(crate) async fn run_maintenance(runtime: Weak<Runtime>) {
     let mut last_time = Instant::now();
@@ -30,15 +33,20 @@ pub(crate) async fn run_maintenance(runtime: Weak<Runtime>) {
 
 /// Returns if the kernel does not provide the statistics.
 pub(crate) async fn measure_cpu_usage(runtime: Weak<Runtime>) -> Option<()> {
-    let (mut meter, mut weight) = (CpuMeter::start()?, 1.0);
+    let mut meter = CapacityMeter::start()?;
+    let (mut usage_weight, mut load_weight) = (1.0, 1.0);
     loop {
-        tokio::time::sleep(MAINTENANCE_INTERVAL).await;
+        tokio::time::sleep(CPU_SAMPLE_INTERVAL).await;
         let runtime = runtime.upgrade()?;
-        let Some(usage) = meter.measure_usage() else { continue };
-        let mut average = runtime.host.cpu_usage.lock();
-        average.busy_cores += weight * (usage.busy_cores - average.busy_cores);
-        average.idle_cores += weight * (usage.idle_cores - average.idle_cores);
-        weight = CPU_SAMPLE_WEIGHT;
+        let Some(sample) = meter.measure_load() else { continue };
+        let (mut usage, mut load) = (runtime.host.cpu_usage.lock(), runtime.host.cpu_load.lock());
+        usage.idle_cores += usage_weight * (sample.idle_cores - usage.idle_cores);
+        usage.busy_cores = sample.core_count - usage.idle_cores;
+        load.core_count = sample.core_count;
+        load.idle_cores += load_weight * (sample.idle_cores - load.idle_cores);
+        load.obtainable_cores += load_weight * (sample.obtainable_cores - load.obtainable_cores);
+        load.process_cores += load_weight * (sample.process_cores - load.process_cores);
+        (usage_weight, load_weight) = (CPU_USAGE_WEIGHT, CPU_LOAD_WEIGHT);
     }
 }
 

@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 use pindb_executor::Scheduler;
 use pindb_flow_control::MemoryBudget;
 use pindb_protocol::{
-    CpuUsage, EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad,
+    CpuLoad, CpuUsage, EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad,
 };
 use pindb_storage::{Storage, StorageConfig};
 use pindb_transport::NodeContext;
@@ -104,6 +104,7 @@ impl Runtime {
             output_turn: Default::default(),
             activation: Default::default(),
             cpu_usage: Default::default(),
+            cpu_load: Default::default(),
             instances: Default::default(),
             pending_replacements: Default::default(),
             sql_streams: Default::default(),
@@ -194,6 +195,9 @@ impl Runtime {
 
     fn queue_request(&self, request: &Request, timeout_ms: Option<u64>) -> Result<PendingRequest, CallError> {
         let (slot, submission) = (self.get_request_slot(request)?, create_submission(request, timeout_ms));
+        if slot.partition.drain.is_closed_to_clients() {
+            return Err(CallError::not_owner());
+        }
         slot.queue_request(&submission, Instant::now(), None, |responder| self.create_job(request, responder))
     }
 
@@ -209,13 +213,15 @@ impl Runtime {
             return slot.submit_request(submission, create_job).await;
         }
         let Partition { drain, incoming_streams, .. } = &*slot.partition;
+        let is_refused = call_depth == 0 && drain.is_closed_to_clients();
         // The token precedes the admission, so that the partition does not close under an admitted call.
-        let _drain_token = drain.track_work();
-        // The drain decides on a client's call when that is about to run.
-        let is_admitted = call_depth == 0
-            || !drain.is_started()
-            || drain.may_await_call(call_depth)
-            || drain.admit_request(&self.host.handlers.get_handler(submission.handler_id));
+        let _drain_token = (!is_refused).then(|| drain.track_work());
+        // Until it is closed to clients, the drain decides on a client's call when that is about to run.
+        let is_admitted = !is_refused
+            && (call_depth == 0
+                || !drain.is_started()
+                || drain.may_await_call(call_depth)
+                || drain.admit_request(&self.host.handlers.get_handler(submission.handler_id)));
         let submission = slot.submit_request(submission, create_job);
         match order {
             Some(order) => Box::pin(incoming_streams.submit_in_order(order, is_admitted, submission)).await,
@@ -377,6 +383,10 @@ impl PartitionHost for Runtime {
 
     fn get_cpu_usage(&self) -> CpuUsage {
         *self.host.cpu_usage.lock()
+    }
+
+    fn get_cpu_load(&self) -> CpuLoad {
+        *self.host.cpu_load.lock()
     }
 }
 

@@ -375,6 +375,17 @@ impl Fleet {
         self.get_process(index).host.get_partition_loads().iter().map(|load| load.calls_per_second).sum()
     }
 
+    /// Takes this fraction of the running node's cores away. It changes only the load that the host reports.
+    pub fn set_stolen_fraction(&self, index: usize, fraction: f64) {
+        *self.get_process(index).host.stolen_fraction.lock() = fraction;
+    }
+
+    /// The idle fraction of the running node's cores.
+    pub fn get_idle_fraction(&self, index: usize) -> f64 {
+        let load = self.get_process(index).host.get_cpu_load();
+        load.idle_cores / load.core_count
+    }
+
     /// How often any host has begun to serve a partition.
     pub fn count_opened_partitions(&self) -> usize {
         self.registry.lock().opened_partition_count

@@ -7,8 +7,8 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_protocol::{
-    CommitLog, CpuUsage, EntityKey, EntityMetadata, Epoch, LogEnded, LogId, LogRecord, OwnedPartition,
-    PartitionHost, PartitionId, PartitionLoad, PlacementGroup, Sequence,
+    CommitLog, CpuLoad, CpuUsage, EntityKey, EntityMetadata, Epoch, LogEnded, LogId, LogRecord,
+    OwnedPartition, PartitionHost, PartitionId, PartitionLoad, PlacementGroup, Sequence,
 };
 use tokio::sync::RwLock;
 use tokio::time::Instant;
@@ -81,11 +81,13 @@ pub(crate) struct SimulatedHost {
     index: usize,
     registry: Arc<Mutex<EntityRegistry>>,
     partitions: Mutex<BTreeMap<PartitionId, OpenPartition>>,
+    /// The fraction of the cores that is lost, as to a hypervisor.
+    pub stolen_fraction: Mutex<f64>,
 }
 
 impl SimulatedHost {
     pub fn new(index: usize, registry: Arc<Mutex<EntityRegistry>>) -> Self {
-        Self { index, registry, partitions: Mutex::default() }
+        Self { index, registry, partitions: Mutex::default(), stolen_fraction: Mutex::default() }
     }
 
     /// Appends a record to an entity that `random` selects, if the selected partition has one.
@@ -186,8 +188,19 @@ impl PartitionHost for SimulatedHost {
     }
 
     fn get_cpu_usage(&self) -> CpuUsage {
-        let calls_per_second: f64 = self.get_partition_loads().iter().map(|load| load.calls_per_second).sum();
-        let busy_cores = CORE_COUNT.min(calls_per_second * CALL_CORE_SECONDS);
-        CpuUsage { busy_cores, idle_cores: CORE_COUNT - busy_cores }
+        let idle_cores = self.get_cpu_load().idle_cores;
+        CpuUsage { busy_cores: CORE_COUNT - idle_cores, idle_cores }
+    }
+
+    fn get_cpu_load(&self) -> CpuLoad {
+        let (partitions, mut registry) = (self.partitions.lock(), self.registry.lock());
+        let sum_rates = |&partition| {
+            registry.iter_partition(partition).map(|entity| entity.calls_per_second).sum::<f64>()
+        };
+        let calls_per_second: f64 = partitions.keys().map(sum_rates).sum();
+        let available_cores = CORE_COUNT * (1.0 - *self.stolen_fraction.lock());
+        let process_cores = available_cores.min(calls_per_second * CALL_CORE_SECONDS);
+        let idle_cores = available_cores - process_cores;
+        CpuLoad { core_count: CORE_COUNT, idle_cores, obtainable_cores: idle_cores, process_cores }
     }
 }

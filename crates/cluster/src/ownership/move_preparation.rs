@@ -35,17 +35,19 @@ impl MovePreparation<'_> {
         while !self.send_requests(false).await && Instant::now() < deadline {}
     }
 
-    /// Archives the log and has the successors read what is new, in rounds. The last round is short, so it leaves
-    /// little to upload and to read while calls wait. Returns its duration, or `None` if there is nothing to move.
-    pub async fn catch_up_successors(&mut self) -> Option<Duration> {
-        let (deadline, mut was_caught_up) = (Instant::now() + PHASE_TIMEOUT, false);
+    /// Archives the log and has the successors read what is new, until they have caught up in `min_round_count` rounds. A
+    /// second round is short, so it leaves little to upload and to read while calls wait. Returns the last round's
+    /// duration, or `None` if there is nothing to move.
+    pub async fn catch_up_successors(&mut self, min_round_count: usize) -> Option<Duration> {
+        let (deadline, mut round_count) = (Instant::now() + PHASE_TIMEOUT, 0);
         while !self.assignment.is_empty() {
             let start_time = Instant::now();
             self.owned.log.archive_all().await.ok()?;
             let archive_duration = start_time.elapsed();
             let is_caught_up = self.send_requests(true).await;
             tracing::debug!(?archive_duration, duration = ?start_time.elapsed(), is_caught_up, "prepared a move");
-            if std::mem::replace(&mut was_caught_up, is_caught_up) || Instant::now() >= deadline {
+            round_count += usize::from(is_caught_up || round_count > 0);
+            if round_count >= min_round_count || Instant::now() >= deadline {
                 return Some(start_time.elapsed());
             }
         }

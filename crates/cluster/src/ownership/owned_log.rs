@@ -58,7 +58,7 @@ pub(crate) struct OwnedLog {
     pub previous_owners: Mutex<BTreeMap<PartitionId, NodeId>>,
     /// When an optional move last skipped each partition.
     pub skip_times: Mutex<BTreeMap<PartitionId, Duration>>,
-    /// The start and the end of the latest successful probe of the object store for a stalled move.
+    /// The start and the end of the latest successful probe of the object store for a stalled move or a slow host.
     pub store_probe: tokio::sync::Mutex<Range<Duration>>,
     /// The tasks that hold a partition's lock for a reservation, and wait for the request to claim it.
     pub(super) early_claims: Mutex<BTreeMap<PartitionId, oneshot::Sender<Arc<ClaimBatch>>>>,
@@ -120,6 +120,10 @@ impl OwnedLog {
     /// Whether an optional move should choose other partitions, since a long call has just kept this one here.
     pub fn was_skipped_recently(&self, partition: PartitionId, now: Duration) -> bool {
         self.skip_times.lock().get(&partition).is_some_and(|&time| now < time + SKIP_PERIOD)
+    }
+
+    pub fn is_seeded_standby(&self, partition: PartitionId, host: &NodeId) -> bool {
+        self.standby_reports.lock().get(&(partition, host.clone())).is_some_and(|report| report.is_seeded)
     }
 
     /// The hosts that probably have the partition's data, the best first: its seeded standby and its previous owner.

@@ -44,6 +44,8 @@ pub(crate) enum MoveKind {
     Required,
     /// It only improves the placement, and the caller tries again later.
     Optional,
+    /// Like `Optional`, but the owner's calls are slow until the move, so it is neither paced nor postponed.
+    Urgent,
 }
 
 /// Moves partitions to their successors, and returns the successors that did not accept. The moves continue if
@@ -63,8 +65,12 @@ pub(crate) async fn move_partitions(
         // No round of a slow host is short, and its calls are slow until the move.
         let has_moves = !preparation.assignment.is_empty();
         has_moves && futures::join!(preparation.check_successors(), is_object_store_usable(cluster, owned)).1
+    } else if kind == MoveKind::Urgent {
+        let (round_duration, is_usable) =
+            futures::join!(preparation.catch_up_successors(1), is_object_store_usable(cluster, owned));
+        round_duration.is_some() && is_usable
     } else {
-        let round_duration = preparation.catch_up_successors().await;
+        let round_duration = preparation.catch_up_successors(2).await;
         round_duration.is_some_and(|duration| !should_postpone_move(cluster, owned, kind, duration))
             && is_object_store_usable(cluster, owned).await
     };

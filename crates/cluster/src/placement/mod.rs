@@ -6,5 +6,6 @@ pub(crate) mod host_policy;
 pub(crate) mod partition_sizes;
 pub(crate) mod rebalance;
 pub(crate) mod relay_selection;
+mod relief_plan;
 pub(crate) mod saturation;
 pub(crate) mod successors;

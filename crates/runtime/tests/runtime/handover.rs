@@ -47,6 +47,26 @@ async fn a_drain_serves_short_calls_while_it_waits_for_a_long_one() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_drain_does_not_wait_for_a_stream_of_calls_that_it_refuses() {
+    let host = start_simulated_host(HostConfig::default());
+    let start_call = async || {
+        let mut call = Box::pin(futures::future::maybe_done(call_counter(&host, "add", json!([1]))));
+        _ = futures::poll!(&mut call);
+        call
+    };
+    let (closing, start_time) = (tokio::spawn(host.runtime.close_partition(TEST_PARTITION)), Instant::now());
+    let mut call = start_call().await;
+    // As on a busy event loop, each call arrives before the previous one has been polled for its answer.
+    while !closing.is_finished() {
+        sleep(Duration::from_millis(10)).await;
+        let mut previous_call = std::mem::replace(&mut call, start_call().await);
+        previous_call.as_mut().await;
+        assert_refused(previous_call.as_mut().take_output().unwrap(), ErrorCode::NotOwner);
+    }
+    assert!(start_time.elapsed() < Duration::from_secs(1), "the drain took {:?}", start_time.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_waits_for_the_quorum_round_of_an_output_without_a_commit() {
     let host = start_simulated_host(HostConfig::default());
     host.execute_json(create_script(json!([["add", 1]]))).await.unwrap();

@@ -9,5 +9,6 @@ mod placement;
 mod replay;
 mod saturation;
 mod slow_nodes;
+mod starved_hosts;
 mod support;
 mod three_buckets;

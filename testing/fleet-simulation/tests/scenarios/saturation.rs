@@ -6,8 +6,8 @@ use pindb_fleet_simulation::Fleet;
 use tokio::time::sleep;
 
 use crate::support::{
-    assert_within, is_converged, is_every_entity_at_home, list_owned_keys, list_partition_counts,
-    run_at_both_thresholds,
+    assert_no_move, assert_within, is_converged, is_every_entity_at_home, list_owned_keys,
+    list_partition_counts, run_at_both_thresholds,
 };
 
 /// Before scaling.
@@ -25,19 +25,13 @@ fn is_relieved(fleet: &Fleet, scale: f64) -> bool {
         && is_converged(fleet)
 }
 
-async fn assert_no_move(fleet: &Fleet, period: Duration) {
-    let expected = fleet.count_opened_partitions();
-    sleep(period).await;
-    assert_eq!(fleet.count_opened_partitions(), expected);
-}
-
 #[test]
 fn saturated_host_keeps_its_hot_entity_and_regains_its_share_when_the_load_ends() {
     run_at_both_thresholds(9, 3, async |fleet, scale| {
         (0..9).for_each(|index| load_host(fleet, index, 1_500.0 * scale));
         let hot_key = &list_owned_keys(fleet, 4)[0];
         fleet.set_call_rate(hot_key, 2_600.0 * scale);
-        assert_no_move(fleet, Duration::from_secs(8)).await;
+        assert_no_move(fleet, Duration::from_secs(1)).await;
         assert_within(fleet, 30, "the relief", |fleet| is_relieved(fleet, scale)).await;
         sleep(Duration::from_secs(15)).await;
         let is_saturated =
@@ -52,6 +46,15 @@ fn saturated_host_keeps_its_hot_entity_and_regains_its_share_when_the_load_ends(
         let is_balanced =
             |fleet: &Fleet| list_partition_counts(fleet) == [32; 9] && is_every_entity_at_home(fleet);
         assert_within(fleet, 40, "rebalancing", is_balanced).await;
+    });
+}
+
+#[test]
+fn saturated_host_with_some_idle_time_waits_for_the_rebalance_delay() {
+    run_at_both_thresholds(9, 3, async |fleet, scale| {
+        load_host(fleet, 4, 3_600.0 * scale);
+        assert_no_move(fleet, Duration::from_secs(8)).await;
+        assert_within(fleet, 6, "the relief", |fleet| is_relieved(fleet, scale)).await;
     });
 }
 

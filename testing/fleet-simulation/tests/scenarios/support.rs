@@ -68,6 +68,12 @@ pub async fn assert_within(fleet: &Fleet, seconds: u64, event: &str, condition: 
     }
 }
 
+pub async fn assert_no_move(fleet: &Fleet, period: Duration) {
+    let expected = fleet.count_opened_partitions();
+    sleep(period).await;
+    assert_eq!(fleet.count_opened_partitions(), expected, "a partition has moved");
+}
+
 pub fn has_correct_routes(fleet: &Fleet, observer: usize) -> bool {
     fleet.get_cluster(observer).is_ready()
         && fleet.list_entities().iter().all(|(key, _)| fleet.is_route_correct(observer, key))
