@@ -41,3 +41,22 @@ and they decide when writes wait for the archive in a cluster of two sites.
 - **Jitter was to separate candidates that count each other.** A slow host's comparison lasts long, so they kept colliding while their backoff grew. Of three hosts
   that became slow together, two were on probation after 6.1 to 20.9 s in 40 seeds, and a scenario failed. With precedence by id, it takes 3.5 to 4.3 s.
 - **A slow disk under the owner does not slow its writes,** since they wait only for other nodes' disks. It is found through the hosts that use the node as a relay.
+
+## A stopped owner at peak load
+
+At 3,300 holds a second, an owner that ran for 30 of each 300 ms was not normal within 8 s (`scripts/measure-faults paused-owner`). Each step that waits for a timer or a reply costs
+it 300 ms, so the number of steps is what counts. Its debug log gave these times from the fault, on eight cores of a loaded machine.
+
+| Build | Probation | Closing begins | The hot flight is served | Slowest hold | Normal after |
+|---|---|---|---|---|---|
+| 29820c86, one run | 1.8 s | 3.3 s | 9.9 s | 10.0 s | Never |
+| A drain refuses calls on arrival, one run | 1.8 s | 3.0 s | 5.7 s | 5.1 s | 6.25 s |
+| With the next three changes too, three runs | 1.8 s | 1.8 s | 3.3 to 4.2 s | 2.8 to 3.8 s | 3.75 to 4.5 s |
+
+- The host probes the object store when a third of its heartbeats are late, before it is a suspect.
+- If all successors are seeded standbys, it closes its partitions while it asks them. One that refuses after all delays its partitions by a second move.
+- Partitions that close later start their upload without waiting for the previous one's. That applies to every move.
+
+The earlier guess, that the move waited for the backlog, was wrong: the backlog was refused within a second, but [the drain waited for later refusals](bugs/drain_waits_for_refused_calls.md).
+Ending the log would need no step of the slow host. It was not built, because it fails the calls in flight, which a slow machine must not.
+With the last build, a delayed owner was normal after 3.75 s, a pause of 400 ms moved nothing, and the slowest hold took 0.89 s through a silent death and 0.60 s through a crash, in one run each.

@@ -54,6 +54,15 @@ impl MovePreparation<'_> {
         None
     }
 
+    /// Whether there are moves, and each successor is known to have the data and to accept them.
+    pub fn are_successors_ready(&self) -> bool {
+        let is_ready = |(successor, partitions): (&NodeId, &Vec<PartitionId>)| {
+            !self.cluster.membership.read_directory().is_host_on_probation(successor)
+                && partitions.iter().all(|&partition| self.owned.is_seeded_standby(partition, successor))
+        };
+        !self.assignment.is_empty() && self.assignment.iter().all(is_ready)
+    }
+
     /// Only removes the successors that do not accept.
     pub async fn check_successors(&mut self) {
         if !self.assignment.is_empty() {

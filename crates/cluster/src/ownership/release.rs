@@ -38,6 +38,8 @@ const MAX_OPTIONAL_ROUND_DURATION: Duration = Duration::from_secs(2);
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(60);
 /// The time between a failed request to the object store and the caller's next attempt.
 const POSTPONEMENT_DELAY: Duration = Duration::from_secs(1);
+/// A slow host probes the object store when its latency rises, and is on probation within about this time.
+const PROBE_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum MoveKind {
@@ -61,8 +63,20 @@ pub(crate) async fn move_partitions(
         preparation.seed_successors().await;
     }
     let _guard = cluster.archive.expedite_requests();
-    let can_start = if kind == MoveKind::Required && cluster.is_on_probation() {
-        // No round of a slow host is short, and its calls are slow until the move.
+    let is_slow_hand_over = kind == MoveKind::Required && cluster.is_on_probation();
+    if is_slow_hand_over && preparation.are_successors_ready() {
+        // Each step of a slow host takes long, and its calls are slow until the move. A successor that refuses after all
+        // costs its partitions one more move.
+        if was_object_store_usable(cluster, owned).await {
+            let hand_over =
+                close_and_hand_over(cluster.clone(), owned.clone(), preparation.assignment.clone());
+            // The check must build its requests while the partitions are still served.
+            _ = futures::join!(preparation.check_successors(), async { owned.tasks.spawn(hand_over).await });
+        }
+        return preparation.refusals;
+    }
+    let can_start = if is_slow_hand_over {
+        // No round of a slow host is short.
         let has_moves = !preparation.assignment.is_empty();
         has_moves && futures::join!(preparation.check_successors(), is_object_store_usable(cluster, owned)).1
     } else if kind == MoveKind::Urgent {
@@ -109,6 +123,20 @@ pub(crate) async fn is_object_store_usable(cluster: &Cluster, owned: &OwnedLog) 
     result.is_ok()
 }
 
+/// Like [`is_object_store_usable`], but a probe that began within `PROBE_LIFETIME` suffices.
+pub(crate) async fn was_object_store_usable(cluster: &Cluster, owned: &OwnedLog) -> bool {
+    let mut probe = owned.store_probe.lock().await;
+    let start_time = cluster.membership.get_time();
+    if !probe.is_empty() && start_time < probe.start + PROBE_LIFETIME {
+        return true;
+    }
+    let is_usable = is_object_store_usable(cluster, owned).await;
+    if is_usable {
+        *probe = start_time..cluster.membership.get_time();
+    }
+    is_usable
+}
+
 async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assignment: Assignment) {
     let start_time = Instant::now();
     let _guard = cluster.archive.expedite_requests();
@@ -129,32 +157,34 @@ async fn close_and_hand_over(cluster: Arc<Cluster>, owned: Arc<OwnedLog>, assign
         if closed.is_empty() {
             continue;
         }
-        let mut closed_assignment = Assignment::new();
-        for (served, successor) in &closed {
-            closed_assignment.entry(successor.clone()).or_default().push(served.partition);
-        }
-        request_reservations(&cluster, closed_assignment, owned.log_id());
-        let Ok(last_batch) = owned.log.archive_all().await else { return };
-        for (ServedPartition { partition, epoch, source, .. }, successor) in closed {
-            let (cluster, task_owned, archive_duration) =
-                (cluster.clone(), owned.clone(), start_time.elapsed());
-            tasks.push(owned.tasks.spawn(async move {
-                hand_over(
-                    &cluster,
-                    &task_owned,
-                    partition,
-                    Release { epoch, last_batch },
-                    &successor,
-                    Some(source),
-                )
-                .await;
-                let duration = start_time.elapsed();
-                tracing::debug!(%partition, %successor, ?archive_duration, ?duration, "moved a partition");
-                metrics::histogram!("pindb_cluster_move_seconds").record(duration);
-            }));
-        }
+        // Partitions that close later need not wait for this upload before theirs begins.
+        tasks.push(owned.tasks.spawn(hand_over_closed(cluster.clone(), owned.clone(), closed, start_time)));
     }
     join_all(tasks).await;
+}
+
+/// Archives the last commits of `closed`, and gives each partition to its successor.
+async fn hand_over_closed(
+    cluster: Arc<Cluster>,
+    owned: Arc<OwnedLog>,
+    closed: Vec<(ServedPartition, NodeId)>,
+    start_time: Instant,
+) {
+    let (cluster, owned, close_duration) = (&cluster, &owned, start_time.elapsed());
+    let mut assignment = Assignment::new();
+    for (served, successor) in &closed {
+        assignment.entry(successor.clone()).or_default().push(served.partition);
+    }
+    request_reservations(cluster, assignment, owned.log_id());
+    let Ok(last_batch) = owned.log.archive_all().await else { return };
+    let archive_duration = start_time.elapsed();
+    let moves = closed.into_iter().map(async |(ServedPartition { partition, epoch, source, .. }, successor)| {
+        hand_over(cluster, owned, partition, Release { epoch, last_batch }, &successor, Some(source)).await;
+        let duration = start_time.elapsed();
+        tracing::debug!(%partition, %successor, ?close_duration, ?archive_duration, ?duration, "moved a partition");
+        metrics::histogram!("pindb_cluster_move_seconds").record(duration);
+    });
+    join_all(Vec::from_iter(moves)).await;
 }
 
 /// Returns once a successor has had the time for its claim on a working object store. An earlier release would fail
