@@ -12,7 +12,7 @@ use crate::fact::{BUCKET_COUNT, Fact, FailoverEvent, PinList, RouteFact, Standby
 use crate::node_record::{NodeRecord, NodeState};
 use crate::routing::CallPath;
 use crate::routing_table::{RouteEntry, RoutingTable};
-use crate::slow_nodes::{SlowNode, SlowNodeList};
+use crate::slow_nodes::{SlowNode, SlowNodeList, Symptom};
 
 const MAX_FAILOVER_EVENTS: usize = 200;
 
@@ -300,6 +300,11 @@ impl Directory {
             })
         };
         self.slow_node_lists.values().filter(is_current).flat_map(|list| &list.nodes)
+    }
+
+    /// Whether the host has reported that it is on probation, during which it refuses moves.
+    pub fn is_host_on_probation(&self, node_id: &NodeId) -> bool {
+        self.iter_slow_nodes().any(|slow| slow.symptom == Symptom::Host && slow.node == *node_id)
     }
 
     pub fn iter_failovers(&self) -> impl Iterator<Item = &FailoverEvent> {

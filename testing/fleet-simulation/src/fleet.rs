@@ -370,6 +370,11 @@ impl Fleet {
         self.registry.lock().get_entity(key).calls_per_second = calls_per_second;
     }
 
+    /// From now on, optional moves skip the entity's partition.
+    pub fn start_endless_call(&self, key: &EntityKey) {
+        self.registry.lock().get_entity(key).has_long_call = true;
+    }
+
     /// The sum of the rates of the running node's entities.
     pub fn get_host_call_rate(&self, index: usize) -> f64 {
         self.get_process(index).host.get_partition_loads().iter().map(|load| load.calls_per_second).sum()

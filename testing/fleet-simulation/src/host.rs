@@ -19,6 +19,8 @@ const CALL_CORE_SECONDS: f64 = 500e-6;
 pub(crate) struct EntityState {
     pub key: EntityKey,
     pub calls_per_second: f64,
+    /// Whether optional moves skip the entity's partition.
+    pub has_long_call: bool,
     /// The index of the node that serves the entity.
     pub owner: Option<usize>,
     acknowledged_sequence: Sequence,
@@ -52,6 +54,7 @@ impl EntityRegistry {
         let entity = EntityState {
             key,
             calls_per_second: 0.0,
+            has_long_call: false,
             owner: None,
             acknowledged_sequence: Sequence(0),
             appended_sequence: Sequence(0),
@@ -160,6 +163,11 @@ impl PartitionHost for SimulatedHost {
         self.partitions
             .lock()
             .insert(owned.partition, OpenPartition { owned, unconfirmed_records: Arc::default() });
+    }
+
+    fn wait_before_move(&self, partition: PartitionId) -> BoxFuture<'static, bool> {
+        let has_long_call = self.registry.lock().iter_partition(partition).any(|entity| entity.has_long_call);
+        std::future::ready(!has_long_call).boxed()
     }
 
     fn close_partition(&self, partition: PartitionId) -> BoxFuture<'static, Result<(), LogEnded>> {

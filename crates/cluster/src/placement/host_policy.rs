@@ -19,6 +19,8 @@ use crate::ownership::release::{MoveKind, move_partitions, split_partition};
 use crate::routing_table::compute_share;
 
 const MAX_ACTIONS_PER_ROUND: usize = 8;
+/// For this long, a host that did not accept a move is the last choice.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(60);
 
 #[derive(Debug, PartialEq, Eq)]
 enum Action {
@@ -38,6 +40,7 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
     // The last time at which this host had fewer than two hot entities.
     let mut separated_time = membership.get_time();
     let mut refused_round_count = 0;
+    let mut refusal_times = BTreeMap::new();
     loop {
         let now = membership.get_time();
         let record = membership.get_own_record().expect("a host is registered before it opens a log");
@@ -63,6 +66,7 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
                 let previous_owners = owned.previous_owners.lock().clone();
                 let policy = Policy {
                     previous_owners,
+                    refusal_times: &refusal_times,
                     directory: &membership.read_directory(),
                     host: &record,
                     stable_time,
@@ -77,7 +81,9 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
             has_split = actions.values().any(|action| matches!(action, Action::Split(_)));
             let granted_returns = reserve_capacity(&cluster, &owned, returns.clone()).await;
             refused_round_count = if granted_returns == returns { 0 } else { refused_round_count + 1 };
-            execute_actions(&cluster, &owned, actions, granted_returns).await;
+            let refusals = execute_actions(&cluster, &owned, actions, granted_returns).await;
+            refusal_times.retain(|_, time| now < *time + REFUSAL_LIFETIME);
+            refusal_times.extend(refusals.into_iter().map(|node_id| (node_id, now)));
         } else if !cluster.is_shutting_down() {
             hand_off_partitions(&cluster, &owned).await;
         }
@@ -141,12 +147,13 @@ pub(crate) fn list_hot_entities(owned: &OwnedLog, min_calls_per_second: f64) -> 
     entities
 }
 
+/// Returns the successors that did not accept.
 async fn execute_actions(
     cluster: &Arc<Cluster>,
     owned: &Arc<OwnedLog>,
     mut actions: BTreeMap<PartitionId, Action>,
     returns: Assignment,
-) {
+) -> Vec<NodeId> {
     actions.retain(|partition, _| !returns.values().flatten().any(|returning| returning == partition));
     let kind = if actions.is_empty() { MoveKind::Optional } else { MoveKind::Required };
     let (mut assignment, mut splits) = (returns, Vec::new());
@@ -156,7 +163,7 @@ async fn execute_actions(
             Action::Split(hashes) => splits.push(split_partition(cluster, owned, partition, hashes)),
         }
     }
-    futures::join!(move_partitions(cluster, owned, assignment, kind), join_all(splits));
+    futures::join!(move_partitions(cluster, owned, assignment, kind), join_all(splits)).0
 }
 
 struct Policy<'a> {
@@ -166,6 +173,8 @@ struct Policy<'a> {
     stable_time: Duration,
     group_partitions_per_host: usize,
     previous_owners: BTreeMap<PartitionId, NodeId>,
+    /// When each host last did not accept a move.
+    refusal_times: &'a BTreeMap<NodeId, Duration>,
     /// Entities that have shared this host for long enough to be separated.
     hot_entities: &'a [HotEntity],
 }
@@ -177,7 +186,29 @@ impl Policy<'_> {
             None => self.separate_hot_entity(partition).or_else(|| self.split_wide_partition(partition)),
         };
         let actions = partitions.iter().filter_map(|partition| Some((*partition, plan_action(partition)?)));
-        actions.take(MAX_ACTIONS_PER_ROUND).collect()
+        let mut actions = Vec::from_iter(actions);
+        actions.sort_by_key(|(_, action)| match action {
+            Action::Move(successor) => self.refusal_times.get(successor),
+            Action::Split(_) => None,
+        });
+        actions.into_iter().take(MAX_ACTIONS_PER_ROUND).collect()
+    }
+
+    /// Chooses the host for the entity with `hash`. Hosts that have refused a move take turns after all others.
+    fn choose_successor<'a>(
+        &self,
+        hash: u64,
+        hosts: impl Iterator<Item = &'a Arc<NodeRecord>>,
+    ) -> Option<NodeId> {
+        let hosts = hosts.filter(|host| !self.directory.is_host_on_probation(host.node_id()));
+        let successor = hosts.min_by_key(|host| {
+            (
+                self.refusal_times.get(host.node_id()),
+                host.has_hot_entity,
+                compute_hash((hash, host.node_id())),
+            )
+        });
+        successor.map(|host| host.node_id().clone())
     }
 
     /// Splits a pinned entity's hash from its neighbours, then moves it.
@@ -195,10 +226,7 @@ impl Policy<'_> {
             return None;
         }
         let hosts = self.directory.get_home_hosts(PlacementGroup::DEFAULT).iter();
-        let successor = hosts
-            .filter(|host| target.matches(host))
-            .min_by_key(|host| (host.has_hot_entity, compute_hash((hash, host.node_id()))))?;
-        Some(Action::Move(successor.node_id().clone()))
+        self.choose_successor(hash, hosts.filter(|host| target.matches(host))).map(Action::Move)
     }
 
     fn list_stable_hosts(&self, group: PlacementGroup) -> Vec<&Arc<NodeRecord>> {
@@ -256,14 +284,13 @@ impl Policy<'_> {
         let own_group = PlacementGroup::for_site(self.host.site.as_str());
         let group = if self.is_at_home(partition) { partition.group } else { own_group };
         let hosts = self.list_stable_hosts(group).into_iter();
-        let successor = hosts
-            .filter(|host| !host.has_hot_entity && host.node_id() != self.host.node_id())
-            .min_by_key(|host| compute_hash((hash, host.node_id())))?;
+        let hosts = hosts.filter(|host| !host.has_hot_entity && host.node_id() != self.host.node_id());
+        let successor = self.choose_successor(hash, hosts)?;
         let neighbours = self.hot_entities.iter().filter(|other| other.partition == *partition);
         Some(
             match neighbours.map(|other| other.key.partition_hash()).find(|&other_hash| other_hash != hash) {
                 Some(other_hash) => Action::Split(vec![hash.midpoint(other_hash) + 1]),
-                None => Action::Move(successor.node_id().clone()),
+                None => Action::Move(successor),
             },
         )
     }

@@ -29,16 +29,27 @@ const MIN_GAP_FACTOR: f64 = 1.5;
 pub(crate) async fn run_rebalancer(cluster: Arc<Cluster>) {
     let membership = &cluster.membership;
     let context = &membership.context;
+    let site_group = PlacementGroup::for_site(context.site.as_str());
+    let (mut return_state, mut change_time) = (None, Duration::ZERO);
     loop {
         membership.sleep_with_jitter(membership.config.get_rebalance_interval()).await;
         if membership.get_coordinator().is_err() {
             continue;
         }
-        let stable_time = membership.get_stable_time();
+        let (now, stable_time) = (membership.get_time(), membership.get_stable_time());
+        let state = hash_pending_returns(&membership.read_directory(), site_group, &context.site);
+        if std::mem::replace(&mut return_state, state) != state {
+            change_time = now;
+        }
+        // Partitions that return from other sites will fill the emptiest hosts, which may well have their data. They
+        // first wait for the delay, and one that then stays away for as long again cannot move for now.
+        let are_partitions_returning =
+            state.is_some() && now < change_time + 2 * membership.config.get_rebalance_delay();
         let seed = context.environment.generate_random();
         let requests =
-            [PlacementGroup::DEFAULT, PlacementGroup::for_site(context.site.as_str())]
+            [Some(PlacementGroup::DEFAULT), (!are_partitions_returning).then_some(site_group)]
                 .into_iter()
+                .flatten()
                 .flat_map(|group| {
                     plan_donations(&membership.read_directory(), group, &context.site, stable_time, seed)
                 })
@@ -47,6 +58,18 @@ pub(crate) async fn run_rebalancer(cluster: Arc<Cluster>) {
                 });
         join_all(requests.collect::<Vec<_>>()).await;
     }
+}
+
+/// Returns a hash of the site's partitions that are in other sites and of its hosts, or `None` if all partitions are at home.
+fn hash_pending_returns(directory: &Directory, group: PlacementGroup, site: &SiteId) -> Option<u64> {
+    let is_displaced = |entry: &RouteEntry| {
+        directory.get_owner(entry).is_some_and(|owner| owner.site != *site)
+            && directory.pins().find_pin(&entry.partition).is_none()
+    };
+    let entries = directory.routes().get_group(group)?.iter().filter(is_displaced);
+    let partitions = Vec::from_iter(entries.map(|entry| entry.partition));
+    let log_ids = Vec::from_iter(directory.get_home_hosts(group).iter().map(|host| host.log_id));
+    (!partitions.is_empty()).then(|| compute_hash((partitions, log_ids)))
 }
 
 struct HostShare<'a> {
@@ -80,14 +103,6 @@ fn plan_donations(
     let mut hosts: Vec<HostShare> = hosts.collect();
     hosts.sort_by_cached_key(|host| compute_hash((seed, host.node_id)));
     let partition_share = 1.0 / table.entry_count() as f64;
-    // Partitions that return from other sites will fill the emptiest hosts, which may well have their data.
-    let is_returning = |entry: RouteEntry| {
-        directory.get_owner(&entry).is_some_and(|owner| owner.site != *site)
-            && directory.pins().find_pin(&entry.partition).is_none()
-    };
-    if group != PlacementGroup::DEFAULT && table.iter().any(is_returning) {
-        return requests;
-    }
     // Shares are compared in eighths of a partition, so that the random order breaks ties, not rounding errors.
     let get_rank = |host: &HostShare| (8.0 * host.share / partition_share).round() as i64;
     let mean_share = 1.0 / hosts.len() as f64;

@@ -14,7 +14,7 @@ use super::{SlowNode, Symptom};
 
 /// A slow node's latency is at least this multiple of its peers'.
 const SLOWNESS_FACTOR: u32 = 4;
-/// No node is slow on the evidence of fewer peers or observers.
+/// No relay is slow on the evidence of fewer other relays, and no disk on that of fewer observers.
 const MIN_WITNESS_COUNT: usize = 2;
 /// One in this many of a site's hosts may be on probation, and at least one.
 const SITE_HOSTS_PER_PROBATION: usize = 4;
@@ -22,6 +22,8 @@ const SITE_HOSTS_PER_PROBATION: usize = 4;
 const NEARBY_HOSTS_PER_PROBATION: usize = 2;
 /// A slow coordinator inflates the measured round trips of its site, so the lowest one counts for this long.
 const DISTANCE_LIFETIME: Duration = Duration::from_secs(3600);
+/// One pause delays fewer round trips than this.
+const SITE_ROUND_TRIP_COUNT: usize = 3;
 
 /// What a host tells a peer that suspects itself.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -64,6 +66,9 @@ pub(crate) struct SlowNodeDetector {
     distances: BTreeMap<SiteId, (Duration, Duration)>,
     /// That of the fastest relay, since a slow host delays the heartbeats of all.
     own_latency: Option<LatencyRange>,
+    /// A coordinator's latest round trips to the fastest other host of its site. `distances` include its own delay, which
+    /// `own_latency` therefore misses.
+    site_round_trips: [Duration; SITE_ROUND_TRIP_COUNT],
     candidacy: Candidacy,
     probations: BTreeMap<NodeId, (Probation, SlowNode)>,
 }
@@ -79,6 +84,7 @@ impl SlowNodeDetector {
             min_latency,
             distances: BTreeMap::new(),
             own_latency: None,
+            site_round_trips: Default::default(),
             candidacy: Candidacy::None,
             probations: BTreeMap::new(),
         }
@@ -91,6 +97,22 @@ impl SlowNodeDetector {
         if !self.distances.get(site).is_some_and(is_kept) {
             self.distances.insert(site.clone(), (round_trip, now));
         }
+    }
+
+    pub fn handle_site_round_trip(&mut self, round_trip: Duration) {
+        self.site_round_trips.rotate_right(1);
+        self.site_round_trips[0] = round_trip;
+    }
+
+    /// The latency that this host has had for most of the recent past.
+    fn get_sustained_latency(&self) -> Duration {
+        let site_round_trip = self.site_round_trips.into_iter().min().unwrap_or_default();
+        site_round_trip.max(self.own_latency.unwrap_or_default().low)
+    }
+
+    /// Whether a third of the recent heartbeats were late, which is half of what makes this host a suspect.
+    pub fn has_late_heartbeats(&self) -> bool {
+        self.own_latency.is_some_and(|latency| latency.high >= self.min_latency)
     }
 
     /// `relays` are the responsive members of this host's log, each with its site.
@@ -157,8 +179,8 @@ impl SlowNodeDetector {
     /// A host starts a probation only if it was a candidate throughout its comparison. Of two hosts that compare at once,
     /// at least one thus counts the other.
     pub fn begin_comparison(&mut self, disk_reports: &[SlowNode]) -> bool {
-        let is_suspected = disk_reports.len() >= MIN_WITNESS_COUNT
-            || self.own_latency.is_some_and(|latency| latency.low >= self.min_latency);
+        let is_suspected =
+            disk_reports.len() >= MIN_WITNESS_COUNT || self.get_sustained_latency() >= self.min_latency;
         self.candidacy = match self.candidacy {
             _ if !is_suspected => Candidacy::None,
             Candidacy::None => Candidacy::Announced,
@@ -215,8 +237,8 @@ impl SlowNodeDetector {
             latencies.get(latencies.len() / 2).map_or(Some(Duration::ZERO), |&(_, latency)| latency)
         };
         let site_median = compute_median(&mut peers.iter().filter(|peer| peer.is_in_site))?;
-        let median = compute_median(&mut peers.iter()).filter(|_| peers.len() >= MIN_WITNESS_COUNT)?;
-        let (latency, peer_latency) = (self.own_latency.unwrap_or_default().low, site_median.max(median));
+        let median = compute_median(&mut peers.iter()).filter(|_| !peers.is_empty())?;
+        let (latency, peer_latency) = (self.get_sustained_latency(), site_median.max(median));
         if self.is_slower(latency, peer_latency) {
             return Some((latency, peer_latency));
         }

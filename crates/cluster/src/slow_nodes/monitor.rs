@@ -10,8 +10,9 @@ use super::detector::{Comparison, PeerReport};
 use super::{SlowNode, SlowNodeList, Symptom};
 use crate::Cluster;
 use crate::fact::Fact;
-use crate::messages::{GetHostReport, send_request};
+use crate::messages::{GetHostReport, Ping, send_request};
 use crate::ownership::owned_log::OwnedLog;
+use crate::ownership::release::was_object_store_usable;
 use crate::placement::candidates::list_nearby_hosts;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -19,6 +20,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_COMPARISON_DELAY: Duration = Duration::from_secs(8);
 /// A host compares itself with its whole site, and with at least this many hosts.
 const MIN_PEER_COUNT: usize = 8;
+const SITE_PING_INTERVAL: Duration = Duration::from_millis(800);
+const MAX_PINGED_HOST_COUNT: usize = 3;
 
 impl Cluster {
     /// The nodes that any running host has on probation, ordered by id.
@@ -43,8 +46,52 @@ pub(crate) async fn detect_slow_nodes(cluster: Arc<Cluster>) {
     let (observed, compared) = (Notify::new(), Notify::new());
     futures::join!(
         observe_relays(&cluster, &observed, &compared),
-        compare_with_peers(&cluster, &observed, &compared)
+        compare_with_peers(&cluster, &observed, &compared),
+        measure_site_round_trips(&cluster),
+        probe_store_when_late(&cluster, &observed)
     );
+}
+
+/// Saves a hand-over the time for its probe of the object store, which is long on a slow host.
+async fn probe_store_when_late(cluster: &Cluster, observed: &Notify) {
+    let mut was_late = false;
+    loop {
+        observed.notified().await;
+        let is_late = cluster.slow_node_detector.lock().has_late_heartbeats();
+        if !std::mem::replace(&mut was_late, is_late)
+            && is_late
+            && let Some(owned) = cluster.get_owned_log()
+        {
+            was_object_store_usable(cluster, &owned).await;
+        }
+    }
+}
+
+/// A coordinator to which every other site seems distant may be slow itself, so it measures its own site too.
+async fn measure_site_round_trips(cluster: &Cluster) {
+    let membership = &cluster.membership;
+    let (own_id, config) = (membership.node_id(), &membership.config);
+    loop {
+        tokio::time::sleep(SITE_PING_INTERVAL).await;
+        let is_coordinator = membership.get_coordinator().is_ok();
+        let hosts = {
+            let directory = membership.read_directory();
+            let min_distance = directory.site_view().round_trips.values().min().copied().unwrap_or_default();
+            let is_suspected =
+                is_coordinator && min_distance >= Duration::from_millis(config.slow_latency_ms);
+            let entries = directory.iter_site_nodes(&membership.context.site);
+            let hosts = entries.filter(|entry| is_suspected && entry.is_available_host());
+            let node_ids = hosts.map(|entry| entry.record.node_id()).filter(|node_id| *node_id != own_id);
+            Vec::from_iter(node_ids.take(MAX_PINGED_HOST_COUNT).cloned())
+        };
+        let start_time = membership.get_time();
+        let pings = hosts.iter().map(async |host| {
+            send_request(&membership.context, host, Ping, config.get_node_timeout()).await.ok()?;
+            Some(membership.get_time() - start_time)
+        });
+        let round_trip = join_all(pings).await.into_iter().flatten().min();
+        cluster.slow_node_detector.lock().handle_site_round_trip(round_trip.unwrap_or_default());
+    }
 }
 
 /// Publishes the findings. That changes the directory, which starts the hand-over of a host on probation.

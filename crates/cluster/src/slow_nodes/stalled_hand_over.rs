@@ -6,7 +6,6 @@ use std::time::Duration;
 use pindb_protocol::{Mutation, NodeId};
 use pindb_replication::monitor_request;
 
-use super::Symptom;
 use crate::Cluster;
 use crate::node_record::NodeState;
 use crate::ownership::owned_log::OwnedLog;
@@ -20,10 +19,8 @@ fn is_hand_over_pending(cluster: &Cluster, owned: &OwnedLog) -> bool {
         return false;
     }
     let directory = cluster.membership.read_directory();
-    let is_slow = |node_id: &NodeId| {
-        node_id == cluster.membership.node_id()
-            || directory.iter_slow_nodes().any(|slow| slow.symptom == Symptom::Host && slow.node == *node_id)
-    };
+    let is_slow =
+        |node_id: &NodeId| node_id == cluster.membership.node_id() || directory.is_host_on_probation(node_id);
     // A very slow host takes the others for down, so only their own records count.
     let mut records = directory.iter_nodes().map(|entry| &entry.record);
     records.any(|record| record.is_host && record.state == NodeState::Active && !is_slow(record.node_id()))

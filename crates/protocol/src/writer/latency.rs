@@ -63,7 +63,7 @@ pub(super) struct LatencyMeter {
     round_trip: Duration,
     /// The creation time of the oldest batch that was acknowledged in this interval, and the time of that.
     acknowledgement: Option<(Duration, Duration)>,
-    /// The time that a new member takes for the log's earlier batches does not count.
+    /// The time that a member takes for a backlog does not count: the log's earlier batches, or those of a bulk write.
     catch_up: CatchUp,
 }
 
@@ -84,6 +84,11 @@ impl LatencyMeter {
         for _ in 0..=missed_count {
             self.heartbeats.push_sample(latency);
         }
+    }
+
+    /// The batches of a bulk write are late because of the member's window and the link's bandwidth, whatever the disk.
+    pub fn exclude_backlog(&mut self) {
+        self.catch_up = CatchUp::Unknown;
     }
 
     pub fn sample_appends(&mut self, now: Duration, durable_index: BatchIndex, tail: &Tail) {

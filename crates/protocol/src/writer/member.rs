@@ -202,6 +202,11 @@ impl Member {
                 lateness,
                 interval,
             );
+            if tail.count_bytes(self.durable_index, tail.get_last_index()).total
+                >= config.max_in_flight_kib << 10
+            {
+                self.latency.exclude_backlog();
+            }
             self.latency.sample_appends(now, self.durable_index, tail);
         }
     }

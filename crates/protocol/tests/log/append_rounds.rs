@@ -123,3 +123,21 @@ fn latency_samples_tell_a_slow_disk_from_a_slow_network() {
         }
     }
 }
+
+#[test]
+fn a_distant_relay_with_a_full_window_does_not_seem_to_have_a_slow_disk() {
+    let config = LogWriterConfig { max_in_flight_kib: 16, ..LogWriterConfig::default() };
+    let (mut harness, delay) = (Harness::start_with_config(5, config), ms(100));
+    harness.relays[4].delay = delay;
+    harness.run_for(ms(1000));
+    for sequence in 1..=300_u64 {
+        let words =
+            (0_u64..).map(|offset| xxhash_rust::xxh3::xxh3_64_with_seed(&offset.to_le_bytes(), sequence));
+        let deltas = words.flat_map(u64::to_le_bytes).take(8_000).collect();
+        harness.try_append_record(LogRecord { deltas, ..create_record("bulk", sequence, 0) }, ms(0)).unwrap();
+        harness.run_for(ms(10));
+        for RelayLatency { appends, .. } in harness.writer.get_relay_latencies() {
+            assert!(appends.low < 2 * delay + ms(100), "{appends:?}");
+        }
+    }
+}

@@ -126,6 +126,47 @@ fn pinned_entity_moves_alone_and_returns_to_its_host() {
 }
 
 #[test]
+fn pins_to_a_site_avoid_its_slow_or_unreachable_host() {
+    for is_slow in [true, false] {
+        run_scenario(12, 3, async |fleet| {
+            match is_slow {
+                true => fleet.set_node_delay(7, Duration::from_millis(300)),
+                false => {
+                    fleet.block_links(|sender, recipient| [(3, 7), (7, 3)].contains(&(sender, recipient)))
+                }
+            }
+            sleep(Duration::from_secs(6)).await;
+            let keys = &list_owned_keys(fleet, 3)[..12];
+            for key in keys {
+                let target = PinTarget::Site(fleet.get_site(7));
+                fleet.get_cluster(0).set_entity_pin(key, Some(target)).await.unwrap();
+            }
+            let has_moved = |fleet: &Fleet| {
+                keys.iter().all(|key| fleet.get_owner(key).is_some_and(|owner| owner % 3 == 1))
+            };
+            assert_within(fleet, 30, "the moves", has_moved).await;
+        });
+    }
+}
+
+#[test]
+fn partition_that_cannot_return_does_not_stop_the_rebalancing_of_its_site() {
+    run_scenario(9, 3, async |fleet| {
+        let is_in_site = |key: &pindb_protocol::EntityKey| key.home_site() == Some("site-01");
+        let key = list_owned_keys(fleet, 4).into_iter().find(is_in_site).unwrap();
+        fleet.start_endless_call(&key);
+        fleet.crash_node(4);
+        // The other partitions return to the site's two remaining hosts.
+        sleep(Duration::from_secs(30)).await;
+        fleet.start_node(4).await;
+        let has_share =
+            |fleet: &Fleet| list_owned_keys(fleet, 4).iter().filter(|key| is_in_site(key)).count() >= 16;
+        assert_within(fleet, 45, "the rebalancing", has_share).await;
+        assert_ne!(fleet.get_owner(&key).unwrap() % 3, 1);
+    });
+}
+
+#[test]
 fn hot_entities_in_one_partition_are_separated() {
     run_scenario(9, 9, async |fleet| {
         let keys = list_owned_keys(fleet, 2);

@@ -58,6 +58,32 @@ fn delayed_host_hands_its_partitions_over_until_it_is_fast_again() {
 }
 
 #[test]
+fn delayed_host_hands_its_partitions_over_to_the_only_other_host() {
+    run_in_virtual_time(async {
+        let mut fleet = Fleet::new(build_config(2, 7, 0));
+        fleet.add_nodes(2, &[Role::Host]).await;
+        fleet.add_nodes(5, &[Role::Relay]).await;
+        assert_within(&fleet, 10, "the cold start", is_converged).await;
+        fleet.set_node_delay(1, DELAY);
+        assert_within(&fleet, 6, "the hand-over", |fleet| is_relieved(fleet, 1)).await;
+    });
+}
+
+#[test]
+fn host_that_was_slow_when_it_became_the_coordinator_hands_its_partitions_over() {
+    run_in_virtual_time(async {
+        let mut fleet = Fleet::new(build_config(18, 6, 0));
+        fleet.set_node_delay(1, DELAY);
+        fleet.add_nodes(6, &[Role::Host, Role::Relay]).await;
+        sleep(Duration::from_secs(2)).await;
+        fleet.add_nodes(12, &[Role::Host, Role::Relay]).await;
+        assert_within(&fleet, 20, "the probation", |fleet| is_named(fleet, 1, Symptom::Host)).await;
+        assert!(fleet.list_coordinators(0).contains(&1));
+        assert_within(&fleet, 10, "the hand-over", |fleet| is_relieved(fleet, 1)).await;
+    });
+}
+
+#[test]
 fn host_with_a_slow_disk_hands_its_partitions_over() {
     run_scenario(9, 3, async |fleet| {
         fleet.set_sync_delay(4, DELAY);
