@@ -14,7 +14,7 @@ overloaded 4-core hosts.
 |---|---|---|---|
 | Relay threads | 8.1 | 4.2 | `fdatasync` 2.9, three writes 1.1, the acknowledgement 1.2 |
 | Checkpoints | 2.7 | 3.0 | Merging 1.0, reading blocks 0.7, writing blocks 0.5 |
-| Encoding segments | 1.7 | 1.8 | zstd, about half |
+| Encoding segments | 1.7 | 1.8 | zstd, about two fifths |
 | The disk cache's files | 1.0 | 1.9 | On ext4 without a journal, a new file searches past recently deleted inodes. |
 | Indexes, downloads and uploads | 3.6 | 3.7 | One lookup for each entity of a segment, on the owner and on the standby |
 | Encoding batches | 2.0 | 1.3 | Merging 0.7, short checksums 0.6, zstd 0.7 |
@@ -35,14 +35,14 @@ The old and the new build ran at the same time on the same cores, once, with 100
 | Fetched blocks have one map, and keys compare their hashes first. | 0.73 | 0.62 |
 | A standby visits its entities only if a block is missing, and no longer after each segment. This grew with the entities: it was 0.3% with 600,000. | 0.18 | 0.03 |
 | A busy log sets its timer for the next batch itself, so that no commit wakes the event loop. At 2,000 holds/s that wake-up had 0.85%. | 0.04 | 0.01 |
-| Archived bytes leave their entities' accounts in steps. | One stall of 1.7 ms for each segment, under the log's lock | 0.2 ms |
+| Archived bytes leave their entities' accounts in steps. | One stall of about 1.7 ms for each segment, under the log's lock | 0.2 ms |
 
 The last change cannot affect admission: before a commit is throttled or refused, all archived bytes are released. `archived_bytes_do_not_throttle_a_commit` fails without that. No other function of the log or the
 archive stayed on an event loop or a relay thread for five consecutive samples of 1 ms.
 
 ## Fewer batches in a saturated cluster
 
-On separate hosts a batch costs about 1.6 ms on the relay threads, and its ten packets about as much again. At 110 batches a second that is 9% of four cores. The interval now doubles as the idle shares of **both** the host
+On separate hosts a batch costs about 1.6 ms on the relay threads, and by an earlier measurement its ten packets about as much again. At 110 batches a second that is an estimated 9% of four cores. The interval now doubles as the idle shares of **both** the host
 and its relays fall from 25% to 12%. One overloaded host among idle relays is unchanged, so the p99 of its other entities is too.
 
 The threshold is an estimate. If queueing adds `S / idle` to a call, and a batch takes `c` of the host's time, then the best interval is `sqrt(2 S c) / idle`. With 3 ms and 0.8 ms, that exceeds the earlier limit of 8 ms near 25%.
