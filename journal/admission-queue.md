@@ -163,3 +163,18 @@ A later series with that rule, and other changes, gave 66,000 timely holds (63,0
 ### The number of loops
 
 `cold-saturation` took 167 and 170 µs per hold with 16 loops for calls, 181 and 152 with eight, and 167 and 175 with four. On the idle machine it took 289 µs with 16 and 291 with four. It has four connections, so further loops read nothing. The limit stays at 16.
+
+## A small excess on one flight
+
+At an offered 30,000 holds a second, a flight with a capacity just below that had a p99 of 3.4 s, and its host refused 22,000 calls a second. We suspected that admission refuses more than the excess. It does not:
+`only_the_excess_of_a_small_overload_is_refused` serves 99% of the capacity at 1.05 to 1.3 times it, and passed when it was written. On the loaded machine, 22,000 and 30,000 offered holds gave 18,200 and 18,900 commits, both with a median of 88 ms, so the queue never ran empty.
+The refusals were repeated ones: a successful retry earned the client two tokens, so its retries grew until half of all attempts failed. No rule of the host bounds the p99 of an open loop above its capacity.
+
+| Option | Why not |
+|---|---|
+| Let a slowly growing backlog wait until its timeout | It has the better p99 for a few seconds. But a client with a hidden timeout then gets no timely answer, and a lasting excess ends in the same refusals. |
+| Admit retries first | Every call is then refused once before it is served, which costs more refusals. |
+| A `retry_after_ms` that grows with the overload | It at most divides the refusals by three, and delays the return to normal. |
+
+One case did refuse too much. After a stall of 300 to 500 ms at 80 to 92% load, the backlog needs several seconds to drain. With timeouts of 1.5 to 3 s that counted as an overload, although no request came near its timeout.
+An overload now needs a backlog that will not drain within 30 s, as it did for the default timeout.

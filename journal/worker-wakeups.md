@@ -39,3 +39,24 @@ Waking at most once in 2 ms saves another 12%, and costs 3 ms at every percentil
 ## Wrong guess
 
 We expected a pipeline, with the sockets on one thread and the turns on another, to keep both warm. It doubled the context switches at 8,000 holds a second, and saved nothing.
+
+## A loop with unread input
+
+Once connections read a bounded amount in each round, a saturated loop clears its few slices itself, its queue never looks large, and the other cores stay idle. So the reader reports its backlog, and the loop then leaves its slices to the workers.
+It still runs the few short ones that a dedicated worker leaves to it, and helps once every worker is behind.
+
+A second series tried to make the loop give way earlier. It had a plain HTTP/2 generator with 63 connections and a one-statement hold at 8,000, 16,000 and 36,000 calls a second, in four windows of 1 s each, and the batching client at 8,000 and 14,000.
+A limit of 1.5 ms instead of 3, slices for only 250 µs between polls while a worker is idle, and leaving all slices to a running worker were each within the noise, in CPU time and in latency. None was kept.
+
+| Plain generator: µs of the whole owner per call; p50; p99 | 4,000/s | 8,000/s | 16,000/s | 40,000/s offered |
+|---|---|---|---|---|
+| Before (one run) | 214; 15; 19 | 152; 17; 22 | 109; 18; 33 | 81; 130; 290 |
+| The new rule with two loops (two runs) | 186 and 201; 15 and 16; 20 and 21 | 128 and 131; 17 and 16; 21 | 93 and 92; 18 and 19; 31 and 38 | 71 and 68; 62 and 39; 140 and 410 |
+| With one loop (two runs) | 159 and 179; 16; 25 and 22 | 119 and 112; 18 and 17; 29 and 28 | 84 and 64; 25 and 17; 43 and 27 | 58 and 51; 200 and 69; 380 and 200 |
+
+These runs followed each other, and the first row lacks other changes of the same day. **The cost of one loop is up to 8 ms of p99 at 8,000 plain calls a second,** although the later series showed 1 ms. `node.io_threads = 3` trades it back for a tenth more CPU time.
+
+## Longer slices for a busy entity
+
+[Slices of 450 µs](group-commit.md#the-serial-path-afterwards) had shown no gain in two pairs of runs. Switching every 500 ms within one run of `saturation`, 20 windows each, gave medians of 27,810 holds a second with 250 µs and 29,326 with 430 µs.
+Only a busy task on a worker gets the longer slice, so no socket waits for it.

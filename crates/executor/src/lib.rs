@@ -24,8 +24,8 @@ pub use environment::{Environment, SystemEnvironment};
 pub use io_backlog::report_io_backlog;
 pub use name_resolver::{APPLICATION_RESOLVER, CLUSTER_RESOLVER, NameResolver};
 pub use scheduler::{
-    Group, SLICE_DURATION, Scheduler, SchedulerConfig, SliceProgress, Task, get_slice_id, is_in_slice,
-    is_slice_long, release_processor, set_slice_handler, yield_if_long,
+    Group, SLICE_DURATION, Scheduler, SchedulerConfig, SliceProgress, Task, get_slice_duration, get_slice_id,
+    is_in_slice, is_slice_long, release_processor, set_slice_handler, yield_if_long,
 };
 pub use seeded_environment::SeededEnvironment;
 pub use task_scope::{TaskGate, TaskScope};

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pindb_executor::{Group, SLICE_DURATION, Task, get_slice_id, is_slice_long, set_slice_handler};
+use pindb_executor::{Group, Task, get_slice_duration, get_slice_id, is_slice_long, set_slice_handler};
 use pindb_flow_control::Flow;
 use pindb_protocol::{EntityKey, EntityPin};
 use tokio::sync::OwnedSemaphorePermit;
@@ -340,7 +340,7 @@ impl Task for Slot {
                 state.reset_instance(&self, &CallError::host_panicked());
             }
             state.update_pause(&self);
-            if start_time.elapsed() >= SLICE_DURATION {
+            if start_time.elapsed() >= get_slice_duration() {
                 break;
             }
         }

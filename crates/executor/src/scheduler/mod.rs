@@ -26,8 +26,8 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 pub use self::preemption::{
-    SliceProgress, get_slice_id, is_in_slice, is_slice_long, release_processor, set_slice_handler,
-    yield_if_long,
+    SliceProgress, get_slice_duration, get_slice_id, is_in_slice, is_slice_long, release_processor,
+    set_slice_handler, yield_if_long,
 };
 use self::processors::{Processors, ThreadHandle};
 pub use self::run_queue::Group;
@@ -37,6 +37,9 @@ use crate::runtime_thread::build_event_loop;
 
 /// A task returns at its first opportunity after running for this long.
 pub const SLICE_DURATION: Duration = Duration::from_micros(250);
+/// The same for a busy task on a worker, where it delays no socket. An entity's commits share more pages in a longer slice.
+/// It ends before the first check of [`yield_if_long`], after which they share none.
+const BUSY_SLICE_DURATION: Duration = Duration::from_micros(430);
 /// A slice that has run for this long leaves its event loop, and a backlog that has lasted this long may get another
 /// processor. Both cost a thread's wake-up and cold caches, which is a few percent of this time.
 const LONG_SLICE_DURATION: Duration = Duration::from_millis(1);

@@ -28,6 +28,8 @@ pub struct SliceProgress {
 #[derive(Clone, Copy)]
 struct Slice {
     id: u64,
+    /// See [`get_slice_duration`].
+    duration: Duration,
     handler_id: u64,
     /// The handler among whose long slices this one is counted.
     counted_handler_id: Option<u64>,
@@ -57,11 +59,12 @@ pub(super) fn register_thread(scheduler: Arc<Scheduler>, thread: Arc<ThreadHandl
     CURRENT_THREAD.with(|current| _ = current.set((scheduler, thread)));
 }
 
-pub(super) fn begin_slice(id: u64, queue_index: QueueIndex, start_time: Instant) {
+pub(super) fn begin_slice(id: u64, queue_index: QueueIndex, start_time: Instant, duration: Duration) {
     // The first half is measured on the wall clock, which needs no system call. The second half is CPU time, so that a
     // short slice does not count as long because the kernel preempted it.
     CURRENT_SLICE.set(Some(Slice {
         id,
+        duration,
         handler_id: 0,
         counted_handler_id: None,
         queue_index,
@@ -90,6 +93,11 @@ pub fn set_slice_handler(handler_id: u64) {
 /// Returns the argument for [`Scheduler::wake_slice`], or 0 outside of a slice.
 pub fn get_slice_id() -> u64 {
     CURRENT_SLICE.get().map_or(0, |slice| slice.id)
+}
+
+/// Returns the time after which the calling task should return at its first opportunity.
+pub fn get_slice_duration() -> Duration {
+    CURRENT_SLICE.get().map_or(SLICE_DURATION, |slice| slice.duration)
 }
 
 /// Whether the calling slice has used enough CPU time to be suspended.

@@ -38,6 +38,21 @@ fn a_task_runs_on_the_thread_of_the_loop_that_submits_it() {
 }
 
 #[test]
+fn only_a_busy_task_on_a_worker_gets_a_longer_slice() {
+    let get_duration = |scheduler: &Scheduler, group| {
+        let (sender, receiver) = channel();
+        scheduler.submit_closure(group, move || sender.send(get_slice_duration()).unwrap());
+        receive_value(&receiver)
+    };
+    for (loop_count, worker_count, expected) in [(0, 1, BUSY_SLICE_DURATION), (1, 0, SLICE_DURATION)] {
+        let scheduler =
+            Scheduler::start(SchedulerConfig { loop_count, worker_count, max_waiting_slices: 8 }).unwrap();
+        assert_eq!(get_duration(&scheduler, Group::Busy), expected);
+        assert_eq!(get_duration(&scheduler, Group::Short), SLICE_DURATION);
+    }
+}
+
+#[test]
 fn the_loop_goes_on_beside_slices_that_block_stall_or_never_end() {
     let (scheduler, event_loop) = start_scheduler(64);
     let (is_finished, (sender, receiver)) = (Arc::new(AtomicBool::new(false)), channel());

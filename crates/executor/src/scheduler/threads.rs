@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::processors::ThreadHandle;
 use super::run_queue::QueueIndex;
-use super::{Group, LONG_SLICE_DURATION, SLICE_DURATION, Scheduler, State, preemption};
+use super::{BUSY_SLICE_DURATION, Group, LONG_SLICE_DURATION, SLICE_DURATION, Scheduler, State, preemption};
 use crate::io_backlog::take_io_backlog;
 
 /// A backlog that gets another processor twice within this time is a lasting one.
@@ -204,7 +204,9 @@ impl Scheduler {
         if std::mem::take(&mut state.is_watchdog_parked) {
             self.watchdog_wakeup.notify_one();
         }
-        preemption::begin_slice(state.last_slice_id, queue_index, start_time);
+        let is_busy_on_worker = queue_index == Group::Busy.into() && !self.is_loop(processor_index);
+        let duration = if is_busy_on_worker { BUSY_SLICE_DURATION } else { SLICE_DURATION };
+        preemption::begin_slice(state.last_slice_id, queue_index, start_time, duration);
         let (unfinished_task, end_time) = MutexGuard::unlocked(state, || {
             let run_task =
                 AssertUnwindSafe(|| task.clone().run_slice(start_time).then(|| (task.get_flow(), task)));
