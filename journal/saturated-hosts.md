@@ -76,3 +76,16 @@ A receiver's speed is not measured. A slower machine is busier at the same load,
 Two rules had let a move saturate its receiver, which then passed it on: "about as idle as the sender" had no lower bound, and the receiver was checked only before the move.
 
 **The cost** is a move's: the partition's calls wait for 0.22 to 0.38 s with an object store of 40 ms, and again when it returns to its site. A host under a competing load that takes all idle time gives all its busy partitions away.
+
+`scripts/measure-faults busy-cores half-stopped` ran with one core for each of six hosts, once for each row. Builds at the lowest priority took all idle time, so every host was saturated and only urgent offers were accepted. An
+otherwise idle machine was not available. The p99 is of all holds in each half second, and was 19 to 24 ms before the fault, or 35 to 45 ms at 17,000 holds/s.
+
+| Fault; holds/s; the hosts' CPU time before | 29820c86 | With these changes |
+|---|---|---|
+| Stopped for half of each 20 ms; 17,000; 76 to 94% | No move. A p99 of up to 4.5 s, and never normal | The first round after 2.1 s, and three in all. A p99 of 50 to 130 ms, and 400 ms in a move |
+| The same; 13,000; 57 to 78% | No move. 43 to 93 ms | The first round after 1.9 s, and three in all. 42 to 93 ms, and 360 ms in a move |
+| Two busy loops; 13,000; 55 to 72% | No move. 25 to 46 ms | The first round after 2.3 s, and four in all. 20 to 27 ms from 4.5 s on, and 350 ms in a move |
+
+The wrong guess was that half of the CPU time at 65% means an overload. A call costs less in larger batches, so such a host only adds 15 to 50 ms, and for some seconds its moves are the slowest calls.
+The first round was complete after about 4 s. Of that, 1.0 to 1.6 s went into archiving the last seconds of the log. Starting that upload with the shortage was rejected, since a host near the threshold would write many small segments.
+Two receivers at the highest rate each passed one partition on. The new build also had other changes that save CPU time, so not all of the first row's difference is due to the moves.

@@ -34,6 +34,8 @@ const RESTORE_BURST: Duration = Duration::from_millis(1_500);
 /// It admits two of the largest partitions at once, which a failover gives a standby too.
 const URGENT_RESTORE_BURST: Duration = Duration::from_secs(3);
 const FAILOVER_SETTLING_TIME: Duration = Duration::from_secs(8);
+/// For this long after it has given partitions away, a host accepts no optional move that is not urgent.
+const RECEIVING_DELAY: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {
@@ -48,16 +50,20 @@ pub(crate) struct Reservations {
     cores: Vec<(Duration, f64)>,
     /// The time by which the entities of the granted moves are restored.
     restore_end_time: Duration,
+    /// Until this time, only urgent moves are granted.
+    normal_grant_start_time: Duration,
 }
 
 impl Reservations {
     /// A successor's measured CPU usage does not show its new load yet.
     pub fn suspend_grants(&mut self, now: Duration) {
-        self.suspend_grants_until(now + FAILOVER_SETTLING_TIME);
+        self.restore_end_time = self.restore_end_time.max(now + FAILOVER_SETTLING_TIME);
     }
 
-    pub fn suspend_grants_until(&mut self, end_time: Duration) {
-        self.restore_end_time = self.restore_end_time.max(end_time);
+    /// Follows this host's own relief. Urgent moves resume soon, or brief shortages on many hosts would leave no receiver.
+    pub fn suspend_grants_after_relief(&mut self, now: Duration) {
+        self.suspend_grants(now);
+        self.normal_grant_start_time = now + RECEIVING_DELAY;
     }
 
     fn compute_spare_cores(&mut self, idle_cores: f64, now: Duration) -> f64 {
@@ -78,6 +84,7 @@ impl Reservations {
         let try_grant = |&Demand { cores, entity_count }: &Demand| {
             let is_granted = (self.compute_spare_cores(idle_cores, now) - cores).max(0.0) >= required_cores
                 && self.restore_end_time <= now + burst
+                && (urgency == Urgency::Urgent || now >= self.normal_grant_start_time)
                 && self.cores.len() < MAX_RESERVATIONS;
             if is_granted {
                 self.cores.push((now + RESERVATION_LIFETIME, cores));
@@ -259,6 +266,18 @@ mod tests {
         let usage = CpuUsage { busy_cores: 1.0, idle_cores: 3.0 };
         let compute = |urgency| compute_required_cores(&ClusterConfig::default(), usage, 0.0, urgency);
         assert_eq!([Urgency::Normal, Urgency::Urgent].map(compute), [1.0, 0.7]);
+    }
+
+    #[test]
+    fn a_relieved_host_accepts_urgent_moves_long_before_others() {
+        let (mut reservations, demand) = (Reservations::default(), Demand { cores: 0.1, entity_count: 0 });
+        reservations.suspend_grants_after_relief(Duration::ZERO);
+        let grants = [1, 10, 120].map(|seconds| {
+            [Urgency::Normal, Urgency::Urgent].map(|urgency| {
+                reservations.grant_demands(&[demand], 2.0, 1.0, urgency, Duration::from_secs(seconds))[0]
+            })
+        });
+        assert_eq!(grants, [[false, false], [false, true], [true, true]]);
     }
 
     #[test]

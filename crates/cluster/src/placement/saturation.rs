@@ -26,8 +26,6 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const URGENT_DELAY_FRACTION: f64 = 0.125;
 /// The delay between rounds doubles up to this many times while no host accepts a partition.
 const MAX_DELAY_DOUBLINGS: u32 = 2;
-/// For this long after it has given partitions away, a host accepts no optional move.
-const RECEIVING_DELAY: Duration = Duration::from_secs(120);
 /// With fewer idle cores than this, a host would need many seconds for the first calls after a failover.
 const EXHAUSTED_IDLE_CORES: f64 = 0.2;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -124,7 +122,7 @@ async fn run_round(cluster: &Arc<Cluster>, owned: &Arc<OwnedLog>, urgency: Urgen
         process_cores = format_args!("{:.2}", load.process_cores),
         "moving partitions off this saturated host"
     );
-    cluster.reservations.lock().suspend_grants_until(cluster.membership.get_time() + RECEIVING_DELAY);
+    cluster.reservations.lock().suspend_grants_after_relief(cluster.membership.get_time());
     let kind = if urgency == Urgency::Urgent { MoveKind::Urgent } else { MoveKind::Optional };
     // The partitions of one assignment move together, and none should wait for another's download.
     let (mut prepared, mut unprepared) = (Assignment::new(), Assignment::new());
