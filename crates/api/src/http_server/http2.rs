@@ -43,6 +43,7 @@ use crate::draining_body::DrainingBody;
 
 mod exchanges;
 mod extended_connect;
+mod hot_paths;
 mod load_shedder;
 mod read_lag;
 mod read_queue;

@@ -16,16 +16,26 @@ const ROUND_DURATION: Duration = SLICE_DURATION.saturating_mul(2);
 /// A loop is saturated once connections have waited without a pause for this long. A shorter burst ends sooner than a
 /// worker that would run its calls has woken up and warmed its caches.
 const MIN_SATURATION_DURATION: Duration = Duration::from_millis(2);
-/// The lags at which a waiting connection of `Class::Light` and of `Class::Busy` moves to the lagging ones.
-const MAX_LAGS: [Duration; 2] = [Duration::from_millis(200), Duration::from_millis(50)];
+/// For each `Usage`, the lag at which a waiting connection moves to the lagging ones.
+const MAX_LAGS: [Duration; 3] =
+    [Duration::from_millis(200), Duration::from_millis(100), Duration::from_millis(50)];
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Usage {
+    /// The connection has recently emptied its socket in each turn.
+    Light,
+    Heavy,
+    /// The connection has recently had a refusal, or sends mostly calls with hot paths.
+    Excessive,
+}
 
 /// The classes that have waiting connections share the time by their weights.
 #[derive(Clone, Copy)]
 enum Class {
-    /// In order of arrival, the connections that have recently emptied their sockets in each turn, without a refusal.
+    /// In order of arrival, the connections of one `Usage` that keep up.
     Light,
-    /// In order of arrival, the others that keep up.
-    Busy,
+    Heavy,
+    Excessive,
     /// The lagging connection that has the least to catch up.
     LeastLagging,
     /// The lagging connection that has been read least since it was last empty, which suits one with few requests.
@@ -35,12 +45,18 @@ enum Class {
 }
 
 impl Class {
-    const ALL: [Self; 5] =
-        [Self::Light, Self::Busy, Self::LeastLagging, Self::LeastRead, Self::LongestWaiting];
+    const ALL: [Self; 6] = [
+        Self::Light,
+        Self::Heavy,
+        Self::Excessive,
+        Self::LeastLagging,
+        Self::LeastRead,
+        Self::LongestWaiting,
+    ];
 
     fn get_weight(self) -> u32 {
         match self {
-            Self::Light | Self::Busy => 3,
+            Self::Light | Self::Heavy | Self::Excessive => 3,
             Self::LeastLagging | Self::LeastRead | Self::LongestWaiting => 1,
         }
     }
@@ -55,18 +71,18 @@ pub(super) struct Waiter {
     pub start_time: Instant,
     /// What has been read since then.
     pub read_bytes: usize,
-    pub is_busy: bool,
+    pub usage: Usage,
 }
 
 #[derive(Default)]
 pub(super) struct ReadQueue {
-    /// The waiters of `Class::Light` and of `Class::Busy`.
-    timely: [BTreeMap<Ticket, Waiter>; 2],
+    /// The waiters of each `Usage`.
+    timely: [BTreeMap<Ticket, Waiter>; 3],
     lagging: BTreeMap<Ticket, Waiter>,
     lagging_by_start_time: BTreeSet<(Instant, Ticket)>,
     lagging_by_read_bytes: BTreeSet<(usize, Ticket)>,
     /// The time that each class has used, divided by its weight, in excess of the class that was selected last.
-    virtual_times: [Duration; 5],
+    virtual_times: [Duration; 6],
     /// The waiter that has been woken for its turn. If there is none and the round is not over, nobody waits.
     selected: Option<(Ticket, Class)>,
     next_ticket: Ticket,
@@ -88,7 +104,7 @@ impl ReadQueue {
     /// The caller must call `select_next` afterwards, unless `can_read` has just returned false.
     pub fn insert_waiter(&mut self, waiter: Waiter) -> Ticket {
         self.next_ticket += 1;
-        self.timely[usize::from(waiter.is_busy)].insert(self.next_ticket, waiter);
+        self.timely[waiter.usage as usize].insert(self.next_ticket, waiter);
         self.next_ticket
     }
 
@@ -146,7 +162,9 @@ impl ReadQueue {
 
     fn find_first(&self, class: Class) -> Option<Ticket> {
         match class {
-            Class::Light | Class::Busy => self.timely[class as usize].keys().next().copied(),
+            Class::Light | Class::Heavy | Class::Excessive => {
+                self.timely[class as usize].keys().next().copied()
+            }
             Class::LeastLagging => self.lagging_by_start_time.last().map(|(_, ticket)| *ticket),
             Class::LeastRead => self.lagging_by_read_bytes.first().map(|(_, ticket)| *ticket),
             Class::LongestWaiting => self.lagging.keys().next().copied(),

@@ -9,18 +9,22 @@ use parking_lot::Mutex;
 use tokio::runtime::{Handle, Id};
 use tokio::time::Instant;
 
+use super::hot_paths::HotPaths;
 use super::load_shedder::{CallIdentity, LoadShedder};
 use super::read_lag::ReadLag;
-use super::read_queue::{ReadQueue, Ticket, Waiter};
+use super::read_queue::{ReadQueue, Ticket, Usage, Waiter};
 
 /// A connection counts as refused for this long after a routed request's 429, as an admission queue's refusals last.
 const REFUSED_PERIOD: Duration = Duration::from_secs(1);
-/// A connection counts as busy for this long after a turn that has left input unread.
-const BUSY_PERIOD: Duration = Duration::from_millis(200);
+/// A connection counts as heavy for this long after a turn that has left input unread.
+const HEAVY_PERIOD: Duration = Duration::from_millis(200);
+/// A connection's paths are judged by about this many requests.
+const MAX_HOT_BALANCE: i8 = 16;
 
 #[derive(Default)]
 pub(super) struct LoopState {
     queue: Mutex<ReadQueue>,
+    hot_paths: Mutex<HotPaths>,
     pub shedder: Mutex<LoadShedder>,
 }
 
@@ -30,7 +34,9 @@ pub(super) struct Reader {
     /// Present while the connection waits for its turn.
     ticket: Option<Ticket>,
     refused_end_time: Option<Instant>,
-    busy_end_time: Option<Instant>,
+    heavy_end_time: Option<Instant>,
+    /// The recent requests with a hot path minus the others, of those that had to wait.
+    hot_balance: i8,
 }
 
 impl Reader {
@@ -46,12 +52,20 @@ impl Reader {
             lag: ReadLag::default(),
             ticket: None,
             refused_end_time: None,
-            busy_end_time: None,
+            heavy_end_time: None,
+            hot_balance: 0,
         }
     }
 
     pub fn is_waiting(&self) -> bool {
         self.ticket.is_some()
+    }
+
+    /// Counts a request that has waited for its turn. `call_path` is `None` unless it is a call.
+    pub fn count_request(&mut self, call_path: Option<&str>) {
+        let is_hot = call_path.is_some_and(|path| self.loop_state.hot_paths.lock().count_call(path));
+        self.hot_balance =
+            (self.hot_balance + if is_hot { 1 } else { -1 }).clamp(-MAX_HOT_BALANCE, MAX_HOT_BALANCE);
     }
 
     /// Whether one of the connection's routed requests has recently got 429.
@@ -89,7 +103,7 @@ impl Reader {
         context: &Context<'_>,
     ) {
         if is_cut_short {
-            self.busy_end_time = Some(now + BUSY_PERIOD);
+            self.heavy_end_time = Some(now + HEAVY_PERIOD);
         }
         let mut queue = self.loop_state.queue.lock();
         if queue.end_turn(self.ticket.take(), now - start_time) {
@@ -119,12 +133,16 @@ impl Reader {
     }
 
     fn create_waiter(&self, now: Instant, context: &Context<'_>) -> Waiter {
-        let is_busy = self.is_refused(now) || Some(now) < self.busy_end_time;
+        let usage = match (self.is_refused(now) || self.hot_balance > 0, Some(now) < self.heavy_end_time) {
+            (true, _) => Usage::Excessive,
+            (false, true) => Usage::Heavy,
+            (false, false) => Usage::Light,
+        };
         Waiter {
             waker: context.waker().clone(),
             start_time: now - self.lag.get_lag(now),
             read_bytes: self.lag.get_input_bytes(),
-            is_busy,
+            usage,
         }
     }
 }

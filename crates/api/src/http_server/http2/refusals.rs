@@ -92,7 +92,11 @@ impl HttpServer {
         connection: &Connection,
         now: Instant,
     ) -> Result<Option<Box<CallIdentity>>, Refusal> {
-        let (lag, mut shedder) = (reader.lag.get_lag(now), reader.loop_state.shedder.lock());
+        let lag = reader.lag.get_lag(now);
+        if !lag.is_zero() {
+            reader.count_request(Some(request.uri().path()).filter(|path| split_call_path(path).is_some()));
+        }
+        let mut shedder = reader.loop_state.shedder.lock();
         let mut refusal = None;
         if lag >= MIN_COUNTED_LAG && is_refusable(request) {
             refusal = self.apply_lag(request, &mut shedder, now, lag);

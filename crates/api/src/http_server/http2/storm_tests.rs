@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use super::load_shedder::{CallIdentity, LoadShedder};
 use super::read_lag::{MIN_COUNTED_LAG, ReadLag};
-use super::read_queue::{ReadQueue, Ticket, Waiter};
+use super::read_queue::{ReadQueue, Ticket, Usage, Waiter};
 use super::wakeup_flag::WakeupFlag;
 
 const REQUEST_BYTES: usize = 200;
@@ -43,7 +43,7 @@ struct ModelConnection {
     input: VecDeque<Input>,
     ticket: Option<Ticket>,
     flag: WakeupFlag,
-    is_busy: bool,
+    usage: Usage,
 }
 
 #[derive(Debug, Default)]
@@ -73,10 +73,15 @@ impl ModelConnection {
     fn create_waiter(&self, now: Instant, mutation: Option<ModelMutation>) -> Waiter {
         let waker = self.flag.get_context().waker().clone();
         if mutation == Some(ModelMutation::EqualShares) {
-            return Waiter { waker, start_time: now + STORM_DURATION * 100, read_bytes: 0, is_busy: false };
+            return Waiter {
+                waker,
+                start_time: now + STORM_DURATION * 100,
+                read_bytes: 0,
+                usage: Usage::Light,
+            };
         }
         let (start_time, read_bytes) = (now - self.lag.get_lag(now), self.lag.get_input_bytes());
-        Waiter { waker, start_time, read_bytes, is_busy: self.is_busy }
+        Waiter { waker, start_time, read_bytes, usage: self.usage }
     }
 }
 
@@ -89,7 +94,7 @@ fn run_storm(seed: u64, storm: &Storm) -> ModelResult {
         input: VecDeque::new(),
         ticket: None,
         flag: WakeupFlag::new(),
-        is_busy: false,
+        usage: Usage::Light,
     }));
     let start_time = Instant::now();
     let (mut now, end_time, mut hot_count, mut cold_count) = (start_time, start_time + STORM_DURATION, 0, 0);
@@ -148,7 +153,7 @@ fn run_storm(seed: u64, storm: &Storm) -> ModelResult {
                     }
                 }
             }
-            connection.is_busy |= !connection.input.is_empty() && index > 0;
+            connection.usage = if index > 0 { Usage::Excessive } else { Usage::Light };
             connection.lag.record_read(now, input_count * REQUEST_BYTES, connection.input.is_empty());
             if connection.lag.should_send_ping(now) {
                 connection.input.push_back(Input::Pong(now));
@@ -276,7 +281,7 @@ fn the_next_connection_reads_when_the_selected_one_closes() {
     let (mut queue, now, flags) = (ReadQueue::default(), Instant::now(), [(); 2].map(|()| WakeupFlag::new()));
     let tickets = flags.each_ref().map(|flag| {
         let waker = flag.get_context().waker().clone();
-        queue.insert_waiter(Waiter { waker, start_time: now, read_bytes: 0, is_busy: false })
+        queue.insert_waiter(Waiter { waker, start_time: now, read_bytes: 0, usage: Usage::Light })
     });
     for (ticket, flag) in tickets.into_iter().zip(&flags) {
         assert!(!flag.is_set());
