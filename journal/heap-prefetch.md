@@ -12,3 +12,13 @@ isolate for each core. A method that waits for a timer took over 70 µs there, b
 
 Recording replaces the interpreter's dispatch table, so other turns pay one load from the stack for each instruction. On a hot flight the
 interpreter took 2.06 µs before and 2.03 µs after. The lines that native code uses are not recorded, and a waiting call's own objects have new addresses.
+
+| JavaScript and bindings relative to storage ([method](session-reuse.md#measurements)) | Without | With |
+|---|---|---|
+| Cold holds | 0.39 | 0.37 |
+| With Drizzle | 1.02 | 0.95 |
+| On shared instances | 0.78 | 0.60 |
+| With a timer | 3.00 | 2.09 |
+| One flight at saturation, where nothing is prefetched | 0.41 | 0.43 |
+
+The prefetches themselves take 0.6 µs of a cold hold. The addresses take at most 128 KiB for each isolate, outside the budget of the heaps.
