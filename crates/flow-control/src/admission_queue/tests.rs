@@ -276,6 +276,7 @@ fn a_few_callers_that_wait_for_their_answers_are_served() {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "an `Instant` has no other constructor")]
 fn a_late_period_lasts_exactly_while_too_many_requests_are_late() {
     let mut random = StdRng::seed_from_u64(0);
     let (mut queue, mut now) = (AdmissionQueue::new(Duration::from_millis(200), true), Instant::now());
