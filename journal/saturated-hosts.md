@@ -67,7 +67,7 @@ On [120 hosts](where-time-goes.md), one that lost two cores to its hypervisor ne
 |---|---|---|
 | What is idle? | The available fraction of the cores, less the running time. Further work loses the same share to steal time as the present work does. | The kernel's idle time. A host with 1.5 running and 1.5 stolen cores shows one idle core, and can get half of one. A stopped process sees idle cores. |
 | How are pauses measured? | A thread sleeps for a random 10 to 30 ms, and counts a late wake-up if the sleep was interrupted, less its run queue delay. That costs 50 wake-ups a second. | An event loop's timers, which are also late because of the loop's own work. Every thread's `schedstat`, which is hundreds of files. Counting every late wake-up: a hypervisor may delay many and take little time, so all hosts would seem saturated. |
-| When is the delay shortened? | When under an eighth of the cores is idle or runs low-priority work, for 1.25 s | Refused or late calls. Refusals begin only after 1.2 s, and five sixths of the slowest calls' time was outside the queues. They also follow one slow entity, which no move helps. |
+| When is the delay shortened? | When under an eighth of the cores is idle or runs low-priority work, or a saturated host's calls wait for 25 ms on average, for 1.25 s | Refusals, which begin only after 1.2 s. Late calls alone, which also follow one slow entity, where no move helps. CPU time alone, which was built first: one of eight virtual hosts queued calls for 300 ms with 16% of its cores idle. |
 | How much moves? | All that restores the headroom, as far as receivers accept it. A host without idle time assumes that its calls need a quarter more than they get. | Four partitions, of the 16 or so that have a site's traffic |
 | Which receivers may become saturated? | Only those of an exhausted host, after all others have refused | Standbys before idle hosts without the data. In the simulation, six standbys then passed partitions on in turn. |
 | What is a partition's demand? | Its share of the calls, times the process's CPU time | Its share of the busy cores, which include the stolen ones and other processes |

@@ -202,7 +202,7 @@ pub struct CpuUsage {
 pub struct CpuLoad {
     pub core_count: f64,
     pub idle_cores: f64,
-    /// The idle cores, and those that run threads of a low priority.
+    /// The idle cores, and those that run threads of a low priority. None counts while calls are late.
     pub obtainable_cores: f64,
     /// The CPU time of the host's own process.
     pub process_cores: f64,

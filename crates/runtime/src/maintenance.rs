@@ -20,6 +20,9 @@ const CPU_SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// A sample's weights in the two moving averages, whose time constants are 2 s and 0.5 s.
 const CPU_USAGE_WEIGHT: f64 = 0.12;
 const CPU_LOAD_WEIGHT: f64 = 0.4;
+/// Calls are late if they wait longer than this on average for the end of their first turn, unless they are only a few.
+const MAX_MEAN_WAIT: Duration = Duration::from_millis(25);
+const MAX_SMALL_BACKLOG_COUNT: usize = 128;
 
 pub(crate) async fn run_maintenance(runtime: Weak<Runtime>) {
     let mut last_time = Instant::now();
@@ -38,7 +41,14 @@ pub(crate) async fn measure_cpu_usage(runtime: Weak<Runtime>) -> Option<()> {
     loop {
         tokio::time::sleep(CPU_SAMPLE_INTERVAL).await;
         let runtime = runtime.upgrade()?;
-        let Some(sample) = meter.measure_load() else { continue };
+        let Some(mut sample) = meter.measure_load() else { continue };
+        let partitions = runtime.list_open_partitions();
+        let calls_per_second =
+            partitions.iter().map(|partition| partition.load.lock().calls_per_second).sum();
+        if are_calls_late(runtime.host.handlers.count_requests(), calls_per_second) {
+            // Whatever the calls wait for, such as one busy thread, they cannot use the remaining cores.
+            sample.obtainable_cores = 0.0;
+        }
         let (mut usage, mut load) = (runtime.host.cpu_usage.lock(), runtime.host.cpu_load.lock());
         usage.idle_cores += usage_weight * (sample.idle_cores - usage.idle_cores);
         usage.busy_cores = sample.core_count - usage.idle_cores;
@@ -48,6 +58,12 @@ pub(crate) async fn measure_cpu_usage(runtime: Weak<Runtime>) -> Option<()> {
         load.process_cores += load_weight * (sample.process_cores - load.process_cores);
         (usage_weight, load_weight) = (CPU_USAGE_WEIGHT, CPU_LOAD_WEIGHT);
     }
+}
+
+/// By Little's law, the mean wait is the number of waiting requests divided by their rate.
+fn are_calls_late(waiting_count: usize, calls_per_second: f64) -> bool {
+    waiting_count > MAX_SMALL_BACKLOG_COUNT
+        && waiting_count as f64 > calls_per_second * MAX_MEAN_WAIT.as_secs_f64()
 }
 
 fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
@@ -96,4 +112,15 @@ fn measure_load(partition: &Partition, elapsed: Duration) {
     keep_highest_rates(&mut rates, HOT_ENTITIES_PER_PARTITION);
     let mut load = partition.load.lock();
     (load.calls_per_second, load.hot_entities) = (calls_per_second, rates);
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_large_backlog_that_takes_long_makes_calls_late() {
+        let samples = [(100, 10.0), (200, 10_000.0), (3_000, 10_000.0)];
+        assert_eq!(samples.map(|(count, rate)| are_calls_late(count, rate)), [false, false, true]);
+    }
 }

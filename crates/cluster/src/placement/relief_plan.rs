@@ -102,7 +102,7 @@ impl<'a> ReliefPlan<'a> {
         let (load, now) = (owned.host.get_cpu_load(), membership.get_time());
         let mut idle_cores = match urgency {
             Urgency::Normal => owned.host.get_cpu_usage().idle_cores,
-            Urgency::Urgent => load.obtainable_cores,
+            Urgency::Urgent => load.obtainable_cores.max(load.idle_cores),
         };
         let mut demand_cores = load.process_cores;
         if load.obtainable_cores < HYSTERESIS_FRACTION * load.core_count {

@@ -84,6 +84,8 @@ pub(crate) async fn relieve_saturation(cluster: Arc<Cluster>, owned: Arc<OwnedLo
         // The first calls to claimed partitions keep a host busy only for a while.
         let (claim_time, delay) = (owned.get_last_claim_time(), config.get_rebalance_delay());
         let urgency = if exhaustion_excess > 0.0
+            // With many idle cores, late calls wait for something that no move would hasten.
+            && load.idle_cores < compute_saturation_idle_fraction(config) * load.core_count
             && exhaustion.is_due(now, claim_time + FIRST_CALL_PERIOD, delay.mul_f64(URGENT_DELAY_FRACTION))
             && !Mutation::IgnoreExhaustedCores.is_active()
         {
