@@ -49,6 +49,7 @@ async fn a_drain_serves_short_calls_while_it_waits_for_a_long_one() {
 #[tokio::test(start_paused = true)]
 async fn a_drain_does_not_wait_for_a_stream_of_calls_that_it_refuses() {
     let host = start_simulated_host(HostConfig::default());
+    #[expect(clippy::async_yields_async, reason = "the call is returned after its first poll")]
     let start_call = async || {
         let mut call = Box::pin(futures::future::maybe_done(call_counter(&host, "add", json!([1]))));
         _ = futures::poll!(&mut call);
