@@ -61,6 +61,10 @@ paths:
         - $ref: "#/components/parameters/MaxStaleness"
         - $ref: "#/components/parameters/MinSequence"
         - $ref: "#/components/parameters/Timing"
+        - name: Pindb-Line-Parts
+          in: header
+          description: A long line may come in parts that start with `+`, and the last with `=`, so that others can pass it.
+          schema: { type: boolean, default: false }
       requestBody:
         required: true
         content:

@@ -66,6 +66,42 @@ testScenario(
 );
 
 testScenario(
+  "by default, only a URL from the routes gets batches",
+  BOTH_PROTOCOLS,
+  async ({ startNode, startDriver }) => {
+    const [proxy, node] = [await startNode(succeed), await startNode(succeed)];
+    await startDriver(proxy, { urls_never_buffer: false }).runOperations([{}, {}, { name: "b" }]);
+    assert.deepEqual([proxy.calls.length, proxy.countRequests(BATCH_LINE)], [3, 0]);
+    node.setRoute(node, node);
+    const driver = startDriver(node, { urls_never_buffer: false });
+    await waitUntil(
+      "a batch is sent",
+      async () => (await driver.runOperations([{}, {}])) && node.countRequests(BATCH_LINE) > 0,
+    );
+  },
+);
+
+testScenario(
+  "a line is joined from its parts, and other lines pass it",
+  BOTH_PROTOCOLS,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(succeed);
+    const driver = startDriver(node);
+    await driver.runOperation();
+    node.handleCall = ignoreCall;
+    const [first, second, small] = driver.startOperations([{}, {}, {}]);
+    await waitUntil("the batch arrives", () => node.calls.length === 4);
+    const { request, response } = node.calls[1];
+    assert.equal(request.headers["pindb-line-parts"], "true");
+    response.write('+0 {"index":0,"result":"a +\n');
+    succeed(node.calls[3]);
+    assert.equal(await small, 7);
+    response.write('+1 {"index":1,"res\n+0  ü\n=1 ult":2,"sequence":1}\n=0 ","sequence":1}\n');
+    assert.deepEqual([await first, await second], ["a + ü", 2]);
+  },
+);
+
+testScenario(
   "a burst is divided into bounded batches, in each entity's order",
   HTTP2,
   async ({ startNode, startDriver }) => {

@@ -165,6 +165,38 @@ async fn a_slow_call_or_an_unread_response_delays_no_other_answer() {
 }
 
 #[tokio::test]
+async fn an_answer_passes_a_long_line_that_is_in_parts() {
+    const LENGTH: usize = 30_000_000;
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    for (index, create_request) in list_senders(&cluster)[..2].iter().enumerate() {
+        let name = format!("waiting-{index}");
+        let calls = [
+            create_call("large", "createText", json!([LENGTH])),
+            create_call(&name, "waitForValue", json!([])),
+        ];
+        let request =
+            create_request(&calls).header("Pindb-Line-Parts", "true").header("Pindb-Timeout-Ms", "180000");
+        // The head comes with the large answer, which fills every buffer while the other call ends.
+        let mut response = request.timeout(TEST_TIMEOUT).send().await.unwrap();
+        let entity = cluster.get_entity("Ledger", &name);
+        entity.call::<u32>("appendValue", [1]).await.unwrap();
+        entity.call::<u32>("appendAndWait", (2, 200)).await.unwrap();
+        let mut bytes = Vec::new();
+        while let Some(chunk) = response.chunk().await.unwrap() {
+            bytes.extend_from_slice(&chunk);
+        }
+        let lines = Vec::from_iter(str::from_utf8(&bytes).unwrap().lines());
+        let (parts, whole_lines): (Vec<&str>, Vec<&str>) =
+            lines.iter().partition(|line| !line.starts_with('{'));
+        assert!(whole_lines.len() == 1 && whole_lines[0].contains(r#""result":"ended""#));
+        assert!(lines.last().unwrap().starts_with("=0 "));
+        let answer: Value =
+            serde_json::from_str(&String::from_iter(parts.iter().map(|part| &part[3..]))).unwrap();
+        assert_eq!(answer["result"].as_str().unwrap().len(), LENGTH);
+    }
+}
+
+#[tokio::test]
 async fn the_token_the_headers_and_the_limits_apply() {
     let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
     let location = cluster.get_entity("Ledger", "eu-1").get_location().await.unwrap();

@@ -361,7 +361,10 @@ impl<'a> Delivery<'a> {
     fn start_attempt(&mut self, node: Arc<Node>, route: Option<&Route>) {
         self.attempts.retain(|attempt| !attempt.reply.try_withdraw());
         // A copy is cancelled if an earlier attempt is answered, which it could not be in a batch.
-        let allows_batch = self.attempts.iter().all(|attempt| attempt.is_replaced(route));
+        // A stalled node's writes are too many for that, and their keys keep them from running twice.
+        let is_abandoned =
+            if self.request.can_have_effect { Attempt::is_stalled } else { Attempt::is_replaced };
+        let allows_batch = self.attempts.iter().all(|attempt| is_abandoned(attempt, route));
         // Any other attempt may be about to finish a long call.
         self.cancel_attempts(1, |attempt| attempt.is_stalled(route));
         if self.request.path == CHANGES_PATH

@@ -7,6 +7,7 @@ use std::task::Poll;
 use bytes::Bytes;
 use http::{Response, StatusCode};
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use tokio::time::Instant;
 
@@ -169,7 +170,7 @@ async fn read_lines(
     progress: &Progress,
     recipients: &Recipients,
 ) -> Result<(), Error> {
-    let mut line_start = Vec::new();
+    let (mut line_start, mut parts) = (Vec::new(), FxHashMap::<Vec<u8>, Vec<u8>>::default());
     while let Some(mut chunk) = body.read_chunk(progress).await? {
         while let Some(length) = chunk.iter().position(|byte| *byte == b'\n') {
             let mut line = chunk.split_to(length + 1);
@@ -177,7 +178,16 @@ async fn read_lines(
                 line_start.extend_from_slice(&line);
                 line = std::mem::take(&mut line_start).into();
             }
-            recipients.send_line(line);
+            let Some((marker @ (b'+' | b'='), part)) = line.split_first() else {
+                recipients.send_line(line);
+                continue;
+            };
+            let mut fields = part[..part.len() - 1].splitn(2, |byte| *byte == b' ');
+            let (number, text) = (fields.next().unwrap_or_default(), fields.next().unwrap_or_default());
+            parts.entry(number.to_vec()).or_default().extend_from_slice(text);
+            if *marker == b'=' {
+                recipients.send_line(parts.remove(number).unwrap_or_default().into());
+            }
         }
         line_start.extend_from_slice(&chunk);
     }

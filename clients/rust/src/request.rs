@@ -25,6 +25,7 @@ const READ_HEADER: HeaderName = HeaderName::from_static("pindb-read");
 const MAX_STALENESS_HEADER: HeaderName = HeaderName::from_static("pindb-max-staleness-ms");
 const MIN_SEQUENCE_HEADER: HeaderName = HeaderName::from_static("pindb-min-sequence");
 const TRACEPARENT_HEADER: HeaderName = HeaderName::from_static("traceparent");
+const LINE_PARTS_HEADER: HeaderName = HeaderName::from_static("pindb-line-parts");
 const ENCODED_SLASH_HEADER: HeaderName = HeaderName::from_static("pindb-encoded-slash");
 /// The response header in which a node that does not own the entity names its owner.
 const OWNER_URL_HEADER: HeaderName = HeaderName::from_static("pindb-owner-url");
@@ -228,6 +229,7 @@ pub(crate) fn build_batch(
     body.extend_from_slice(b"]}");
     let mut request = build_http_request(node, Method::POST, "/v1/batch", body.into(), batch_timeout_ms)?;
     request.headers_mut().insert(OUTCOME_HEADER, const { HeaderValue::from_static("request") });
+    request.headers_mut().insert(LINE_PARTS_HEADER, const { HeaderValue::from_static("true") });
     Ok(request)
 }
 

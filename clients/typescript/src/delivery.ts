@@ -252,7 +252,9 @@ export class Delivery {
 
   #startAttempt(node: Node, route: Route | undefined): Attempt {
     // A copy is cancelled if an earlier attempt is answered, which it could not be in a batch.
-    const allowsBatch = this.#attempts.every((attempt) => !attempt.exchange || isReplaced(attempt, route));
+    // A stalled node's writes are too many for that, and their keys keep them from running twice.
+    const isAbandoned = this.#request.isReadOnly ? isReplaced : isStalled;
+    const allowsBatch = this.#attempts.every((attempt) => !attempt.exchange || isAbandoned(attempt, route));
     // Any other attempt may be about to finish a long call.
     this.#cancelAttempts((attempt, index) => !attempt.exchange || (index > 0 && isStalled(attempt, route)));
     if (this.#request.path === CHANGES_PATH) {

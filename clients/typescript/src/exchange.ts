@@ -69,6 +69,8 @@ export class Exchange implements ResponseHandler {
   readonly #attempts: Attempt[];
   readonly #cancelRequest: () => void;
   readonly #reply: Reply = { status: 0, body: "" };
+  /** The parts of long lines that have arrived, by their number. */
+  #parts: Record<string, string> | undefined;
   #waitingCount: number;
   #hasCancelledAttempt = false;
   #isUploading: boolean;
@@ -124,7 +126,14 @@ export class Exchange implements ResponseHandler {
     lines[0] = this.#reply.body + lines[0];
     // An incomplete last line is never used, since a proxy may have cut the response off.
     this.#reply.body = lines.pop() ?? "";
-    for (const body of lines) {
+    for (let body of lines) {
+      if (body[0] === "+" || body[0] === "=") {
+        const [parts, spaceIndex] = [(this.#parts ??= {}), body.indexOf(" ")];
+        const number = body.slice(1, spaceIndex);
+        parts[number] = (parts[number] ?? "") + body.slice(spaceIndex + 1);
+        if (body[0] === "+") continue;
+        [body, parts[number]] = [parts[number], ""];
+      }
       const [, index, ownerUrl, status = 200] = LINE_HEAD.exec(body) ?? [];
       this.#attempts[Number(index)]?.complete({ status: Number(status), body, ownerUrl });
     }

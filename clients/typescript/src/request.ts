@@ -189,7 +189,11 @@ export function buildBatch(requests: Request[], now: number): HttpRequest {
       return `${entry}${formatTraceField(traceparent)}}`;
     },
   );
-  const headers = { ...createHeaders(requests[0].authorization, batchTimeoutMs), "pindb-outcome": "request" };
+  const headers = {
+    ...createHeaders(requests[0].authorization, batchTimeoutMs),
+    "pindb-outcome": "request",
+    "pindb-line-parts": "true",
+  };
   return { path: "/v1/batch", headers, body: `{"calls":[${entries.join()}]}` };
 }
 

@@ -30,7 +30,6 @@ pub(crate) use self::http2::ReadDelay;
 pub(crate) use self::limits::{ConnectionLimits, ConnectionPermit};
 pub use self::startup_server::StartupServer;
 pub(crate) use self::unpaced_body::UnpacedBody;
-use self::unpaced_body::buffer_body;
 use crate::node::Node;
 use crate::routes::{ApiError, ApiResult, Caller};
 
@@ -41,6 +40,7 @@ mod dispatch;
 mod handoff_delay;
 mod http2;
 mod limits;
+mod line_parts;
 mod startup_server;
 mod unpaced_body;
 
@@ -204,8 +204,8 @@ impl HttpServer {
                         .headers_mut()
                         .insert(header::CONNECTION, header::HeaderValue::from_static("close"));
                 }
-                if response.extensions().get::<UnpacedBody>().is_some() {
-                    return Ok(response.map(|body| buffer_body(body, account)));
+                if let Some(&unpaced_body) = response.extensions().get::<UnpacedBody>() {
+                    return Ok(response.map(|body| unpaced_body.buffer_body(body, account)));
                 }
                 let charge_frame = move |frame: hyper::body::Frame<Bytes>| {
                     frame.map_data(|bytes| account.charge_output(bytes))

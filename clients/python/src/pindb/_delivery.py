@@ -300,7 +300,9 @@ class _Delivery:
 
     def _start_attempt(self, node: Node, route: Route) -> Attempt:
         # A copy is cancelled if an earlier attempt is answered, which it could not be in a batch.
-        allows_batch = all(not other.exchange or _is_replaced(other, route) for other in self._attempts)
+        # A stalled node's writes are too many for that, and their keys keep them from running twice.
+        is_abandoned = _is_replaced if self._request.options.is_read_only else _is_stalled
+        allows_batch = all(not other.exchange or is_abandoned(other, route) for other in self._attempts)
         # Any other attempt may be about to finish a long call.
         self._cancel_attempts(
             attempt

@@ -94,6 +94,8 @@ class Exchange:
         self._reply = Reply(0, b"")
         # The body, or the start of a batch's next line.
         self._chunks: list[bytes] = []
+        # The parts of long lines that have arrived, by their number.
+        self._parts: dict[bytes, list[bytes]] = {}
         for attempt in attempts:
             attempt.exchange = self
         calls = [(attempt.request, attempt.deadline - now) for attempt in attempts]
@@ -135,6 +137,12 @@ class Exchange:
             self._chunks.clear()
         self._chunks.append(rest)
         for line in lines:
+            if line.startswith((b"+", b"=")):
+                number, _, text = line[1:].partition(b" ")
+                self._parts.setdefault(number, []).append(text)
+                if line.startswith(b"+"):
+                    continue
+                line = b"".join(self._parts.pop(number))
             if (head := _LINE_HEAD.match(line)) and (index := int(head[1])) < len(self._attempts):
                 owner_url = head[2].decode(errors="replace") if head[2] else None
                 self._attempts[index].complete(Reply(int(head[3] or 200), line, owner_url))

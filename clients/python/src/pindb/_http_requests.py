@@ -85,6 +85,7 @@ def build_batch(calls: Sequence[tuple[Request[Any], float]], authorization: str)
         if request.max_staleness_ms:
             options += f',"max_staleness_ms":{request.max_staleness_ms},"min_sequence":{request.min_sequence}'
         entries.append(b"%b%b%b}" % (request.batch_prefix.encode(), request.body or b"[]", options.encode()))
-    # The outcome of a call with a caller's key is always unknown, so all calls can share the last header.
+    # The outcome of a call with a caller's key is always unknown, so all calls can share this header.
     headers = [*_create_headers(authorization, batch_timeout_ms), ("pindb-outcome", "request")]
+    headers.append(("pindb-line-parts", "true"))
     return HttpRequest("/v1/batch", headers, b'{"calls":[%b]}' % b",".join(entries))

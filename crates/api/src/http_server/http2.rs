@@ -285,12 +285,12 @@ impl HttpServer {
             head.headers.entry(header::CONTENT_LENGTH).or_insert_with(|| byte_count.into());
         }
         let has_body = !is_head && !body.is_end_stream();
-        let is_paced = head.extensions.get::<UnpacedBody>().is_none();
+        let unpaced_body = head.extensions.get::<UnpacedBody>().copied();
         // A head that must wait for the socket is followed by an empty frame, which holds the charge for the stream.
         let has_data = has_body || connection.is_write_blocked();
         let mut stream = responder.send_response(Response::from_parts(head, ()), !has_data)?;
         match (has_body, has_data) {
-            (true, _) => send_body(stream, body, account, is_paced).await,
+            (true, _) => send_body(stream, body, account, unpaced_body).await,
             (false, true) => stream.send_data(account.charge_output(Bytes::new()), true),
             (false, false) => Ok(()),
         }
@@ -325,7 +325,7 @@ async fn send_body(
     mut stream: SendStream<Bytes>,
     mut body: axum::body::Body,
     account: &Arc<Account>,
-    is_paced: bool,
+    mut unpaced_body: Option<UnpacedBody>,
 ) -> Result<(), h2::Error> {
     loop {
         let poll_frame = |context: &mut Context<'_>| match Pin::new(&mut body).poll_frame(context) {
@@ -340,11 +340,16 @@ async fn send_body(
             }
             None => return stream.send_data(account.charge_output(Bytes::new()), true),
         };
+        if let Some(unpaced_body) = unpaced_body.take_if(|body| body.needs_line_parts(&bytes)) {
+            let chunks = futures::stream::iter([Ok(bytes)]).chain(body.into_data_stream());
+            body = unpaced_body.buffer_body(axum::body::Body::from_stream(chunks), account.clone());
+            continue;
+        }
         stream.send_data(account.charge_output(bytes), body.is_end_stream())?;
         if body.is_end_stream() {
             return Ok(());
         }
-        if !is_paced {
+        if unpaced_body.is_some() {
             continue;
         }
         // The stream has capacity again once the client's window exceeds what is buffered.

@@ -7,21 +7,33 @@ use futures::StreamExt;
 use tokio::task::JoinSet;
 
 use super::admission::Account;
+use super::line_parts::{MAX_PART_BYTES, divide_long_lines};
 
 /// Marks a response whose body makes calls advance. They must end by their deadlines and release a moving partition,
 /// so their output is buffered and charged, as that of separate requests is.
 #[derive(Clone, Copy)]
-pub(crate) struct UnpacedBody;
+pub(crate) struct UnpacedBody {
+    /// Whether the body consists of lines, and the client can join long ones from their parts.
+    pub allows_line_parts: bool,
+}
 
-/// Polls `body` in a task, since hyper stops polling when its buffer is full. Dropping the result ends the task.
-pub(super) fn buffer_body(body: Body, account: Arc<Account>) -> Body {
-    let (sender, mut receiver) = futures::channel::mpsc::unbounded();
-    let chunks =
-        body.into_data_stream().map(move |chunk| Ok(chunk.map(|bytes| account.charge_output(bytes))));
-    let mut task = JoinSet::new();
-    task.spawn(chunks.forward(sender));
-    Body::from_stream(futures::stream::poll_fn(move |context| {
-        let _task = &task;
-        receiver.poll_next_unpin(context)
-    }))
+impl UnpacedBody {
+    /// Whether `chunk` could delay later lines, so that the rest of the body needs [`Self::buffer_body`].
+    pub(super) fn needs_line_parts(self, chunk: &[u8]) -> bool {
+        self.allows_line_parts && chunk.len() > MAX_PART_BYTES
+    }
+
+    /// Polls `body` in a task, so that the result can be polled only as fast as the client reads. Dropping that ends the task.
+    pub(super) fn buffer_body(self, body: Body, account: Arc<Account>) -> Body {
+        let (sender, mut receiver) = futures::channel::mpsc::unbounded();
+        let chunks =
+            body.into_data_stream().map(move |chunk| Ok(chunk.map(|bytes| account.charge_output(bytes))));
+        let mut task = JoinSet::new();
+        task.spawn(chunks.forward(sender));
+        let body = Body::from_stream(futures::stream::poll_fn(move |context| {
+            let _task = &task;
+            receiver.poll_next_unpin(context)
+        }));
+        if self.allows_line_parts { divide_long_lines(body) } else { body }
+    }
 }

@@ -28,7 +28,7 @@ use self::parser::{BatchCall, parse_calls};
 use super::error::{ApiError, ApiResult};
 use super::execution::{PreparedRequest, is_logged};
 use super::extractors::{Caller, ClientId, EntityTarget};
-use super::headers::{CallHeaders, limit_timeout_ms};
+use super::headers::{CallHeader, CallHeaders, limit_timeout_ms};
 use super::request_body::RequestBody;
 use super::startup_wait::{StartupDelay, create_startup_error};
 use crate::Scope;
@@ -76,6 +76,7 @@ pub(crate) struct Batch {
     identity: RequestIdentity,
     startup_delay: Duration,
     read_delay: ReadDelay,
+    allows_line_parts: bool,
 }
 
 struct Answer {
@@ -120,11 +121,12 @@ pub(crate) fn call_batch(batch: Batch, mut body: impl ClientBody) -> BoxFuture<'
         let mut response = if answers.calls.is_empty() {
             Response::new(Body::from(first_frame))
         } else {
+            let unpaced_body = UnpacedBody { allows_line_parts: answers.batch.allows_line_parts };
             let mut response =
                 Response::new(Body::new(AnswerStream { first_frame: Some(first_frame), ..answers }));
             // Without it, nginx holds the answers back until its buffer is full.
             response.headers_mut().insert(ACCEL_BUFFERING, const { HeaderValue::from_static("no") });
-            response.extensions_mut().insert(UnpacedBody);
+            response.extensions_mut().insert(unpaced_body);
             response
         };
         response
@@ -174,7 +176,15 @@ impl Batch {
         }
         template.client_id = client_id;
         let read_delay = extensions.get().copied().unwrap_or_default();
-        Ok(Self { node: node.clone(), template, identity, startup_delay: Duration::ZERO, read_delay })
+        let allows_line_parts = headers.get(CallHeader::LineParts).parse_flag()?;
+        Ok(Self {
+            node: node.clone(),
+            template,
+            identity,
+            startup_delay: Duration::ZERO,
+            read_delay,
+            allows_line_parts,
+        })
     }
 
     /// `call` borrows from `body`.

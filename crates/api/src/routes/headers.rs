@@ -33,6 +33,7 @@ define_call_headers! {
     EncodedSlash = "pindb-encoded-slash",
     Forward = "pindb-forward",
     IdempotencyKey = "idempotency-key",
+    LineParts = "pindb-line-parts",
     MaxStalenessMs = "pindb-max-staleness-ms",
     MinSequence = "pindb-min-sequence",
     Outcome = "pindb-outcome",

@@ -105,12 +105,12 @@ impl HttpServer {
             }
             let output = responder.send_response(head, false)?;
             if response.status() != StatusCode::SWITCHING_PROTOCOLS {
-                return Ok(send_body(output, Body::new(response.into_body()), account, true).await?);
+                return Ok(send_body(output, Body::new(response.into_body()), account, None).await?);
             }
             drop(handshake_charge);
             let (reader, writer) = tokio::io::split(TokioIo::new(hyper::upgrade::on(response).await?));
             tokio::select! {
-                result = send_body(output, read_output(reader), account, true) => Ok(result?),
+                result = send_body(output, read_output(reader), account, None) => Ok(result?),
                 Err(error) = copy_input(input, writer) => Err(error),
             }
         };
