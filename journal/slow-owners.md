@@ -25,14 +25,17 @@ listens to that owner alone. The other clients still visit all requests.
 
 A copy to a new owner takes no token. It is that host's first attempt, and 1,800 waiting calls would need five round trips of doubling.
 
-`scripts/measure-faults` on 8 cores of a machine with a load average of 70, which misses the targets with either client. Cells are the slowest hold in ms, and none failed.
+`scripts/measure-faults` ran on 8 cores of a busy machine, with the same servers for both clients. Cells are the slowest hold in ms, and none failed.
+Earlier runs that shared their cores with builds took up to 1,340 ms with either client, and showed no difference either.
 
 | Fault | Before | After |
 |---|---|---|
-| silent-death | 1,121; 1,213; 1,205 | 1,221; 1,225 |
-| crash | 757; 1,025; 965 | 738; 1,139 |
-| site-loss | 927; 1,235; 1,271 | 909; 1,339 |
-| short-pause | 467; 450; 476 | 438; 453 |
+| silent-death | 913; 1,006 | 886; 952 |
+| crash | 692; 632 | 650; 655 |
+| site-loss | 635; 577 | 776; 597 |
+| A handover at 12,000 holds/s, from `pindb bench handoff` | 626 | 628 |
+
+**The cost** is more work for each waiting call. With 6,000 ownerless calls, a Python client took 7.0 and 10.4 s of CPU time instead of 6.1 and 6.2 s.
 
 ## The retry budget
 
