@@ -42,6 +42,7 @@ mod routes;
 mod sequence_cache;
 mod socket;
 mod sql;
+mod write_pacer;
 
 #[doc(hidden)]
 pub use certificates::{DirectTrustVerifier, parse_certificates, strip_byte_order_marks};

@@ -22,6 +22,7 @@ use crate::network::Network;
 use crate::outbox::{Outbox, PendingReply, Progress};
 use crate::request::Request;
 use crate::retry_budget::RetryBudget;
+use crate::write_pacer::{SentCalls, WritePacer};
 use crate::{Error, ErrorKind, Outcome};
 
 const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
@@ -57,6 +58,7 @@ struct State {
     silence_start_time: Option<Instant>,
     reconnect_interval: Duration,
     outbox: Outbox,
+    pacer: WritePacer,
 }
 
 pub(crate) struct Node {
@@ -252,7 +254,7 @@ impl Node {
         // A proxy that buffers would hold a batch's first answer back until its last.
         let is_unbuffered = self.network.urls_never_buffer || self.is_advertised.load(Acquire);
         while guard.outbox.can_send() {
-            let State { links, failure, outbox, .. } = &mut *guard;
+            let State { links, failure, outbox, pacer, .. } = &mut *guard;
             let free_link =
                 links.iter_mut().find(|link| failure.is_none() && link.open_count < link.stream_limit);
             let Some(Link { id, transport: Some(transport), open_count, has_sent, allows_batch, .. }) =
@@ -266,14 +268,16 @@ impl Node {
                 }
                 break;
             };
-            let progress = Arc::new(Progress { link_id: *id, activity_time: Mutex::new(Instant::now()) });
+            let now = Instant::now();
+            let progress = Arc::new(Progress { link_id: *id, activity_time: Mutex::new(now) });
             let attempts = outbox.take_attempts(*allows_batch && is_unbuffered, &progress);
             let Some(request) = attempts.first().map(|attempt| &attempt.request) else { break };
             (*open_count, *has_sent) = (*open_count + 1, true);
             let upload_permit = request
                 .is_upload()
                 .then(|| UploadPermit { node: self.clone(), entity_hash: request.entity_hash });
-            let stream = Stream { node: self.clone(), link_id: *id };
+            let stream =
+                Stream { node: self.clone(), link_id: *id, calls: pacer.record_write(now, attempts.len()) };
             exchanges.push(Exchange {
                 stream,
                 transport: transport.clone(),
@@ -354,6 +358,10 @@ impl ScheduledFlush {
         })
         .await;
         let node = self.0.clone();
+        let write_time = node.state.lock().pacer.get_write_time(Instant::now());
+        if let Some(write_time) = write_time {
+            tokio::time::sleep_until(write_time).await;
+        }
         drop(self);
         let exchanges: FuturesUnordered<_> = node.take_exchanges().into_iter().map(Exchange::run).collect();
         drop(node);
@@ -372,6 +380,7 @@ impl Drop for ScheduledFlush {
 pub(crate) struct Stream {
     pub node: Arc<Node>,
     link_id: u64,
+    calls: SentCalls,
 }
 
 impl Stream {
@@ -398,6 +407,7 @@ impl Stream {
 
 impl Drop for Stream {
     fn drop(&mut self) {
+        self.node.state.lock().pacer.record_completion(self.calls);
         self.update_link(|link| link.open_count -= 1);
     }
 }
