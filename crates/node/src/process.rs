@@ -31,8 +31,9 @@ pub fn run_node(config: NodeConfig, native_application: Option<Arc<dyn Applicati
     crate::disable_huge_pages();
     crate::allocator::limit_system_arenas();
     let loop_count = match (config.node.io_threads, count_cores()) {
-        // Replication has one loop, and calls have one on every second of the other cores (journal/worker-wakeups.md).
-        (0, core_count) => 1 + ((core_count - 1) / 2).min(MAX_DEFAULT_CALL_LOOPS),
+        (0, ..=2) => 1,
+        // Replication has one loop, and calls have one for every two cores (journal/worker-wakeups.md).
+        (0, core_count) => 1 + (core_count / 2).min(MAX_DEFAULT_CALL_LOOPS),
         (loop_count, _) => loop_count,
     };
     let scheduler = Scheduler::start(config.host.get_scheduler_config(loop_count))?;
