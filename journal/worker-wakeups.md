@@ -40,6 +40,17 @@ Waking at most once in 2 ms saves another 12%, and costs 3 ms at every percentil
 
 We expected a pipeline, with the sockets on one thread and the turns on another, to keep both warm. It doubled the context switches at 8,000 holds a second, and saved nothing.
 
+## Rare backlogs
+
+A host with spare cores has no need to save these wake-ups. At peak on 20 loaded cores, the limit of 3 ms raised the hot flight's p99 from 17.3 to 18.2 ms in one series of 40 windows each. So each idle worker may still wake for a small backlog
+once in 32 ms. With 17 workers that is nearly the old rule, and with three it is about 100 wake-ups a second. A second series did not confirm the loss at peak, but the change also removes the added latency on four cores, for a quarter of the saving:
+
+| Small backlogs get a worker | Peak, 20 cores, 30 windows: hot p99 | 8,000/s, four cores, one loop, 16 windows |
+|---|---|---|
+| Always (before) | 16.0 | 177; 16.1; 20.7 |
+| Never | 15.8 | 156; 16.9; 21.7 |
+| **Once in 32 ms for each idle worker** | 16.1 | 161; 15.9; 20.5 |
+
 ## A loop with unread input
 
 Once connections read a bounded amount in each round, a saturated loop clears its few slices itself, its queue never looks large, and the other cores stay idle. So the reader reports its backlog, and the loop then leaves its slices to the workers.
@@ -55,6 +66,9 @@ A limit of 1.5 ms instead of 3, slices for only 250 µs between polls while a wo
 | With one loop (two runs) | 159 and 179; 16; 25 and 22 | 119 and 112; 18 and 17; 29 and 28 | 84 and 64; 25 and 17; 43 and 27 | 58 and 51; 200 and 69; 380 and 200 |
 
 These runs followed each other, and the first row lacks other changes of the same day. **The cost of one loop is up to 8 ms of p99 at 8,000 plain calls a second,** although the later series showed 1 ms. `node.io_threads = 3` trades it back for a tenth more CPU time.
+
+One loop also limits the rate of plain requests. With bounded reads, 40,000 offered one-statement holds gave 24,300 a second with one loop and 39,300 with two (one run each). The example's hold, batched, fills all four cores at about 22,000 a second with either, and its HTTP work is then 0.41 cores.
+Hosts with 1, 2, 4 and 8 cores showed no step in CPU time or latency from 100 plain calls a second up to their limits.
 
 ## Longer slices for a busy entity
 

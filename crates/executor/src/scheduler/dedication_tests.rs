@@ -67,13 +67,14 @@ fn a_worker_stays_with_a_busy_task_only_while_the_loops_keep_up() {
     }
 }
 
-/// Returns whether the scheduler asks for a processor exactly if a backlog of random tasks is large. With
+/// Returns whether the scheduler asks for a processor exactly if a backlog of random tasks is large or rare. With
 /// `records_durations` unset, it does not learn how long they run.
 fn check_sharing(seed: u64, records_durations: bool) -> bool {
     let mut random = StdRng::seed_from_u64(seed);
     let scheduler =
         Scheduler::new(SchedulerConfig { loop_count: 4, worker_count: 4, max_waiting_slices: 8 }, Vec::new());
     let state = &mut *scheduler.state.lock();
+    let now = *state.last_sharing_time.insert(Instant::now());
     let (loop_count, worker_count) = (random.random_range(1..=4), random.random_range(0..4));
     state.is_loop_awake[..loop_count].fill(true);
     (4..4 + worker_count).for_each(|index| state.processors.assign_thread(index, Arc::default()));
@@ -84,16 +85,18 @@ fn check_sharing(seed: u64, records_durations: bool) -> bool {
     let min_work = threads::MIN_SHARED_WORK * (loop_count + worker_count) as u32;
     let task_count = min_work.div_duration_f64(duration) as usize;
     (0..task_count / 2).for_each(|_| push_task(state, Group::Short));
-    let is_small_backlog_shared = scheduler.needs_processor(state);
+    let interval = threads::SMALL_BACKLOG_INTERVAL / (4 - worker_count) as u32;
+    let is_small_backlog_shared = scheduler.needs_processor(state, now + interval / 2);
+    assert!(scheduler.needs_processor(state, now + 2 * interval), "a rare backlog gets no processor");
     push_task(state, Group::Busy);
-    let is_busy_task_shared = scheduler.needs_processor(state);
+    let is_busy_task_shared = scheduler.needs_processor(state, now);
     state.queue.pop_task(Group::Busy.into());
     (0..task_count).for_each(|_| push_task(state, Group::Activation));
-    !is_small_backlog_shared && is_busy_task_shared && scheduler.needs_processor(state)
+    !is_small_backlog_shared && is_busy_task_shared && scheduler.needs_processor(state, now)
 }
 
 #[test]
-fn only_a_large_backlog_or_a_busy_task_gets_another_processor() {
+fn only_a_large_or_rare_backlog_or_a_busy_task_gets_another_processor() {
     assert_eq!((0..SEED_COUNT).find(|seed| !check_sharing(*seed, true)), None);
     assert!((0..SEED_COUNT).any(|seed| !check_sharing(seed, false)), "no seed needs the slices' durations");
 }
@@ -105,6 +108,7 @@ fn check_io_backlog(seed: u64, reports_backlog: bool) -> Result<(), &'static str
     let scheduler =
         Scheduler::new(SchedulerConfig { loop_count, worker_count, max_waiting_slices: 8 }, Vec::new());
     let state = &mut *scheduler.state.lock();
+    let now = *state.last_sharing_time.insert(Instant::now());
     state.is_loop_awake[0] = true;
     push_task(state, Group::Busy);
     for task_count in 1..=1000 {
@@ -120,7 +124,7 @@ fn check_io_backlog(seed: u64, reports_backlog: bool) -> Result<(), &'static str
         if task_count > loop_count && state.processors.count_running_workers(loop_count) == 0 {
             return Err("no processor runs the tasks");
         }
-        if task_count > loop_count && scheduler.needs_processor(state) && random.random_bool(0.1) {
+        if task_count > loop_count && scheduler.needs_processor(state, now) && random.random_bool(0.1) {
             scheduler.add_processor(state);
         }
     }

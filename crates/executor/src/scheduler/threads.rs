@@ -18,6 +18,9 @@ const MAX_SHARING_GAP: Duration = LONG_SLICE_DURATION.saturating_mul(4);
 /// The waiting work for each running processor at which another one joins. A worker that wakes for less spends more CPU
 /// time on its wake-up and its cold caches than the tasks would have waited (journal/worker-wakeups.md).
 pub(super) const MIN_SHARED_WORK: Duration = Duration::from_millis(3);
+/// Each idle worker may wake for a smaller backlog once in this time. That costs little, and shortens the rare bursts of a
+/// host with spare cores.
+pub(super) const SMALL_BACKLOG_INTERVAL: Duration = Duration::from_millis(32);
 /// A slice has the weight 1 / this in `State::mean_slice_duration`.
 const SLICE_WEIGHT_DIVISOR: u32 = 16;
 const SPARE_THREAD_TIMEOUT: Duration = Duration::from_secs(30);
@@ -162,7 +165,7 @@ impl Scheduler {
 
     /// Adds a processor each time that tasks have waited for the caller for `LONG_SLICE_DURATION`, if they need one.
     fn share_backlog(&self, state: &mut State, now: Instant, backlog_time: &mut Instant) {
-        if now - *backlog_time >= LONG_SLICE_DURATION && self.needs_processor(state) {
+        if now - *backlog_time >= LONG_SLICE_DURATION && self.needs_processor(state, now) {
             *backlog_time = now;
             // A single burst ends sooner on its loop than on a worker that must wake first.
             let previous_time = state.last_sharing_time.replace(now);
@@ -173,9 +176,16 @@ impl Scheduler {
         }
     }
 
-    pub(super) fn needs_processor(&self, state: &State) -> bool {
+    pub(super) fn needs_processor(&self, state: &State, now: Instant) -> bool {
+        let is_wakeup_rare = || {
+            let idle_count =
+                self.config.worker_count - state.processors.count_running_workers(self.config.loop_count);
+            state
+                .last_sharing_time
+                .is_none_or(|time| (now - time) * idle_count as u32 >= SMALL_BACKLOG_INTERVAL)
+        };
         state.queue.has_startable_tasks(Group::Busy)
-            || (state.queue.has_tasks() && self.is_backlog_large(state))
+            || (state.queue.has_tasks() && (is_wakeup_rare() || self.is_backlog_large(state)))
     }
 
     /// Whether the waiting tasks are expected to take `MIN_SHARED_WORK` of each running processor.
