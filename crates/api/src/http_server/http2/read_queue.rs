@@ -25,7 +25,7 @@ pub(super) enum Usage {
     /// The connection has recently emptied its socket in each turn.
     Light,
     Heavy,
-    /// The connection has recently had a refusal, or sends mostly calls with hot paths.
+    /// Most of the connection's recent requests had a hot path or were refused.
     Excessive,
 }
 
@@ -39,6 +39,7 @@ enum Class {
     /// The lagging connection that has the least to catch up.
     LeastLagging,
     /// The lagging connection that has been read least since it was last empty, which suits one with few requests.
+    /// Those of `Usage::Excessive` come last.
     LeastRead,
     /// The lagging connection that has waited longest, so that the pings and cancellations of each are read.
     LongestWaiting,
@@ -74,13 +75,19 @@ pub(super) struct Waiter {
     pub usage: Usage,
 }
 
+impl Waiter {
+    fn get_read_rank(&self) -> (bool, usize) {
+        (self.usage == Usage::Excessive, self.read_bytes)
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ReadQueue {
     /// The waiters of each `Usage`.
     timely: [BTreeMap<Ticket, Waiter>; 3],
     lagging: BTreeMap<Ticket, Waiter>,
     lagging_by_start_time: BTreeSet<(Instant, Ticket)>,
-    lagging_by_read_bytes: BTreeSet<(usize, Ticket)>,
+    lagging_by_read_bytes: BTreeSet<((bool, usize), Ticket)>,
     /// The time that each class has used, divided by its weight, in excess of the class that was selected last.
     virtual_times: [Duration; 6],
     /// The waiter that has been woken for its turn. If there is none and the round is not over, nobody waits.
@@ -88,6 +95,7 @@ pub(super) struct ReadQueue {
     next_ticket: Ticket,
     round_duration: Duration,
     is_round_over: bool,
+    turn_end_time: Option<Instant>,
     /// Since when `select_next` has always found a waiter.
     backlog_start_time: Option<Instant>,
 }
@@ -115,9 +123,14 @@ impl ReadQueue {
         }
     }
 
-    /// Charges a turn of `duration`, and removes its `ticket`. Returns whether that has ended the round, in which case
+    /// Charges a turn, and removes its `ticket`. Returns whether that has ended the round, in which case
     /// the caller must call `start_round` after the loop's other work. The caller must call `select_next` afterwards.
-    pub fn end_turn(&mut self, ticket: Option<Ticket>, duration: Duration) -> bool {
+    pub fn end_turn(&mut self, ticket: Option<Ticket>, start_time: Instant, now: Instant) -> bool {
+        let duration = now - start_time;
+        // Turns with long pauses between them delay nothing, and a light load must not wait for new rounds.
+        if self.turn_end_time.replace(now).is_some_and(|time| start_time - time >= ROUND_DURATION) {
+            self.round_duration = Duration::ZERO;
+        }
         if let Some((_, class)) =
             self.selected.take_if(|(selected_ticket, _)| ticket == Some(*selected_ticket))
         {
@@ -147,7 +160,7 @@ impl ReadQueue {
             {
                 let (ticket, waiter) = entry.remove_entry();
                 self.lagging_by_start_time.insert((waiter.start_time, ticket));
-                self.lagging_by_read_bytes.insert((waiter.read_bytes, ticket));
+                self.lagging_by_read_bytes.insert((waiter.get_read_rank(), ticket));
                 self.lagging.insert(ticket, waiter);
             }
         }
@@ -175,7 +188,7 @@ impl ReadQueue {
         self.timely.iter_mut().find_map(|waiters| waiters.remove(&ticket)).or_else(|| {
             let waiter = self.lagging.remove(&ticket)?;
             self.lagging_by_start_time.remove(&(waiter.start_time, ticket));
-            self.lagging_by_read_bytes.remove(&(waiter.read_bytes, ticket));
+            self.lagging_by_read_bytes.remove(&(waiter.get_read_rank(), ticket));
             Some(waiter)
         })
     }

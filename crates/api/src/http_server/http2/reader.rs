@@ -18,7 +18,7 @@ use super::read_queue::{ReadQueue, Ticket, Usage, Waiter};
 const REFUSED_PERIOD: Duration = Duration::from_secs(1);
 /// A connection counts as heavy for this long after a turn that has left input unread.
 const HEAVY_PERIOD: Duration = Duration::from_millis(200);
-/// A connection's paths are judged by about this many requests.
+/// A connection's usage is judged by about this many requests.
 const MAX_HOT_BALANCE: i8 = 16;
 
 #[derive(Default)]
@@ -35,7 +35,7 @@ pub(super) struct Reader {
     ticket: Option<Ticket>,
     refused_end_time: Option<Instant>,
     heavy_end_time: Option<Instant>,
-    /// The recent requests with a hot path minus the others, of those that had to wait.
+    /// The recent requests with a hot path or a refusal minus the others, of those that had to wait.
     hot_balance: i8,
 }
 
@@ -64,8 +64,11 @@ impl Reader {
     /// Counts a request that has waited for its turn. `call_path` is `None` unless it is a call.
     pub fn count_request(&mut self, call_path: Option<&str>) {
         let is_hot = call_path.is_some_and(|path| self.loop_state.hot_paths.lock().count_call(path));
-        self.hot_balance =
-            (self.hot_balance + if is_hot { 1 } else { -1 }).clamp(-MAX_HOT_BALANCE, MAX_HOT_BALANCE);
+        self.add_hot_balance(if is_hot { 1 } else { -1 });
+    }
+
+    fn add_hot_balance(&mut self, change: i8) {
+        self.hot_balance = (self.hot_balance + change).clamp(-MAX_HOT_BALANCE, MAX_HOT_BALANCE);
     }
 
     /// Whether one of the connection's routed requests has recently got 429.
@@ -76,6 +79,8 @@ impl Reader {
     /// Records a routed request's 429. With `call`, the loop may repeat it.
     pub fn record_refusal(&mut self, now: Instant, call: Option<Box<CallIdentity>>) {
         self.refused_end_time = Some(now + REFUSED_PERIOD);
+        // This also undoes what `count_request` has subtracted.
+        self.add_hot_balance(2);
         if let Some(call) = call {
             self.loop_state.shedder.lock().record_refusal(now, &call);
         }
@@ -106,7 +111,7 @@ impl Reader {
             self.heavy_end_time = Some(now + HEAVY_PERIOD);
         }
         let mut queue = self.loop_state.queue.lock();
-        if queue.end_turn(self.ticket.take(), now - start_time) {
+        if queue.end_turn(self.ticket.take(), start_time, now) {
             let loop_state = self.loop_state.clone();
             tokio::spawn(async move {
                 // The task resumes after the loop's next poll of its sockets.
@@ -133,7 +138,7 @@ impl Reader {
     }
 
     fn create_waiter(&self, now: Instant, context: &Context<'_>) -> Waiter {
-        let usage = match (self.is_refused(now) || self.hot_balance > 0, Some(now) < self.heavy_end_time) {
+        let usage = match (self.hot_balance > 0, Some(now) < self.heavy_end_time) {
             (true, _) => Usage::Excessive,
             (false, true) => Usage::Heavy,
             (false, false) => Usage::Light,

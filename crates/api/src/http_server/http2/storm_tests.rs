@@ -159,7 +159,7 @@ fn run_storm(seed: u64, storm: &Storm) -> ModelResult {
                 connection.input.push_back(Input::Pong(now));
                 connection.lag.record_input(now);
             }
-            queue.end_turn(connection.ticket.take(), now - turn_start_time);
+            queue.end_turn(connection.ticket.take(), turn_start_time, now);
             if !connection.input.is_empty() {
                 connection.ticket = Some(queue.insert_waiter(connection.create_waiter(now, storm.mutation)));
             }
@@ -291,4 +291,45 @@ fn the_next_connection_reads_when_the_selected_one_closes() {
     }
     queue.select_next(now);
     assert!(queue.can_read(None));
+}
+
+#[test]
+fn only_turns_in_quick_succession_end_a_round() {
+    const TURN_DURATION: Duration = Duration::from_micros(100);
+    for (interval, expected_index) in [(TURN_DURATION, Some(4)), (10 * TURN_DURATION, None)] {
+        let (mut queue, now) = (ReadQueue::default(), Instant::now());
+        let mut start_times = (0..100).map(|index| now + interval * index);
+        assert_eq!(
+            start_times.position(|time| queue.end_turn(None, time, time + TURN_DURATION)),
+            expected_index
+        );
+    }
+}
+
+#[test]
+fn a_lagging_connection_outside_the_storm_gets_a_share_of_its_own() {
+    let (mut queue, start_time, flag) = (ReadQueue::default(), Instant::now(), WakeupFlag::new());
+    let create_waiter = |read_bytes, usage| Waiter {
+        waker: flag.get_context().waker().clone(),
+        start_time,
+        read_bytes,
+        usage,
+    };
+    let mut tickets =
+        Vec::from_iter((0..100).map(|_| queue.insert_waiter(create_waiter(0, Usage::Excessive))));
+    // The cold connection is neither the longest waiting nor the least lagging.
+    let cold_ticket = queue.insert_waiter(create_waiter(1 << 20, Usage::Heavy));
+    tickets.extend((0..100).map(|_| queue.insert_waiter(create_waiter(0, Usage::Excessive))));
+    let now = start_time + Duration::from_secs(1);
+    let is_selected = |_| {
+        queue.start_round(now);
+        let is_selected = queue.can_read(Some(cold_ticket));
+        queue.end_turn(
+            tickets.iter().copied().find(|ticket| queue.can_read(Some(*ticket))),
+            now,
+            now + MIN_COUNTED_LAG,
+        );
+        is_selected
+    };
+    assert!((0..3).any(is_selected));
 }
