@@ -22,7 +22,7 @@ const MAX_LAGS: [Duration; 3] =
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Usage {
-    /// The connection has recently emptied its socket in each turn.
+    /// The connection has recently had only a few calls to read at once.
     Light,
     Heavy,
     /// Most of the connection's recent requests had a hot path or were refused.

@@ -16,8 +16,11 @@ use super::read_queue::{ReadQueue, Ticket, Usage, Waiter};
 
 /// A connection counts as refused for this long after a routed request's 429, as an admission queue's refusals last.
 const REFUSED_PERIOD: Duration = Duration::from_secs(1);
-/// A connection counts as heavy for this long after a turn that has left input unread.
-const HEAVY_PERIOD: Duration = Duration::from_millis(200);
+/// A connection counts as heavy for this long after it has had more than `MAX_LIGHT_INPUT_BYTES` to read at once. The
+/// period exceeds the wait of a light connection, so that a heavy one is not taken for light between its turns.
+const HEAVY_PERIOD: Duration = Duration::from_secs(1);
+/// A few calls. A flood on many connections empties each socket in one turn too, but with more than this.
+const MAX_LIGHT_INPUT_BYTES: usize = 1 << 10;
 /// A connection's usage is judged by about this many requests.
 const MAX_HOT_BALANCE: i8 = 16;
 
@@ -107,7 +110,7 @@ impl Reader {
         has_backlog: bool,
         context: &Context<'_>,
     ) {
-        if is_cut_short {
+        if self.lag.get_input_bytes() > MAX_LIGHT_INPUT_BYTES {
             self.heavy_end_time = Some(now + HEAVY_PERIOD);
         }
         let mut queue = self.loop_state.queue.lock();
@@ -158,6 +161,35 @@ impl Drop for Reader {
             let mut queue = self.loop_state.queue.lock();
             queue.remove_waiter(ticket);
             queue.select_next(Instant::now());
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::task::Waker;
+
+    use super::*;
+
+    #[test]
+    fn usage_follows_the_size_of_the_input_and_the_majority_of_the_requests() {
+        let (mut reader, now) = (Reader::new(Arc::default()), Instant::now());
+        let context = Context::from_waker(Waker::noop());
+        for (byte_count, refusal_count, expected) in [
+            (200, 0, Usage::Light),
+            (200, 1, Usage::Light),
+            (2000, 1, Usage::Heavy),
+            (200, 16, Usage::Excessive),
+        ] {
+            assert!(reader.start_turn(now, &context));
+            (0..16).for_each(|_| reader.count_request(None));
+            (0..refusal_count).for_each(|_| reader.record_refusal(now, None));
+            reader.lag.record_read(now, byte_count, true);
+            reader.end_turn(now, now, false, false, &context);
+            assert!(
+                reader.create_waiter(now, &context).usage == expected,
+                "{byte_count} bytes, {refusal_count} refusals"
+            );
         }
     }
 }

@@ -333,3 +333,11 @@ fn a_lagging_connection_outside_the_storm_gets_a_share_of_its_own() {
     };
     assert!((0..3).any(is_selected));
 }
+
+/// A known issue: refusals cost too much for one loop to keep up with such a storm.
+#[test]
+#[should_panic(expected = "the backlog outlasts the storm")]
+fn a_storms_backlog_is_read_within_a_second_of_its_end() {
+    let duration = run_storm(0, &create_storm(0)).drain_duration;
+    assert!(duration <= Duration::from_secs(1), "the backlog outlasts the storm by {duration:?}");
+}
