@@ -89,3 +89,6 @@ otherwise idle machine was not available. The p99 is of all holds in each half s
 The wrong guess was that half of the CPU time at 65% means an overload. A call costs less in larger batches, so such a host only adds 15 to 50 ms, and for some seconds its moves are the slowest calls.
 The first round was complete after about 4 s. Of that, 1.0 to 1.6 s went into archiving the last seconds of the log. Starting that upload with the shortage was rejected, since a host near the threshold would write many small segments.
 Two receivers at the highest rate each passed one partition on. The new build also had other changes that save CPU time, so not all of the first row's difference is due to the moves.
+
+At first any exhausted host could saturate a receiver. Six healthy hosts at about 80% then moved four or five partitions in 37 s, in two runs, with a p99 of 25 ms. Judging receivers by a longer average
+did not clearly help (four moves, and one at a lower load). Such offers now need a sender that is 95% busy or has late calls.

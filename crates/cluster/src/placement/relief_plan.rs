@@ -30,6 +30,8 @@ const NEARBY_HOST_COUNT: usize = 16;
 struct ReliefPlan<'a> {
     membership: &'a Membership,
     core_count: f64,
+    /// Whether this host has almost no idle time, or late calls. Busy hosts are often exhausted for a moment without either.
+    is_overloaded: bool,
     /// This host's idle cores after the moves of `assignment`. They are negative while it cannot keep up.
     idle_cores: f64,
     /// The movable partitions without a receiver, the busiest first.
@@ -40,14 +42,14 @@ struct ReliefPlan<'a> {
 }
 
 /// Offers the busiest partitions first, until this host would have its headroom again. Each is offered to its standby,
-/// which has the data, and then to the nearby hosts in turn, the least busy first, for as long as any accepts. If an urgent round has found too
+/// which has the data, and then to the nearby hosts in turn, the least busy first, for as long as any accepts. If an overloaded host has found too
 /// few receivers by then, it repeats the offers for hosts that would become saturated.
 pub(super) async fn plan_relief(cluster: &Cluster, owned: &OwnedLog, urgency: Urgency) -> Assignment {
     let (membership, config) = (&cluster.membership, &cluster.membership.config);
     let (mut plan, stable_time) = (ReliefPlan::new(cluster, owned, urgency), membership.get_stable_time());
     let mut goals = vec![(Urgency::Normal, compute_headroom_cores(config, owned.host.get_cpu_usage()))];
     let cluster_version = membership.context.network.accepted_peers().get_cluster_version();
-    if urgency == Urgency::Urgent && cluster_version >= ProtocolVersion::V5 {
+    if urgency == Urgency::Urgent && plan.is_overloaded && cluster_version >= ProtocolVersion::V5 {
         goals.push((urgency, compute_min_idle_fraction(config, urgency) * plan.core_count));
     }
     let find_standby = |partition| {
@@ -105,7 +107,8 @@ impl<'a> ReliefPlan<'a> {
             Urgency::Urgent => load.obtainable_cores.max(load.idle_cores),
         };
         let mut demand_cores = load.process_cores;
-        if load.obtainable_cores < HYSTERESIS_FRACTION * load.core_count {
+        let is_overloaded = load.obtainable_cores < HYSTERESIS_FRACTION * load.core_count;
+        if is_overloaded {
             demand_cores *= UNMEASURED_DEMAND_FACTOR;
             idle_cores -= demand_cores - load.process_cores;
         }
@@ -133,6 +136,7 @@ impl<'a> ReliefPlan<'a> {
         Self {
             membership,
             core_count: load.core_count,
+            is_overloaded,
             idle_cores,
             partitions: partitions.collect(),
             excluded_hosts: BTreeSet::new(),

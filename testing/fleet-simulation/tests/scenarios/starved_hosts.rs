@@ -60,6 +60,15 @@ fn exhausted_host_is_relieved_by_saturated_ones_without_a_cascade() {
 }
 
 #[test]
+fn exhausted_host_that_keeps_up_saturates_no_other() {
+    run_scenario(HOST_COUNT, SITE_COUNT, async |fleet| {
+        load_fleet(fleet, 0.74).await;
+        fleet.set_stolen_fraction(5, 0.18);
+        assert_no_move(fleet, Duration::from_secs(15)).await;
+    });
+}
+
+#[test]
 fn hosts_that_lose_cpu_time_together_give_each_other_nothing() {
     run_scenario(HOST_COUNT, SITE_COUNT, async |fleet| {
         load_fleet(fleet, 0.45).await;
