@@ -91,4 +91,4 @@ The first round was complete after about 4 s. Of that, 1.0 to 1.6 s went into ar
 Two receivers at the highest rate each passed one partition on. The new build also had other changes that save CPU time, so not all of the first row's difference is due to the moves.
 
 At first any exhausted host could saturate a receiver. Six healthy hosts at about 80% then moved four or five partitions in 37 s, in two runs, with a p99 of 25 ms. Judging receivers by a longer average
-did not clearly help (four moves, and one at a lower load). Such offers now need a sender that is 95% busy or has late calls.
+did not clearly help (four moves, and one at a lower load). Such offers now need a sender that is 95% busy or has late calls, and two further runs moved nothing.

@@ -52,6 +52,8 @@ it 300 ms, so the number of steps is what counts. Its debug log gave these times
 | 29820c86, one run | 1.8 s | 3.3 s | 9.9 s | 10.0 s | Never |
 | A drain refuses calls on arrival, one run | 1.8 s | 3.0 s | 5.7 s | 5.1 s | 6.25 s |
 | With the next three changes too, three runs | 1.8 s | 1.8 s | 3.3 to 4.2 s | 2.8 to 3.8 s | 3.75 to 4.5 s |
+| The same, in seven later runs with other changes | 1.8 s | 1.8 s | Up to 9.0 s | 2.9 to 8.9 s | 4 to 6.25 s, and twice never |
+| A drain waits only until a result is sent, six runs | 1.8 s | 1.8 s | 3.6 to 4.2 s | 3.4 to 3.9 s | 3.75 to 4.5 s |
 
 - The host probes the object store when a third of its heartbeats are late, before it is a suspect.
 - If all successors are seeded standbys, it closes its partitions while it asks them. One that refuses after all delays its partitions by a second move.
@@ -59,4 +61,4 @@ it 300 ms, so the number of steps is what counts. Its debug log gave these times
 
 The earlier guess, that the move waited for the backlog, was wrong: the backlog was refused within a second, but [the drain waited for later refusals](bugs/drain_waits_for_refused_calls.md).
 Ending the log would need no step of the slow host. It was not built, because it fails the calls in flight, which a slow machine must not.
-With the last build, a delayed owner was normal after 3.75 s, a pause of 400 ms moved nothing, and the slowest hold took 0.89 s through a silent death and 0.60 s through a crash, in one run each.
+With the third build, a delayed owner was normal after 3.75 s, a pause of 400 ms moved nothing, and the slowest hold took 0.89 s through a silent death and 0.60 s through a crash, in one run each.

@@ -8,10 +8,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use pindb_flow_control::{Flow, MemoryCharge};
 use pindb_protocol::Mutation;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::backlog::BacklogEntry;
 use crate::call_timings::PhaseClock;
@@ -31,6 +33,8 @@ struct RequestState {
     backlog_entry: BacklogEntry,
     clock: PhaseClock,
     trace: Option<TraceContext>,
+    /// Makes a drain wait until the result is sent or the caller has left. A busy event loop takes the result much later.
+    drain_token: Mutex<Option<TaskTrackerToken>>,
 }
 
 impl RequestState {
@@ -88,6 +92,7 @@ impl Responder {
         lifetime: Range<Instant>,
         read_policy: ReadPolicy,
         trace: Option<TraceContext>,
+        drain_token: TaskTrackerToken,
     ) -> (Self, PendingResponse) {
         let (sender, receiver) = oneshot::channel();
         let state = Arc::new(RequestState {
@@ -95,6 +100,7 @@ impl Responder {
             backlog_entry,
             clock: PhaseClock::new(lifetime.start),
             trace,
+            drain_token: Mutex::new(Some(drain_token)),
         });
         let pending = PendingResponse { receiver, charge: None, state: state.clone() };
         (Self { channel: Some((sender, memory)), state, flow, deadline: lifetime.end, read_policy }, pending)
@@ -166,6 +172,7 @@ impl Drop for Responder {
         if let Some((sender, memory)) = self.channel.take_if(|_| std::thread::panicking()) {
             _ = sender.send((Err(CallError::host_panicked()), memory.charge));
         }
+        self.state.drain_token.lock().take();
     }
 }
 
@@ -210,6 +217,7 @@ impl PendingResponse {
 impl Drop for PendingResponse {
     fn drop(&mut self) {
         self.try_abandon();
+        self.state.drain_token.lock().take();
         if !Mutation::LeakBacklogEntries.is_active() {
             self.state.backlog_entry.mark_finished(false);
         }

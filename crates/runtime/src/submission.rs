@@ -9,7 +9,6 @@ use futures::FutureExt;
 use futures::future::OptionFuture;
 use pindb_flow_control::{MemoryBudget, MemoryCharge, QueuedRequest};
 use tokio::time::Instant;
-use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::backlog::BacklogEntry;
 use crate::gate::ReadPolicy;
@@ -97,8 +96,6 @@ impl Drop for EntityCharge {
 /// A request that has been queued at its entity. Dropping it cancels a request that has had no effect.
 pub(crate) struct PendingRequest {
     response: PendingResponse,
-    /// Present until the result has arrived.
-    drain_token: Option<TaskTrackerToken>,
     slot: Arc<Slot>,
     lifetime: Range<Instant>,
     late_time: Instant,
@@ -116,7 +113,6 @@ impl PendingRequest {
                     .await
             }
         };
-        self.drain_token = None;
         if result.is_ok() {
             self.response.get_backlog_entry().handler.record_duration(self.lifetime.start.elapsed());
         }
@@ -192,12 +188,11 @@ impl Slot {
             arrival_time..deadline,
             submission.read_policy,
             submission.trace,
+            self.partition.drain.track_work(),
         );
-        let drain_token = Some(self.partition.drain.track_work());
         self.enqueue(create_job(responder));
         Ok(PendingRequest {
             response,
-            drain_token,
             slot: self,
             lifetime: arrival_time..deadline,
             late_time: admission.late_time,

@@ -68,6 +68,18 @@ async fn a_drain_does_not_wait_for_a_stream_of_calls_that_it_refuses() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_drain_does_not_wait_until_a_caller_takes_its_result() {
+    let host = start_simulated_host(HostConfig::default());
+    let mut call = Box::pin(call_counter(&host, "add", json!([1])));
+    assert!(futures::poll!(&mut call).is_pending());
+    sleep(Duration::from_secs(1)).await;
+    let start_time = Instant::now();
+    host.runtime.close_partition(TEST_PARTITION).await.unwrap();
+    assert!(start_time.elapsed() < Duration::from_secs(1), "the drain took {:?}", start_time.elapsed());
+    assert_eq!(call.await.unwrap(), 1);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_move_waits_for_the_quorum_round_of_an_output_without_a_commit() {
     let host = start_simulated_host(HostConfig::default());
     host.execute_json(create_script(json!([["add", 1]]))).await.unwrap();
