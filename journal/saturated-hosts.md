@@ -92,3 +92,5 @@ Two receivers at the highest rate each passed one partition on. The new build al
 
 At first any exhausted host could saturate a receiver. Six healthy hosts at about 80% then moved four or five partitions in 37 s, in two runs, with a p99 of 25 ms. Judging receivers by a longer average
 did not clearly help (four moves, and one at a lower load). Such offers now need a sender that is 95% busy or has late calls, and two further runs moved nothing.
+
+**A full cluster gets no relief.** In the last run of the first row, the same rate took 80 to 91% of each core. No host accepted a partition until the load had ended, and holds took up to 22 s.
