@@ -17,6 +17,9 @@ that stays late refuses calls without routing them. This replaced the catch-up q
 | The time since the socket was empty | It covers the send buffer, but grows without bound on a timely connection whose socket is never empty. |
 | **That time, cut by each answered ping** | Chosen. Input after the answer was written after the ping. It overestimates an age by up to a factor of two. |
 
+A socket also runs empty while its sender waits for the TCP window, so a short pause after a large input keeps the lag. That holds only while the read queue always has waiters:
+without this condition, [an idle host refused the calls of slow links](bugs/idle_host_refuses_calls_of_distant_client.md).
+
 A loop that refused every late call would refuse all of a closed loop's 32,768 calls forever, since their refusals alone take over 200 ms. So one request in eight is routed.
 
 ## Measurements

@@ -462,30 +462,26 @@ async fn a_lagging_connection_gets_repeated_refusals_without_effect_and_only_for
     assert_eq!(call_method(&cluster, "hot", "countEntries", 0).await, success_count);
 }
 
-/// The node reads a head whose body follows only after the call's timeout, as a lagging connection's next turn would.
+/// The client sends the body only after the call's timeout.
 #[tokio::test]
-async fn a_call_whose_timeout_passes_before_it_is_read_never_runs() {
+async fn a_calls_timeout_excludes_its_upload() {
     const HEAD_END_INDEX: usize = 9;
     let cluster = start_cluster("").await;
     let call = build_call(&cluster, OWNER, "cold", "append", 0).build().unwrap();
     let frames = encode_call(&call, 1);
     let body_frame = encode_frame(0, 1, 1, b"[0]");
     let block = &frames[HEAD_END_INDEX..frames.len() - body_frame.len()];
-    let head_frame = encode_frame(1, 4, 1, &[block, b"\x00\x10pindb-timeout-ms\x041000"].concat());
+    let head_frame = encode_frame(1, 4, 1, &[block, b"\x00\x10pindb-timeout-ms\x045000"].concat());
     let mut stream = send_unread_requests(&cluster, "/", 0).await;
     // The response to the second stream shows that the node has read the first one's head.
     let other_call = build_call(&cluster, OWNER, "cold", "countEntries", 0).build().unwrap();
     stream.write_all(&[head_frame, encode_call(&other_call, 3)].concat()).await.unwrap();
     assert_eq!(read_response_body(&mut stream).await.0, 3);
-    tokio::time::sleep(Duration::from_millis(1100)).await;
+    tokio::time::sleep(Duration::from_millis(5100)).await;
     stream.write_all(&body_frame).await.unwrap();
     let (_, body) = read_response_body(&mut stream).await;
-    assert_eq!(
-        (&body["error"]["code"], &body["error"]["outcome"]),
-        (&json!("overloaded"), &json!("not_applied")),
-        "{body}"
-    );
-    assert_eq!(call_method(&cluster, "cold", "countEntries", 0).await, 0);
+    assert!(body.get("error").is_none(), "{body}");
+    assert_eq!(call_method(&cluster, "cold", "countEntries", 0).await, 1);
 }
 
 #[tokio::test]
@@ -506,4 +502,24 @@ async fn unread_responses_without_a_body_are_charged() {
         }
         assert!(first_index < 500_000, "the responses are not charged");
     }
+}
+
+/// h2 reads nothing while its output is too full for a control frame, here the ping after `http.idle_timeout_ms`.
+#[tokio::test]
+async fn a_connection_that_can_be_neither_read_nor_written_uses_no_cpu_time() {
+    const INITIAL_WINDOW_SETTING: [u8; 6] = [0, 4, 0x40, 0, 0, 0];
+    let cluster = start_cluster("--set http.idle_timeout_ms=6000 --set http.read_timeout_ms=60000").await;
+    let call = build_call(&cluster, OWNER, "text", "createText", 12 << 20).build().unwrap();
+    let mut stream = send_unread_requests(&cluster, "/", 0).await;
+    let windows =
+        [encode_frame(4, 0, 0, &INITIAL_WINDOW_SETTING), encode_frame(8, 0, 0, &(1_u32 << 30).to_be_bytes())];
+    // The socket fills before the ping, and the node closes the stalled connection only after the measurement.
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    stream.write_all(&[windows.concat(), encode_call(&call, 1)].concat()).await.unwrap();
+    tokio::time::sleep(Duration::from_secs(4)).await;
+    stream.write_all(&encode_frame(8, 0, 0, &1_u32.to_be_bytes())).await.unwrap();
+    let initial_seconds = cluster.get_metric(OWNER, "process_cpu_seconds_total").await;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    let cpu_seconds = cluster.get_metric(OWNER, "process_cpu_seconds_total").await - initial_seconds;
+    assert!(cpu_seconds < 1.0, "the node has used {cpu_seconds} s of CPU time in 3 s");
 }

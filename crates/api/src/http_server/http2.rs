@@ -2,6 +2,7 @@
 //!
 //! A request needs no task of its own, and the responses that are ready together share one write.
 
+use std::cell::Cell;
 use std::future::poll_fn;
 use std::pin::{Pin, pin};
 use std::sync::Arc;
@@ -30,7 +31,7 @@ use self::exchanges::Exchanges;
 use self::load_shedder::CallIdentity;
 use self::reader::Reader;
 pub(crate) use self::refusals::ReadDelay;
-use self::refusals::send_refusal;
+use self::refusals::{TURN_LAG, send_refusal};
 use self::session_stream::SessionStream;
 use self::wakeup_flag::WakeupFlag;
 use super::admission::{Account, is_repeatable};
@@ -104,7 +105,7 @@ impl HttpServer {
             let start_time = Instant::now();
             let end_time = start_time + SLICE_DURATION;
             if stream.has_input() {
-                reader.lock().lag.record_input(start_time);
+                reader.lock().record_input(start_time);
             }
             // A connection with a backlog only writes.
             let mut has_backlog = !exchanges.advance(end_time, context);
@@ -124,6 +125,9 @@ impl HttpServer {
             }
             let can_read = !has_backlog && !is_paused && stream.has_input();
             let has_turn = can_read && reader.lock().start_turn(start_time, context);
+            if has_turn {
+                TURN_LAG.with(|lag| lag.set(reader.lock().lag.get_lag(start_time)));
+            }
             let (mut quota_bytes, mut is_cut_short) = (if has_turn { READ_QUOTA_BYTES } else { 0 }, false);
             loop {
                 stream.set_read_quota(quota_bytes);
@@ -173,9 +177,11 @@ impl HttpServer {
             let is_lagging = stream.has_input() && reader.lag.is_lagging(start_time);
             connection.is_delayed.store(has_backlog || is_lagging, Relaxed);
             session_flag.register_task(context.waker());
+            // h2 does not read while it cannot buffer a control frame, and the writable socket will wake this task.
+            let is_session_blocked = !stream.is_read_requested() && connection.is_write_blocked();
             let has_missed_input = match is_paused {
                 true => !connection.is_write_blocked(),
-                false => stream.has_new_input() && !reader.is_waiting(),
+                false => stream.has_new_input() && !reader.is_waiting() && !is_session_blocked,
             };
             if has_backlog || has_missed_input || session_flag.is_set() {
                 Poll::Ready(true)
@@ -183,10 +189,13 @@ impl HttpServer {
                 Poll::Pending
             }
         };
-        // tokio's own budget would end a poll after 128 responses, before they are written.
-        while tokio::task::unconstrained(poll_fn(&mut poll_session)).await {
-            tokio::task::yield_now().await;
-        }
+        let session_loop = async {
+            // tokio's own budget would end a poll after 128 responses, before they are written.
+            while tokio::task::unconstrained(poll_fn(&mut poll_session)).await {
+                tokio::task::yield_now().await;
+            }
+        };
+        TURN_LAG.scope(Cell::default(), session_loop).await;
     }
 
     /// Measures the read lag on each `ping_request`, and otherwise detects a client that has vanished.

@@ -18,7 +18,7 @@ use crate::node::Node;
 
 pub(crate) struct RequestBody {
     pub bytes: Bytes,
-    /// How long the body took after the request's head.
+    /// How long the body waited for the node after the request's head.
     pub delay: ReadDelay,
 }
 
@@ -65,7 +65,9 @@ impl RequestBody {
             let Some(frame) = frame else {
                 return Ok(Self {
                     bytes: if joined_chunks.is_empty() { first_chunk } else { joined_chunks.into() },
-                    delay: ReadDelay(start_time.map_or(Duration::ZERO, |time: Instant| time.elapsed())),
+                    delay: start_time.map_or_else(ReadDelay::default, |time: Instant| {
+                        ReadDelay::from_body_wait(time.elapsed())
+                    }),
                 });
             };
             let frame =

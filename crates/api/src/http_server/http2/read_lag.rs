@@ -1,7 +1,8 @@
 //! An upper bound on the time for which a connection's next request has waited to be read.
 //!
-//! The bound covers the client's send buffer too, and works above TLS. It is the time since the socket was last empty,
-//! or since the node sent the last ping that the client has answered, since all later input was written after that.
+//! The bound works above TLS. It is the time since the socket was last empty, or since the node sent the last ping that
+//! the client has answered, since all later input was written after that. It covers the client's send buffer only while
+//! the event loop is behind. Otherwise an empty socket waits for the client or its link, which is no delay of the node.
 
 use std::time::Duration;
 
@@ -26,11 +27,12 @@ pub(super) struct ReadLag {
 }
 
 impl ReadLag {
-    /// Records that the socket has input at `now`.
-    pub fn record_input(&mut self, now: Instant) {
+    /// Records that the socket has input at `now`. The loop's read queue has had waiters since `backlog_start_time`.
+    pub fn record_input(&mut self, now: Instant, backlog_start_time: Option<Instant>) {
         if let Some(empty_time) = self.empty_time.take() {
-            let has_caught_up =
-                self.input_bytes <= MAX_TIMELY_INPUT_BYTES || now - empty_time >= MAX_WINDOW_WAIT;
+            let has_caught_up = backlog_start_time.is_none_or(|time| time > empty_time)
+                || self.input_bytes <= MAX_TIMELY_INPUT_BYTES
+                || now - empty_time >= MAX_WINDOW_WAIT;
             self.start_time.take_if(|_| has_caught_up);
             self.input_bytes = 0;
         }

@@ -145,6 +145,11 @@ impl ReadQueue {
         self.select_next(now);
     }
 
+    /// Returns since when connections have waited without a pause.
+    pub fn get_backlog_start_time(&self) -> Option<Instant> {
+        self.backlog_start_time
+    }
+
     pub fn is_saturated(&self, now: Instant) -> bool {
         self.backlog_start_time.is_some_and(|start_time| now - start_time >= MIN_SATURATION_DURATION)
     }

@@ -89,11 +89,16 @@ impl Reader {
         }
     }
 
+    /// Records that the socket has input at `now`.
+    pub fn record_input(&mut self, now: Instant) {
+        self.lag.record_input(now, self.loop_state.queue.lock().get_backlog_start_time());
+    }
+
     /// Returns whether the connection, which has input, may read now. If so, `end_turn` must follow in the same poll.
     /// Otherwise `context` is woken once it may.
     pub fn start_turn(&mut self, now: Instant, context: &Context<'_>) -> bool {
-        self.lag.record_input(now);
         let mut queue = self.loop_state.queue.lock();
+        self.lag.record_input(now, queue.get_backlog_start_time());
         let can_read = queue.can_read(self.ticket);
         if !can_read && self.ticket.is_none() {
             self.ticket = Some(queue.insert_waiter(self.create_waiter(now, context)));

@@ -1,5 +1,6 @@
 //! Applies a connection's read lag to its new requests: it shortens their timeouts, or refuses them without routing.
 
+use std::cell::Cell;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, LazyLock};
 use std::time::Duration;
@@ -42,12 +43,23 @@ impl Refusal {
     }
 }
 
+tokio::task_local! {
+    /// The lag at the latest turn of the HTTP/2 connection that this task serves.
+    pub(super) static TURN_LAG: Cell<Duration>;
+}
+
 /// A time for which a request has waited to be read. As an extension, it has been subtracted from the timeout header.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct ReadDelay(pub Duration);
 
 impl ReadDelay {
-    /// Shortens the timeout of `request`, whose body has taken this long to be read.
+    /// Returns the node's part of `body_wait`, the time from a request's head until now, when its body is complete. The
+    /// rest is the client's upload, which no timeout of a call includes.
+    pub fn from_body_wait(body_wait: Duration) -> Self {
+        Self(body_wait.min(TURN_LAG.try_with(Cell::get).unwrap_or_default()))
+    }
+
+    /// Shortens the timeout of `request`, whose body has waited this long to be read.
     pub fn apply_to_call(self, request: &mut pindb_runtime::Request, node: &Node) -> Result<(), CallError> {
         if self.0 >= MIN_COUNTED_LAG {
             let timeout_ms = request.timeout_ms.unwrap_or(node.http_config.default_timeout_ms);
@@ -179,4 +191,19 @@ pub(super) fn send_refusal(
     ]);
     let body = account.charge_output(Bytes::from_static(&BODIES[refusal as usize]));
     responder.send_response(head, false)?.send_data(body, true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_body_counts_against_the_timeout_only_for_the_lag_of_its_connection() {
+        let get_delay_ms = || ReadDelay::from_body_wait(Duration::from_millis(900)).0.as_millis();
+        assert_eq!(get_delay_ms(), 0, "HTTP/1.1 has no lag");
+        for (lag_ms, expected_ms) in [(0, 0), (300, 300), (5000, 900)] {
+            let lag = Cell::new(Duration::from_millis(lag_ms));
+            assert_eq!(TURN_LAG.sync_scope(lag, get_delay_ms), expected_ms);
+        }
+    }
 }

@@ -27,6 +27,8 @@ struct StreamState<S> {
     has_tls: bool,
     /// The bytes that may still be read. At 0, a read registers no waker.
     read_quota: usize,
+    /// Whether the session has tried to read since `read_quota` was set.
+    is_read_requested: bool,
     /// Whether the latest read of `inner` returned `Pending`. If so, `input_flag` is set when input arrives.
     is_drained: bool,
     input_flag: WakeupFlag,
@@ -45,6 +47,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> SessionStream<S> {
             inner,
             has_tls,
             read_quota: usize::MAX,
+            is_read_requested: false,
             is_drained: false,
             input_flag: WakeupFlag::new(),
             output: Vec::new(),
@@ -71,7 +74,13 @@ impl<S: AsyncRead + AsyncWrite + Unpin> SessionStream<S> {
     }
 
     pub fn set_read_quota(&self, byte_count: usize) {
-        self.0.lock().read_quota = byte_count;
+        let mut state = self.0.lock();
+        (state.read_quota, state.is_read_requested) = (byte_count, false);
+    }
+
+    /// Whether the session has tried to read since `set_read_quota`.
+    pub fn is_read_requested(&self) -> bool {
+        self.0.lock().is_read_requested
     }
 
     /// Writes the session's output. What the socket does not accept is charged to `connection`.
@@ -121,6 +130,7 @@ impl<S: AsyncRead + Unpin> AsyncRead for &SessionStream<S> {
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
         let state = &mut *self.0.lock();
+        state.is_read_requested = true;
         if state.read_quota == 0 || (state.is_drained && !state.input_flag.is_set()) {
             return Poll::Pending;
         }

@@ -113,7 +113,7 @@ fn run_storm(seed: u64, storm: &Storm) -> ModelResult {
             cold_count += 1;
         }
         for connection in connections.iter_mut().filter(|connection| !connection.input.is_empty()) {
-            connection.lag.record_input(now);
+            connection.lag.record_input(now, queue.get_backlog_start_time());
             if connection.ticket.is_none() {
                 connection.ticket = Some(queue.insert_waiter(connection.create_waiter(now, storm.mutation)));
             }
@@ -157,7 +157,7 @@ fn run_storm(seed: u64, storm: &Storm) -> ModelResult {
             connection.lag.record_read(now, input_count * REQUEST_BYTES, connection.input.is_empty());
             if connection.lag.should_send_ping(now) {
                 connection.input.push_back(Input::Pong(now));
-                connection.lag.record_input(now);
+                connection.lag.record_input(now, queue.get_backlog_start_time());
             }
             queue.end_turn(connection.ticket.take(), turn_start_time, now);
             if !connection.input.is_empty() {
@@ -261,11 +261,11 @@ fn a_refusal_is_repeated_only_for_the_same_path_and_token_and_for_a_part_of_the_
 }
 
 #[test]
-fn a_socket_that_runs_empty_between_tcp_windows_keeps_its_lag() {
+fn a_socket_that_runs_empty_between_tcp_windows_keeps_its_lag_on_a_saturated_loop() {
     let (mut lag, start_time) = (ReadLag::default(), Instant::now());
     let mut read_input = |elapsed_ms, byte_count| {
         let now = start_time + Duration::from_millis(elapsed_ms);
-        lag.record_input(now);
+        lag.record_input(now, Some(start_time));
         lag.record_read(now, byte_count, true);
         lag.get_lag(now).as_millis()
     };
@@ -274,6 +274,31 @@ fn a_socket_that_runs_empty_between_tcp_windows_keeps_its_lag() {
         [read_input(30, REQUEST_BYTES), read_input(31, 64 << 10), read_input(90, 64 << 10)],
         [30, 0, 0]
     );
+}
+
+/// The client's link is the bottleneck, and no ping is answered. Each input takes several turns.
+#[test]
+fn a_loop_that_keeps_up_counts_no_lag_for_a_slow_link() {
+    const TURN_DURATION: Duration = Duration::from_micros(250);
+    let (mut random, flag) = (StdRng::seed_from_u64(0), WakeupFlag::new());
+    let (mut queue, mut lag, mut now) = (ReadQueue::default(), ReadLag::default(), Instant::now());
+    for _ in 0..1000 {
+        now += Duration::from_micros(random.random_range(1..20_000));
+        lag.record_input(now, queue.get_backlog_start_time());
+        let (start_time, mut ticket) = (now, None);
+        for remaining_count in (0..random.random_range(3..10)).rev() {
+            assert!(queue.can_read(ticket));
+            assert_eq!(lag.get_lag(now), now - start_time);
+            lag.record_read(now, 16 << 10, remaining_count == 0);
+            queue.end_turn(ticket, now, now + TURN_DURATION);
+            now += TURN_DURATION;
+            ticket = (remaining_count > 0).then(|| {
+                let waker = flag.get_context().waker().clone();
+                queue.insert_waiter(Waiter { waker, start_time, read_bytes: 0, usage: Usage::Heavy })
+            });
+            queue.start_round(now);
+        }
+    }
 }
 
 #[test]
