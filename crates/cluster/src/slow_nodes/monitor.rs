@@ -21,6 +21,8 @@ const MAX_COMPARISON_DELAY: Duration = Duration::from_secs(8);
 /// A host compares itself with its whole site, and with at least this many hosts.
 const MIN_PEER_COUNT: usize = 8;
 const SITE_PING_INTERVAL: Duration = Duration::from_millis(800);
+/// In an overload of the whole cluster every host has late heartbeats, and none hands over.
+const MIN_EARLY_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_PINGED_HOST_COUNT: usize = 3;
 
 impl Cluster {
@@ -63,6 +65,7 @@ async fn probe_store_when_late(cluster: &Cluster, observed: &Notify) {
             && let Some(owned) = cluster.get_owned_log()
         {
             was_object_store_usable(cluster, &owned).await;
+            tokio::time::sleep(MIN_EARLY_PROBE_INTERVAL).await;
         }
     }
 }
