@@ -16,7 +16,7 @@ use super::commit_pages::{CommitLocation, CommitPages};
 use super::entities::is_restored_completely;
 use super::history_deltas::HistoryDeltas;
 use super::page_source::{ArchivedPages, visit_pages};
-use super::pieces::{BlockSet, PieceQuery, collect_addresses};
+use super::pieces::{BlockSet, IntactPieces, PieceQuery, collect_addresses};
 use super::replay::Replay;
 use super::run::{EntityUpdates, LogRun, Run};
 use super::stale_reads::retry_stale_read;
@@ -76,8 +76,8 @@ struct Base<'a> {
     checkpoint: &'a Checkpoint,
     layers: Vec<Run>,
     metadata: EntityMetadata,
-    /// Present if the entity is dormant.
-    snapshot: Option<Piece>,
+    /// Present if the entity is dormant. A commit after a deletion does not need a damaged one.
+    snapshot: Option<Result<Piece>>,
 }
 
 impl Archive {
@@ -202,7 +202,10 @@ impl Archive {
         };
         let mut replay =
             Replay::resume(key, if snapshot.is_some() { EntityMetadata::default() } else { base });
-        replay.add_pieces(snapshot)?;
+        match snapshot.transpose() {
+            Ok(snapshot) => replay.add_pieces(snapshot)?,
+            Err(damage) => replay.damage = Some(damage),
+        }
         let (metadata, overlay) =
             self.replay_until(view, checkpoint.replay_start, replay, key, target).await?;
         Ok((
@@ -223,7 +226,7 @@ impl Archive {
         later_commits: &mut Vec<EntityMetadata>,
     ) -> Result<Base<'a>> {
         let (mut base, mut dormant, mut damage) = (EntityMetadata::default(), view.dormant.clone(), None);
-        let keys = std::slice::from_ref(key);
+        let (keys, mut damaged_base) = (std::slice::from_ref(key), None);
         let mut checkpoints = Vec::from_iter(view.manifest.body.iterate_checkpoints());
         if selection == BaseSelection::Newest {
             checkpoints.reverse();
@@ -237,7 +240,10 @@ impl Archive {
                 }
                 let metadata = dormant.find_metadata(self, keys).await?[0];
                 let snapshot = match target.includes_commit(&metadata) {
-                    true => dormant.find_snapshots(self, keys).await?.remove(0),
+                    true => match dormant.find_snapshots(self, keys).await {
+                        Err(error) if error.is_damage() => Some(Err(error)),
+                        result => result?.remove(0).map(Ok),
+                    },
                     false => None,
                 };
                 Ok((layers, metadata, snapshot))
@@ -252,11 +258,17 @@ impl Archive {
                 result => result?,
             };
             if target.includes_commit(&base) {
-                return Ok(Base { checkpoint, layers, metadata: base, snapshot });
+                let is_skipped = skips_damage && matches!(snapshot, Some(Err(_)));
+                let found_base = Base { checkpoint, layers, metadata: base, snapshot };
+                if !is_skipped {
+                    return Ok(found_base);
+                }
+                damaged_base.get_or_insert(found_base);
+                continue;
             }
             later_commits.push(base);
         }
-        Err(damage.unwrap_or_else(|| {
+        damaged_base.ok_or_else(|| damage.unwrap_or_else(|| {
             ArchiveError::Invalid(format!(
                 "the target precedes the retention window: the oldest retained commit of {key} is sequence {} at Unix time {} ms",
                 base.sequence, base.commit_time_ms
@@ -264,13 +276,13 @@ impl Archive {
         }))
     }
 
-    /// The blocks that hold `key`'s log from `start` on, segment by segment.
-    async fn stream_log_blocks<'a>(
+    /// The pieces of `key`'s log from `start` on. Each segment and each damaged block starts a new group.
+    async fn stream_log_pieces<'a>(
         &'a self,
         view: &View,
         start: LogPosition,
         key: &'a EntityKey,
-    ) -> Result<BoxStream<'a, Result<(BlockSet, PieceQuery)>>> {
+    ) -> Result<BoxStream<'a, Result<IntactPieces>>> {
         let segments = if start == view.manifest.body.checkpoint.replay_start && !view.ranges.is_empty() {
             stream::iter([Ok(view.log_runs.clone())]).boxed()
         } else {
@@ -285,7 +297,14 @@ impl Archive {
                     }
                 })
                 .try_buffered(CONCURRENT_DATA_READS);
-        Ok(reads.boxed())
+        let decode_segment = |(mut blocks, query): (BlockSet, PieceQuery)| {
+            self.run_decoder(move || Ok(blocks.take_piece_groups(&query)))
+        };
+        let groups = reads.and_then(decode_segment).map(|result| match result {
+            Err(error) if error.is_damage() => Ok(vec![IntactPieces::from_damage(error)]),
+            result => result,
+        });
+        Ok(groups.map_ok(|groups| stream::iter(groups).map(Ok)).try_flatten().boxed())
     }
 
     /// The commits of `key` in the segments' indexes whose time is lower than that of the preceding one. They show
@@ -320,25 +339,25 @@ impl Archive {
         key: &EntityKey,
         mut search: TimeSearch,
     ) -> Result<Sequence> {
-        let reads = self.stream_log_blocks(view, start, key).await?;
-        let decode_segment = |(mut blocks, query): (BlockSet, PieceQuery)| {
-            self.run_decoder(move || Ok(blocks.take_leading_pieces(&query)))
-        };
-        let mut segments = reads.and_then(decode_segment).boxed();
-        while let Some(result) = segments.next().await {
-            let (pieces, result) = result.unwrap_or_else(|error| (Vec::new(), Err(error)));
-            let commits = pieces.iter().filter(|piece| piece.completes_commit()).map(|piece| piece.metadata);
-            let is_finished = search.add_segment(commits);
-            match result {
-                // Damage after the target must not prevent its restore.
-                Err(error) if !error.is_damage() || !search.has_passed_target() => return Err(error),
-                Ok(()) if !is_finished => {}
-                _ => break,
+        let (mut groups, mut damage) = (self.stream_log_pieces(view, start, key).await?, None);
+        while let Some(group) = groups.try_next().await? {
+            // Damage after the target must not prevent its restore.
+            if search.has_passed_target() && (group.damage.is_some() || damage.is_some()) {
+                break;
+            }
+            let previous_sequence = search.get_candidate_sequence();
+            let commits = group.pieces.iter().filter(|piece| piece.completes_commit());
+            let is_finished = search.add_segment(commits.map(|piece| piece.metadata));
+            // A damaged block before the candidate cannot hold the target.
+            damage = damage.or(group.damage).filter(|_| search.get_candidate_sequence() == previous_sequence);
+            if is_finished {
+                break;
             }
         }
-        search.into_sequence(key)
+        damage.map_or_else(|| search.into_sequence(key), Err)
     }
 
+    /// A damaged block fails the replay, unless a deletion lies between it and `target`.
     async fn replay_until(
         &self,
         view: &View,
@@ -350,9 +369,15 @@ impl Archive {
         let mut deltas =
             HistoryDeltas::new(self.clone(), key.clone(), replay.take_chunk_deltas()?.into_iter().collect());
         let is_at_target = |replay: &Replay| target == RestoreTarget::Sequence(replay.metadata.sequence);
-        let mut reads = self.stream_log_blocks(view, start, key).await?;
-        let (mut next_record, mut block_result): (Option<EntityMetadata>, Result<()>) = (None, Ok(()));
+        let mut groups = self.stream_log_pieces(view, start, key).await?;
+        let mut later_records: Vec<EntityMetadata> = Vec::new();
         while !is_at_target(&replay) {
+            let next_sequence = replay.metadata.sequence.next();
+            let next_record =
+                later_records.iter().find(|record| record.get_first_sequence() == next_sequence);
+            if let Some(damage) = replay.damage.take_if(|_| !later_records.is_empty()) {
+                return Err(damage);
+            }
             if let (Some(record), RestoreTarget::Sequence(sequence)) = (next_record, target) {
                 return Err(ArchiveError::Invalid(format!(
                     "sequence {sequence} of {key} was committed together with later ones, so its state is not stored; \
@@ -360,26 +385,26 @@ impl Archive {
                     replay.metadata.sequence, record.sequence
                 )));
             }
-            block_result?;
-            let Some((mut blocks, query)) = reads.try_next().await? else {
+            let Some(IntactPieces { damage, pieces }) = groups.try_next().await? else {
                 let problem = format!("the commit after sequence {} is missing", replay.metadata.sequence);
-                return Err(ArchiveError::from_damage(key, problem));
+                return Err(replay.damage.unwrap_or_else(|| ArchiveError::from_damage(key, problem)));
             };
-            let replay_segment = move || {
-                let (pieces, block_result) = blocks.take_leading_pieces(&query);
-                let (included, excluded): (Vec<_>, Vec<_>) =
-                    pieces.into_iter().partition(|piece| target.includes_commit(&piece.metadata));
-                if !included.is_empty() {
+            let (included, excluded): (Vec<_>, Vec<_>) =
+                pieces.into_iter().partition(|piece| target.includes_commit(&piece.metadata));
+            later_records = excluded
+                .iter()
+                .filter(|piece| piece.completes_commit())
+                .map(|piece| piece.metadata)
+                .collect();
+            replay.damage = replay.damage.take().or(damage);
+            if !included.is_empty() {
+                let replay_pieces = move || {
                     replay.add_pieces(included)?;
                     deltas.add_chunks(replay.take_chunk_deltas()?)?;
-                }
-                let next_sequence = replay.metadata.sequence.next();
-                let mut records =
-                    excluded.iter().filter(|piece| piece.completes_commit()).map(|piece| piece.metadata);
-                let next_record = records.find(|record| record.get_first_sequence() == next_sequence);
-                Ok::<_, ArchiveError>((replay, deltas, next_record, block_result))
-            };
-            (replay, deltas, next_record, block_result) = self.run_decoder(replay_segment).await?;
+                    Ok::<_, ArchiveError>((replay, deltas))
+                };
+                (replay, deltas) = self.run_decoder(replay_pieces).await?;
+            }
         }
         Ok((replay.metadata, deltas))
     }

@@ -49,6 +49,12 @@ pub(crate) struct IntactPieces {
     pub pieces: Vec<Piece>,
 }
 
+impl IntactPieces {
+    pub fn from_damage(error: ArchiveError) -> Self {
+        Self { damage: Some(error), pieces: Vec::new() }
+    }
+}
+
 struct FetchedBlock {
     /// The frame, until it is decoded. One that spans extents has several slices.
     slices: Vec<Bytes>,
@@ -83,19 +89,23 @@ impl BlockSet {
         let mut selected = IntactPieces::default();
         for address in &query.blocks {
             if let Err(error) = self.take_block_pieces(query, address, &mut selected.pieces) {
-                selected = IntactPieces { damage: Some(error), pieces: Vec::new() };
+                selected = IntactPieces::from_damage(error);
             }
         }
         selected
     }
 
-    /// Like `take_pieces`, for a caller that may not need the later pieces. Returns the pieces before the first damaged
-    /// block, and that block's error.
-    pub fn take_leading_pieces(&mut self, query: &PieceQuery) -> (Vec<Piece>, Result<()>) {
-        let mut pieces = Vec::new();
-        let result =
-            query.blocks.iter().try_for_each(|address| self.take_block_pieces(query, address, &mut pieces));
-        (pieces, result)
+    /// Like `take_pieces`, for a caller that may need only the pieces before or after a damaged block. Each such block starts
+    /// a new group.
+    pub fn take_piece_groups(&mut self, query: &PieceQuery) -> Vec<IntactPieces> {
+        let (mut groups, mut group) = (Vec::new(), IntactPieces::default());
+        for address in &query.blocks {
+            if let Err(error) = self.take_block_pieces(query, address, &mut group.pieces) {
+                groups.push(std::mem::replace(&mut group, IntactPieces::from_damage(error)));
+            }
+        }
+        groups.push(group);
+        groups
     }
 
     fn take_block_pieces(

@@ -62,6 +62,10 @@ impl TimeSearch {
         self.lookahead_count > LOOKAHEAD_SEGMENTS
     }
 
+    pub fn get_candidate_sequence(&self) -> Sequence {
+        self.candidate.sequence
+    }
+
     pub fn has_passed_target(&self) -> bool {
         self.lookahead_count > 0
     }

@@ -340,6 +340,35 @@ async fn damage_to_a_later_segment_prevents_no_restore_of_an_earlier_commit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn damage_before_a_deletion_prevents_no_restore_of_a_later_commit() {
+    let (store, mut model, key) = (FaultyStore::new(1), Model::new(1), create_key(0));
+    let cluster = TestCluster::new(store.clone(), ArchiveConfig::default(), 1);
+    let mut host = cluster.start_first_host(1).await;
+    for page_count in [3, 4, 4, 0, 2, 5, 5] {
+        host.append_commit(&mut model, &key, page_count);
+        host.archive_tail().await;
+        sleep_seconds(1).await;
+    }
+    let path = store.list_objects("segments").await.remove(1).location;
+    let mut content = store.read_object(&path).await.to_vec();
+    content[20] ^= 1;
+    store.objects.put(&path, content.into()).await.unwrap();
+    let restore =
+        async |target| cluster.create_archive().restore_entity_at(ROOT_PARTITION, &key, target).await;
+    for commit in model.entities[&key].history.iter().filter(|commit| commit.sequence.0 > 1) {
+        for target in [RestoreTarget::Sequence(commit.sequence), RestoreTarget::TimeMs(commit.commit_time_ms)]
+        {
+            let result = restore(target).await;
+            match commit.sequence.0 {
+                2 | 3 => assert!(result.is_err_and(|error| error.to_string().contains(path.as_ref()))),
+                _ => assert_commit(&result.unwrap(), commit).await,
+            }
+        }
+    }
+    model.assert_current(&restore(RestoreTarget::Latest).await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_object_that_another_of_its_kind_has_overwritten_is_reported() {
     for version in [ProtocolVersion::V4, ProtocolVersion::V5] {
         let (store, cluster, model, _) = create_archive_with_version(version).await;

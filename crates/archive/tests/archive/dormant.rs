@@ -418,6 +418,20 @@ async fn a_lost_layer_fails_at_once_the_names_that_may_need_it_until_it_is_put_b
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_damaged_snapshot_prevents_no_restore_of_a_commit_after_a_deletion() {
+    let (mut fixture, key) = (Fixture::new(create_config(10_000)).await, create_key(0));
+    fixture.write_entities(0..1, 2).await;
+    fixture.get_source().stop();
+    fixture.damage_layer(|_| 20).await;
+    let archive = fixture.cluster.create_archive();
+    let restore_latest = || archive.restore_entity_at(ROOT_PARTITION, &key, RestoreTarget::Latest);
+    assert!(restore_latest().await.is_err_and(|error| error.is_damage()));
+    fixture.archive_commits(0..1, 0).await;
+    fixture.archive_commits(0..1, 3).await;
+    fixture.model.assert_current(&restore_latest().await.unwrap()).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_peek_reads_the_latest_page_from_segments_checkpoints_and_dormant_layers() {
     for max_active_entities in [0, 1000] {
         // Only the age of a commit starts a checkpoint, so one that is a second old is in a segment.
