@@ -32,6 +32,8 @@ The alarm and a durable call start again after the write, so regular writes star
 | Wait outside the entity's queue, with a grace period that doubles at each restart (chosen) | A handler of T seconds restarts at most log2(T / 20) + 2 times, and a write succeeds at the end of each period. |
 
 The period belongs to the alarm or the step, not to the entity. Otherwise overlapping durable calls, which all finish, would double it without end.
+Each restarted step has its own period until its result is stored. One period for the call failed: a progress step beside the long one cleared it. Keeping that one
+until the call ends would lock writes out of a call with many short steps. Code outside any step still has the call's period, which each stored step clears.
 
 `random_sql_writes_are_kept_and_starve_neither_calls_nor_a_long_handler` runs up to four writers beside a handler of up to 150 s. In 1,000 seeds that started at most five times, and no call took over 5.2 s. With a period that does not double, it fails at its first seed.
 

@@ -190,6 +190,53 @@ async fn sql_write_is_refused_in_the_grace_period_of_a_restarted_alarm_or_step()
 }
 
 #[tokio::test]
+async fn retry_and_read_transaction_succeed_in_a_grace_period() {
+    let host = start_shared_class(LONG_HANDLER_MEMBERS);
+    let create_keyed_insert = || {
+        let mut request = create_insert_request(1, 4000, false);
+        request.idempotency_key = Some("note-1".into());
+        request
+    };
+    let (_, first_body) = tokio::join!(call_method(&host, "a", "run"), async {
+        wait_for_log(&host, 1).await;
+        host.runtime.execute(create_keyed_insert()).await.unwrap().body
+    });
+    wait_for_log(&host, 3).await;
+    assert_eq!(host.runtime.execute(create_keyed_insert()).await.unwrap().body, first_body);
+    let statements = ["BEGIN DEFERRED", "SELECT * FROM log", "COMMIT"];
+    for mut request in [create_stream_request(&statements), create_batch_request(&statements.join(";"))] {
+        request.timeout_ms = Some(4000);
+        host.runtime.execute(request).await.unwrap();
+    }
+    call_method(&host, "a", "release").await.unwrap();
+    wait_for_log(&host, 4).await;
+    assert_eq!(read_log(&host).await, json!(["started", 1, "started", "finished"]));
+}
+
+#[tokio::test]
+async fn grace_period_of_a_step_outlasts_the_other_steps_of_its_call() {
+    let host = start_shared_class(&format!(
+        "{LONG_HANDLER_MEMBERS}
+        static {{ this.durableMethods.push('report'); }}
+        async report() {{
+          const isRestarted = this.readLog().length > 0, work = this.run();
+          if (isRestarted) await this.ctx.getCall().step('progress', () => this.append('progress'));
+          await work;
+        }}"
+    ));
+    let insert = |value| host.runtime.execute(create_insert_request(value, 4000, false));
+    _ = tokio::join!(call_method(&host, "a", "report"), async {
+        wait_for_log(&host, 1).await;
+        insert(1).await.unwrap();
+    });
+    wait_for_log(&host, 4).await;
+    assert_eq!(insert(2).await.unwrap_err().outcome, NotApplied);
+    call_method(&host, "a", "release").await.unwrap();
+    insert(3).await.unwrap();
+    assert_eq!(read_log(&host).await, json!(["started", 1, "started", "progress", "finished", 3]));
+}
+
+#[tokio::test]
 async fn sql_read_keeps_the_running_calls_although_it_stores_its_key() {
     let host = start_shared_class(TRANSFER_MEMBERS);
     let mut request = create_batch_request("SELECT * FROM log");

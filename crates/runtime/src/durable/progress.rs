@@ -47,6 +47,8 @@ struct CallProgress {
     rollback_count: u32,
     /// Present if a client's SQL write has ended a run since the call last stored a step.
     grace_period: Option<GracePeriod>,
+    /// The pending steps that a client's SQL write has ended, by name. Storing another step does not end their periods.
+    step_grace_periods: BTreeMap<String, GracePeriod>,
 }
 
 /// By call id. It outlives the entity's instances.
@@ -74,12 +76,19 @@ impl DurableProgress {
     }
 
     pub fn start_grace_period(&mut self, run: &DurableRun) {
-        let period = &mut self.0.entry(run.id).or_default().grace_period;
-        *period = Some(GracePeriod::start_after(*period, tokio::time::Instant::now()));
+        let (progress, now) = (self.0.entry(run.id).or_default(), tokio::time::Instant::now());
+        progress.grace_period = Some(GracePeriod::start_after(progress.grace_period, now));
+        for step in progress.pending_steps.iter().filter(|step| run.step_names.contains(&step.name)) {
+            let period = GracePeriod::start_after(progress.step_grace_periods.get(&step.name).copied(), now);
+            progress.step_grace_periods.insert(step.name.clone(), period);
+        }
     }
 
+    /// Returns the period that ends last, among those of the call and of the steps that `run` has begun.
     pub fn get_grace_period(&self, run: &DurableRun) -> Option<GracePeriod> {
-        self.0.get(&run.id)?.grace_period
+        let progress = self.0.get(&run.id)?;
+        let steps = progress.step_grace_periods.iter().filter(|(name, _)| run.step_names.contains(*name));
+        steps.map(|(_, period)| *period).chain(progress.grace_period).max_by_key(|period| period.end_time)
     }
 
     pub(super) fn get_rollback_count(&self, id: i64) -> u32 {
@@ -89,6 +98,7 @@ impl DurableProgress {
     pub(super) fn finish_step(&mut self, id: i64, name: &str) {
         if let Some(progress) = self.0.get_mut(&id) {
             progress.pending_steps.retain(|step| step.name != name);
+            progress.step_grace_periods.remove(name);
             (progress.rollback_count, progress.grace_period) = (0, None);
         }
     }

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
-use crate::job::Job;
+use crate::idempotency::Fingerprint;
+use crate::job::{Job, RequestJob};
 use crate::responder::Responder;
 use crate::slot::Slot;
 use crate::state::EntityState;
-use crate::{CallError, ErrorCode};
+use crate::{CallError, ErrorCode, Operation};
 
 /// How long a write holds the entity's other requests while it waits.
 const SQL_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
@@ -23,7 +24,7 @@ const REFUSAL_MARGIN_DIVISOR: u32 = 16;
 #[derive(Clone, Copy)]
 pub(crate) struct GracePeriod {
     duration: Duration,
-    end_time: Instant,
+    pub end_time: Instant,
 }
 
 impl GracePeriod {
@@ -83,6 +84,16 @@ impl EntityState {
             }
             _ => (!has_blocked).then_some(HandlerWait::Blocking),
         }
+    }
+
+    /// Whether `request` is a batch whose idempotency key is stored, so that none of its statements will run.
+    #[cold]
+    pub fn is_sql_retry(&mut self, slot: &Arc<Slot>, request: &RequestJob) -> bool {
+        let (Operation::Sql { .. }, Some(key)) = (&request.operation, &request.idempotency_key) else {
+            return false;
+        };
+        // The batch repeats a failed lookup after its wait, and reports the error.
+        Fingerprint::has_any_row(slot, self.get_stored(), &[Fingerprint::hash_key(key)]).unwrap_or(false)
     }
 
     pub fn wait_for_handlers(&mut self, slot: &Arc<Slot>, write: Job, wait: HandlerWait, is_resumed: bool) {
