@@ -277,3 +277,36 @@ async fn rollbacks_of_other_calls_restart_the_steps_of_a_shared_instance_only_tw
         assert_eq!(wait_for_log(&host, 0).await.len(), count_runs(2), "{kind:?}");
     }
 }
+
+/// Each run stores another step beside the long one, before the rollback.
+#[tokio::test]
+async fn rollbacks_restart_a_step_only_twice_although_its_call_stores_other_steps() {
+    let members = "static durableMethods = ['pay'];
+        async pay() {
+          const call = this.ctx.getCall();
+          const work = call.step('work', async () => {
+            this.append('started');
+            while (!globalThis.isReleased) await scheduler.wait(1);
+          });
+          await call.step(`progress-${this.readLog().length}`, () => {});
+          this.append('progress');
+          await work;
+        }
+        fail() { this.append('lost'); throw new Error(); }
+        release() { globalThis.isReleased = true; }";
+    let config = pindb_runtime::HostConfig { alarm_retry_delay_ms: 1, ..Default::default() };
+    let host = InstanceKind::Shared.start_host_with_config(members, config);
+    let (result, ()) = tokio::join!(biased; pay_order(&host, "a"), async {
+        for run_count in 1..=2 {
+            wait_for_log(&host, 2 * run_count).await;
+            call_method(&host, "a", "fail").await.unwrap_err();
+        }
+        wait_for_log(&host, 6).await;
+        let (failure, release) =
+            tokio::join!(biased; call_method(&host, "a", "fail"), call_read_only(&host, "a", "release"));
+        assert_eq!((failure.unwrap_err().code, release), (ErrorCode::ApplicationError, Ok(Value::Null)));
+    });
+    result.unwrap();
+    let log = wait_for_log(&host, 0).await;
+    assert_eq!(log.iter().filter(|value| *value == "started").count(), 3, "{log:?}");
+}

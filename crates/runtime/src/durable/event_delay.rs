@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 
+use super::DurableRun;
 use crate::instance::Activity;
 use crate::job::Job;
 use crate::slot::Slot;
@@ -13,19 +14,23 @@ use crate::state::EntityState;
 /// The step may be waiting for one of the delayed events.
 const MAX_EVENT_DELAY: Duration = Duration::from_secs(10);
 
+/// Only 2, 4, 8 and so on rollbacks do, so that a step that outlasts the delay does not keep its entity from serving other calls.
+pub(super) fn starts_event_delay(rollback_count: u32) -> bool {
+    rollback_count >= 2 && rollback_count.is_power_of_two()
+}
+
 impl EntityState {
-    /// Precedes a resumption of the call `id`, and returns whether that run delays events. It does so after 2, 4, 8 and so
-    /// on rollbacks, so that a step that outlasts the delay does not keep its entity from serving other calls.
-    pub(super) fn begin_event_delay(&mut self, slot: &Arc<Slot>, id: i64) -> bool {
-        let rollback_count = self.get_stored().durable_progress.get_rollback_count(id);
+    /// Precedes the resumption `run`, which delays events if rollbacks keep ending its call or one of its steps.
+    pub(super) fn begin_event_delay(&mut self, slot: &Arc<Slot>, run: &mut DurableRun) {
+        let progress = &mut self.get_stored().durable_progress;
+        let delays_events = starts_event_delay(progress.get_rollback_count(run.id));
+        let protected_steps = progress.take_protected_steps(run.id);
         let state = self.instance.as_mut().and_then(|instance| instance.activity.durable_state.as_mut());
-        let Some(state) = state.filter(|_| rollback_count >= 2 && rollback_count.is_power_of_two()) else {
-            return false;
-        };
+        let Some(state) = state.filter(|_| delays_events || !protected_steps.is_empty()) else { return };
         let deadline = Instant::now() + MAX_EVENT_DELAY;
         state.event_delay_deadline = Some(deadline);
         slot.enqueue_at(deadline, Job::CheckTimeouts);
-        true
+        (run.delays_events, run.protected_steps) = (delays_events, protected_steps);
     }
 }
 
@@ -34,7 +39,7 @@ impl Activity {
         let mut runs = self.calls.values().filter_map(|call| call.durable_run.as_ref());
         (self.durable_state.as_ref().and_then(|state| state.event_delay_deadline))
             .is_some_and(|deadline| Instant::now() < deadline)
-            && runs.any(|run| run.delays_events && !run.has_stored_step)
+            && runs.any(|run| (run.delays_events && !run.has_stored_step) || !run.protected_steps.is_empty())
     }
 
     /// An alarm's job is not delayed, since it resumes the other durable calls.

@@ -1,9 +1,10 @@
 //! What an operator sees of unfinished durable calls. Attempts and errors are only in the owner's memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::event_delay::starts_event_delay;
 use super::{DurableRun, tables};
 use crate::error::SqlResult;
 use crate::instance::PendingCall;
@@ -45,10 +46,22 @@ struct CallProgress {
     last_error: Option<String>,
     /// The runs that a rollback has ended since the call last stored a step.
     rollback_count: u32,
+    /// By name, the number of consecutive rollbacks that have ended each step that was pending at the latest one.
+    step_rollback_counts: BTreeMap<String, u32>,
+    /// The steps for which the next run delays events.
+    protected_steps: BTreeSet<String>,
     /// Present if a client's SQL write has ended a run since the call last stored a step.
     grace_period: Option<GracePeriod>,
     /// The pending steps that a client's SQL write has ended, by name. Storing another step does not end their periods.
     step_grace_periods: BTreeMap<String, GracePeriod>,
+}
+
+impl CallProgress {
+    /// Omits the pending steps of earlier runs that `run` has not begun.
+    fn list_running_steps(&self, run: &DurableRun) -> Vec<String> {
+        let names = self.pending_steps.iter().map(|step| &step.name);
+        names.filter(|name| run.step_names.contains(*name)).cloned().collect()
+    }
 }
 
 /// By call id. It outlives the entity's instances.
@@ -72,15 +85,25 @@ impl DurableProgress {
         if let Some(run) = &call.durable_run {
             let progress = self.0.entry(run.id).or_default();
             progress.rollback_count = progress.rollback_count.saturating_add(1);
+            let previous_counts = std::mem::take(&mut progress.step_rollback_counts);
+            for name in progress.list_running_steps(run) {
+                let count = previous_counts.get(&name).map_or(1, |count| count.saturating_add(1));
+                progress.protected_steps.extend(starts_event_delay(count).then(|| name.clone()));
+                progress.step_rollback_counts.insert(name, count);
+            }
         }
+    }
+
+    pub(super) fn take_protected_steps(&mut self, id: i64) -> BTreeSet<String> {
+        self.0.get_mut(&id).map(|progress| std::mem::take(&mut progress.protected_steps)).unwrap_or_default()
     }
 
     pub fn start_grace_period(&mut self, run: &DurableRun) {
         let (progress, now) = (self.0.entry(run.id).or_default(), tokio::time::Instant::now());
         progress.grace_period = Some(GracePeriod::start_after(progress.grace_period, now));
-        for step in progress.pending_steps.iter().filter(|step| run.step_names.contains(&step.name)) {
-            let period = GracePeriod::start_after(progress.step_grace_periods.get(&step.name).copied(), now);
-            progress.step_grace_periods.insert(step.name.clone(), period);
+        for name in progress.list_running_steps(run) {
+            let period = GracePeriod::start_after(progress.step_grace_periods.get(&name).copied(), now);
+            progress.step_grace_periods.insert(name, period);
         }
     }
 
@@ -117,7 +140,7 @@ impl ActiveTurn<'_> {
         if calls.len() > 2 * (state.map_or(0, |state| state.stored_call_count) + 1) {
             let runs = self.activity.calls.values().filter_map(|call| call.durable_run.as_ref());
             let suspended_ids = state.iter().flat_map(|state| &state.suspended_calls).map(|call| call.id);
-            let ids: std::collections::BTreeSet<_> = runs.map(|run| run.id).chain(suspended_ids).collect();
+            let ids: BTreeSet<_> = runs.map(|run| run.id).chain(suspended_ids).collect();
             calls.retain(|id, _| ids.contains(id));
         }
         let steps = &mut calls.entry(id).or_default().pending_steps;
