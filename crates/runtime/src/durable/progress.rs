@@ -1,9 +1,10 @@
 //! What an operator sees of unfinished durable calls. Attempts and errors are only in the owner's memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::event_delay::starts_event_delay;
 use super::{DurableRun, tables};
 use crate::error::SqlResult;
 use crate::instance::PendingCall;
@@ -45,8 +46,22 @@ struct CallProgress {
     last_error: Option<String>,
     /// The runs that a rollback has ended since the call last stored a step.
     rollback_count: u32,
+    /// By name, the number of consecutive rollbacks that have ended each step that was pending at the latest one.
+    step_rollback_counts: BTreeMap<String, u32>,
+    /// The steps for which the next run delays events.
+    protected_steps: BTreeSet<String>,
     /// Present if a client's SQL write has ended a run since the call last stored a step.
     grace_period: Option<GracePeriod>,
+    /// The pending steps that a client's SQL write has ended, by name. Storing another step does not end their periods.
+    step_grace_periods: BTreeMap<String, GracePeriod>,
+}
+
+impl CallProgress {
+    /// Omits the pending steps of earlier runs that `run` has not begun.
+    fn list_running_steps(&self, run: &DurableRun) -> Vec<String> {
+        let names = self.pending_steps.iter().map(|step| &step.name);
+        names.filter(|name| run.step_names.contains(*name)).cloned().collect()
+    }
 }
 
 /// By call id. It outlives the entity's instances.
@@ -70,16 +85,33 @@ impl DurableProgress {
         if let Some(run) = &call.durable_run {
             let progress = self.0.entry(run.id).or_default();
             progress.rollback_count = progress.rollback_count.saturating_add(1);
+            let previous_counts = std::mem::take(&mut progress.step_rollback_counts);
+            for name in progress.list_running_steps(run) {
+                let count = previous_counts.get(&name).map_or(1, |count| count.saturating_add(1));
+                progress.protected_steps.extend(starts_event_delay(count).then(|| name.clone()));
+                progress.step_rollback_counts.insert(name, count);
+            }
         }
     }
 
-    pub fn start_grace_period(&mut self, run: &DurableRun) {
-        let period = &mut self.0.entry(run.id).or_default().grace_period;
-        *period = Some(GracePeriod::start_after(*period, tokio::time::Instant::now()));
+    pub(super) fn take_protected_steps(&mut self, id: i64) -> BTreeSet<String> {
+        self.0.get_mut(&id).map(|progress| std::mem::take(&mut progress.protected_steps)).unwrap_or_default()
     }
 
+    pub fn start_grace_period(&mut self, run: &DurableRun) {
+        let (progress, now) = (self.0.entry(run.id).or_default(), tokio::time::Instant::now());
+        progress.grace_period = Some(GracePeriod::start_after(progress.grace_period, now));
+        for name in progress.list_running_steps(run) {
+            let period = GracePeriod::start_after(progress.step_grace_periods.get(&name).copied(), now);
+            progress.step_grace_periods.insert(name, period);
+        }
+    }
+
+    /// Returns the period that ends last, among those of the call and of the steps that `run` has begun.
     pub fn get_grace_period(&self, run: &DurableRun) -> Option<GracePeriod> {
-        self.0.get(&run.id)?.grace_period
+        let progress = self.0.get(&run.id)?;
+        let steps = progress.step_grace_periods.iter().filter(|(name, _)| run.step_names.contains(*name));
+        steps.map(|(_, period)| *period).chain(progress.grace_period).max_by_key(|period| period.end_time)
     }
 
     pub(super) fn get_rollback_count(&self, id: i64) -> u32 {
@@ -89,6 +121,7 @@ impl DurableProgress {
     pub(super) fn finish_step(&mut self, id: i64, name: &str) {
         if let Some(progress) = self.0.get_mut(&id) {
             progress.pending_steps.retain(|step| step.name != name);
+            progress.step_grace_periods.remove(name);
             (progress.rollback_count, progress.grace_period) = (0, None);
         }
     }
@@ -107,7 +140,7 @@ impl ActiveTurn<'_> {
         if calls.len() > 2 * (state.map_or(0, |state| state.stored_call_count) + 1) {
             let runs = self.activity.calls.values().filter_map(|call| call.durable_run.as_ref());
             let suspended_ids = state.iter().flat_map(|state| &state.suspended_calls).map(|call| call.id);
-            let ids: std::collections::BTreeSet<_> = runs.map(|run| run.id).chain(suspended_ids).collect();
+            let ids: BTreeSet<_> = runs.map(|run| run.id).chain(suspended_ids).collect();
             calls.retain(|id, _| ids.contains(id));
         }
         let steps = &mut calls.entry(id).or_default().pending_steps;
