@@ -19,6 +19,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [one-sync](one-sync.md) | A mirror of each frame instead of a second sync |
 | | [append-rounds](append-rounds.md) | Appends as heartbeats and quorum rounds |
 | | [light-load-pacing](light-load-pacing.md) | The last milliseconds above the floor, and where a hold's CPU time goes |
+| | [cost-after-commit](cost-after-commit.md) | What a cold hold costs after its commit, and fewer batches in a saturated cluster |
 | | [backpressure-policy](backpressure-policy.md) | Which writers a full log refuses |
 | Failover | [failure-detection-and-recovery](failure-detection-and-recovery.md) | Seals, votes, leases and ensemble changes |
 | | [exit-records](exit-records.md) | When a restarted relay counts as running |
@@ -89,15 +90,20 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [field-snapshots](field-snapshots.md) | The earlier design: restoring the fields of an instance after a rollback |
 | | [rollbacks](rollbacks.md) | Ending an instance at a rollback, the cost of an instance per call, and what a node cannot know |
 | | [call-cost](call-cost.md) | The CPU time of a call by layer, direct calls, the order of functions, and the designs that were removed |
+| | [handler-cost](handler-cost.md) | What a call costs outside its turn |
 | | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
+| | [worker-wakeups](worker-wakeups.md) | When a worker wakes, and one or two loops on four cores |
 | | [quarantine](quarantine.md) | Attributing a crash to an entity, and stopping the cascade |
 | Overload | [admission-queue](admission-queue.md) | Refusals on arrival, shares of a queue, and broadcasts in steps |
+| | [read-queue](read-queue.md) | Which HTTP/2 connection is read next, and refusals before routing |
 | | [restore-queue](restore-queue.md) | Restores bounded by bytes |
 | | [flow-control](flow-control.md) | One fair queue and the memory budget |
 | | [admission](admission.md) | The earlier design: telling a burst from an overload, and what refusals cost |
 | | [overload](overload.md) | Batching, failure detection and clients when hosts lack CPU |
 | | [isolation](isolation.md) | Keeping long turns and overload from delaying other entities |
 | JavaScript | [javascript-isolates](javascript-isolates.md) | Shared isolates, the bundler and instruction counts |
+| | [session-reuse](session-reuse.md) | One session for the calls of many entities |
+| | [heap-prefetch](heap-prefetch.md) | Prefetching the heap lines that a handler has used |
 | | [escaping-handles](escaping-handles.md) | Which uses of `ctx` make a class share its instance |
 | | [instance-endings](instance-endings.md) | One way to end an instance, and one owner for a call's resources |
 | | [example-page](example-page.md) | The example's tokens, sample flights and page, and their cost to entities |
@@ -121,6 +127,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [reserved-json-keys](reserved-json-keys.md) | An error instead of a misread in the Rust client |
 | | [client-routing](client-routing.md) | Routes by partition, coalesced writes, pings and the retry budget |
 | | [client-copies](client-copies.md) | One rule for copies, further connections instead of a queue, and one conformance suite |
+| | [slow-owners](slow-owners.md) | Telling a slow owner from a silent one, and retry budgets |
+| | [client-write-pacing](client-write-pacing.md) | Fewer packets from a busy client |
 | | [batches](batches.md) | Many calls in one request, and HTTP/2 libraries in the clients |
 | Tools | [console](console.md) | The source of the console's charts, its behaviour in faults, and a test of the alerts |
 | | [call-timings](call-timings.md) | Timing every call without an allocation |
@@ -139,6 +147,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [fleet-measurements](fleet-measurements.md) | Every run of 0.2.0 on 16 to 880 hosts, the failed ones included |
 | | [dense-fleet](dense-fleet.md) | 72 million entities on 120 hosts, 40 hosts with the full size mix, and their rehearsals |
 | | [where-time-goes](where-time-goes.md) | Each phase of the full-size fleet beside its limit, the parts of a hold, and a million holds a second |
+| | [fleet-0.6.0](fleet-0.6.0.md) | The same table after the work on speed and overload |
 | Verification | [simulation](simulation.md) | The seeded simulation, the models and the bugs that they found |
 | | [random-programs](random-programs.md) | The mutations that generated JavaScript programs detect |
 | | [protocol-4](protocol-4.md) | Explicit commit flags, one previous release in a mixed cluster, and what the upgrade test found |

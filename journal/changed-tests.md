@@ -551,3 +551,17 @@ A model that wrote none of these changes judged the first nine by reading, and t
 | `imported_files.rs`, `migration_history.rs` | A further column is refused, and discarded hashes are dropped. | The changelog |
 
 A second model judged the later rows. It found two weaker, and they stand: any stall now counts as catching `R2SkipMirror`, and `Q2AcceptUnconditionally` needs a scripted scenario instead of a wider search.
+
+## The work on speed and overload
+
+A model that wrote none of these changes read those up to `cc96a735`. It found six tests that changed together with the manual, and five that became weaker:
+
+| Test | No longer checked | State |
+|---|---|---|
+| The repeated refusal of an HTTP/2 call | That a browser's request gets none | Restored in `http2/refusals.rs` |
+| The model of a saturated event loop | That each connection of a storm is read within a bound during the storm; loads under five times the capacity; four of eight seeds | Stands |
+| A connection that never catches up | That the next one is read, except through the model's longest round | Stands |
+| A sole host's certificate | The start of a real node. A unit test replaced the case. | Stands |
+| The clients' conformance driver | The default towards a proxy, which hid two regressions | See [slow owners](slow-owners.md) |
+
+No second model has read the later changes. A call's timeout again excludes its upload, so that test expects the opposite. `kept_handle_does_not_reach_the_next_entity` repeats its calls if the second ran in another isolate.

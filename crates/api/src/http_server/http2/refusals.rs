@@ -206,4 +206,18 @@ mod tests {
             assert_eq!(TURN_LAG.sync_scope(lag, get_delay_ms), expected_ms);
         }
     }
+
+    #[test]
+    fn only_a_call_that_needs_no_cors_headers_can_get_a_repeated_refusal() {
+        for (method, header_name, expected) in [
+            (Method::POST, header::ACCEPT, true),
+            (Method::POST, header::ORIGIN, false),
+            (Method::OPTIONS, header::ACCEPT, false),
+        ] {
+            let builder = Request::builder().method(method).uri("/v1/entities/Flight/a/call/holdSeat");
+            let request =
+                builder.header(header::AUTHORIZATION, "a").header(header_name, "b").body(()).unwrap();
+            assert_eq!(get_call_authorization(&request).is_some(), expected, "{request:?}");
+        }
+    }
 }
