@@ -30,9 +30,9 @@ fn start_echo_server() -> String {
             let status = if request.starts_with("GET /redirect") { "302 Found" } else { "200 OK" };
             let headers = format!("location: /\r\nconnection: close\r\ncontent-length: {}", request.len());
             let head = format!("HTTP/1.1 {status}\r\n{headers}\r\nx-user: José\r\n");
-            (&stream)
-                .write_all(&[head.as_bytes(), b"x-user: Zo\xeb\r\n\r\n", request.as_bytes()].concat())
-                .unwrap();
+            // The client closes the connection if it drops the response.
+            _ = (&stream)
+                .write_all(&[head.as_bytes(), b"x-user: Zo\xeb\r\n\r\n", request.as_bytes()].concat());
         }
     });
     url

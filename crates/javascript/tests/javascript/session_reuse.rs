@@ -128,12 +128,20 @@ async fn kept_handle_does_not_reach_the_next_entity() {
           ({ storage }) => storage.getAlarmSync.bind(storage),
           (ctx) => () => ctx.emit(1),
         ];";
-    let members = "keep(index) { use = keepers[index](this.ctx); } useKept() { use(); }";
+    let members = "keep(index) { use = keepers[index](this.ctx); } useKept() { use?.(); return !!use; }";
     for kind in [InstanceKind::Shared, InstanceKind::DeclaredPerCall, InstanceKind::DurableObject] {
         let host = start_host_without_cache(kind, prelude, members);
         for index in [0, 1, 1, 2, 3] {
-            call_entity(&host, "a", "keep", json!([index])).await;
-            let error = call_method(&host, "b", "useKept").await.unwrap_err();
+            // The pool can replace the isolate between the two calls, and the new one has no kept handle.
+            let mut result = Ok(json!(false));
+            for _ in 0..10 {
+                call_entity(&host, "a", "keep", json!([index])).await;
+                result = call_method(&host, "b", "useKept").await;
+                if result != Ok(json!(false)) {
+                    break;
+                }
+            }
+            let error = result.unwrap_err();
             assert_contains(&error.message, "this object belongs to another entity");
         }
     }
