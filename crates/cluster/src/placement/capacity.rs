@@ -35,7 +35,7 @@ const RESTORE_BURST: Duration = Duration::from_millis(1_500);
 const URGENT_RESTORE_BURST: Duration = Duration::from_secs(3);
 const FAILOVER_SETTLING_TIME: Duration = Duration::from_secs(8);
 /// For this long after it has given partitions away, a host accepts no optional move that is not urgent.
-const RECEIVING_DELAY: Duration = Duration::from_secs(120);
+pub(super) const RECEIVING_DELAY: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Urgency {

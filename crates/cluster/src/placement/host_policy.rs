@@ -9,6 +9,7 @@ use pindb_protocol::{EntityKey, NodeId, PartitionId, PlacementGroup};
 
 use super::capacity::reserve_capacity;
 use super::partition_sizes::measure_partitions;
+use super::return_limits::{ReturnLimits, SpareShares};
 use super::successors::{Assignment, SuccessorPlan};
 use crate::Cluster;
 use crate::directory::Directory;
@@ -41,6 +42,7 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
     let mut separated_time = membership.get_time();
     let mut refused_round_count = 0;
     let mut refusal_times = BTreeMap::new();
+    let mut return_limits = ReturnLimits::default();
     loop {
         let now = membership.get_time();
         let record = membership.get_own_record().expect("a host is registered before it opens a log");
@@ -73,9 +75,12 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
                     group_partitions_per_host: config.group_partitions_per_host,
                     hot_entities: if separated_time < stable_time { &hot_entities } else { &[] },
                 };
+                let displaced = partitions.iter().filter(|partition| policy.should_return(partition));
+                let groups = displaced.map(|partition| partition.group).collect();
+                let spare_shares = return_limits.update_shares(policy.directory, groups, now);
                 (
                     policy.plan_actions(&partitions),
-                    policy.plan_returns(&settled_partitions, refused_round_count),
+                    policy.plan_returns(settled_partitions, spare_shares, refused_round_count),
                 )
             };
             has_split = actions.values().any(|action| matches!(action, Action::Split(_)));
@@ -239,24 +244,41 @@ impl Policy<'_> {
             .contains(&partition.group)
     }
 
+    fn should_return(&self, partition: &PartitionId) -> bool {
+        !self.is_at_home(partition) && self.directory.pins().find_pin(partition).is_none()
+    }
+
     /// The moves of partitions to their home site, whose hosts may refuse them.
-    fn plan_returns(&self, partitions: &[PartitionId], rotation: usize) -> Assignment {
-        let returns = partitions.iter().filter_map(|id| Some((*id, self.choose_home_host(id, rotation)?)));
-        let mut returns: Vec<(PartitionId, NodeId)> = returns.collect();
-        let first_index = rotation % returns.len().max(1);
-        returns.rotate_left(first_index);
+    fn plan_returns(
+        &self,
+        mut partitions: Vec<PartitionId>,
+        mut spare_shares: SpareShares,
+        rotation: usize,
+    ) -> Assignment {
+        partitions.retain(|partition| self.should_return(partition));
+        let first_index = rotation % partitions.len().max(1);
+        partitions.rotate_left(first_index);
+        let returns = partitions.into_iter().filter_map(|partition| {
+            let successor = self.choose_home_host(&partition, &spare_shares, rotation)?;
+            spare_shares
+                .entry((partition.group, successor.clone()))
+                .and_modify(|share| *share -= compute_share(&partition));
+            Some((partition, successor))
+        });
         let mut assignment = Assignment::new();
-        for (partition, successor) in returns.into_iter().take(MAX_ACTIONS_PER_ROUND) {
+        for (partition, successor) in returns.take(MAX_ACTIONS_PER_ROUND) {
             assignment.entry(successor).or_default().push(partition);
         }
         assignment
     }
 
-    fn choose_home_host(&self, partition: &PartitionId, rotation: usize) -> Option<NodeId> {
-        if self.is_at_home(partition) || self.directory.pins().find_pin(partition).is_some() {
-            return None;
-        }
-        let hosts = self.list_stable_hosts(partition.group);
+    fn choose_home_host(
+        &self,
+        partition: &PartitionId,
+        spare_shares: &SpareShares,
+        rotation: usize,
+    ) -> Option<NodeId> {
+        let mut hosts = self.list_stable_hosts(partition.group);
         // While a site is coming back, its first hosts would otherwise be given everything.
         if 2 * hosts.len() <= self.directory.get_home_hosts(partition.group).len() {
             return None;
@@ -269,9 +291,12 @@ impl Policy<'_> {
         {
             return None;
         }
+        hosts.retain(|host| {
+            spare_shares.get(&(partition.group, host.node_id().clone())).is_none_or(|&share| share > 0.0)
+        });
         let index =
             hosts.iter().position(|host| Some(host.node_id()) == previous_owner).unwrap_or(route_index);
-        Some(hosts[(index + rotation) % hosts.len()].node_id().clone())
+        Some(hosts[(index + rotation).checked_rem(hosts.len())?].node_id().clone())
     }
 
     /// Moves the least hot entity that is not pinned to a host without one, after a split if it has a hot neighbour.

@@ -7,5 +7,6 @@ pub(crate) mod partition_sizes;
 pub(crate) mod rebalance;
 pub(crate) mod relay_selection;
 mod relief_plan;
+mod return_limits;
 pub(crate) mod saturation;
 pub(crate) mod successors;

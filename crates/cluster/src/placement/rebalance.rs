@@ -18,7 +18,7 @@ use crate::directory::Directory;
 use crate::fact::compute_hash;
 use crate::messages::{Donate, send_request};
 use crate::ownership::release::{MoveKind, move_partitions};
-use crate::routing_table::{RouteEntry, compute_share};
+use crate::routing_table::{GroupTable, RouteEntry, compute_share};
 
 const MAX_MOVES_PER_RECEIVER: usize = 8;
 const MAX_MOVES_PER_ROUND: usize = 64;
@@ -72,6 +72,15 @@ fn hash_pending_returns(directory: &Directory, group: PlacementGroup, site: &Sit
     (!partitions.is_empty()).then(|| compute_hash((partitions, log_ids)))
 }
 
+/// Returns the fraction of the group's hash range that each log owns.
+pub(super) fn compute_log_shares(table: &GroupTable) -> FxHashMap<Option<LogId>, f64> {
+    let mut log_shares = FxHashMap::default();
+    for entry in table.iter() {
+        *log_shares.entry(entry.log_id()).or_default() += compute_share(&entry.partition);
+    }
+    log_shares
+}
+
 struct HostShare<'a> {
     node_id: &'a NodeId,
     share: f64,
@@ -88,10 +97,7 @@ fn plan_donations(
 ) -> BTreeMap<NodeId, Donate> {
     let mut requests = BTreeMap::new();
     let Some(table) = directory.routes().get_group(group) else { return requests };
-    let mut log_shares: FxHashMap<Option<LogId>, f64> = FxHashMap::default();
-    for entry in table.iter() {
-        *log_shares.entry(entry.log_id()).or_default() += compute_share(&entry.partition);
-    }
+    let log_shares = compute_log_shares(table);
     let hosts = directory.get_home_hosts(group).iter().map(|host| {
         let is_receiver = host.site == *site && directory.is_available_since(host.node_id(), stable_time);
         HostShare {

@@ -7,7 +7,7 @@ use tokio::time::sleep;
 
 use crate::support::{
     assert_no_move, assert_within, is_converged, is_every_entity_at_home, list_owned_keys,
-    list_partition_counts, run_at_both_thresholds,
+    list_partition_counts, load_home_entities, run_at_both_thresholds, run_scenario,
 };
 
 /// Before scaling.
@@ -88,5 +88,44 @@ fn partitions_go_to_the_same_site_if_all_standbys_are_busy() {
         assert_within(fleet, 40, "the relief", |fleet| is_relieved(fleet, scale)).await;
         let counts = list_partition_counts(fleet);
         assert!((0..9).all(|index| index % 3 == 1 || counts[index] == 32), "{counts:?}");
+    });
+}
+
+/// With `RECEIVER_INDEX`, these are the hosts of one site in a fleet of 15 hosts and 3 sites.
+const SENDER_INDEXES: [usize; 4] = [1, 4, 7, 10];
+const RECEIVER_INDEX: usize = 13;
+
+/// Makes the hosts at `SENDER_INDEXES` move partitions to other sites, and then ends all load.
+async fn run_load_burst(fleet: &Fleet) {
+    sleep(Duration::from_secs(10)).await;
+    let mut keys = load_home_entities(fleet, RECEIVER_INDEX, 2_900.0);
+    keys.extend(SENDER_INDEXES.into_iter().flat_map(|index| load_home_entities(fleet, index, 5_000.0)));
+    sleep(Duration::from_secs(8)).await;
+    keys.iter().for_each(|key| fleet.set_call_rate(key, 0.0));
+    let counts = list_partition_counts(fleet);
+    assert!(SENDER_INDEXES.into_iter().all(|index| counts[index] <= 28), "{counts:?}");
+}
+
+#[test]
+fn returning_partitions_do_not_accumulate_on_the_only_host_that_accepts_them() {
+    run_scenario(15, 3, async |fleet| {
+        run_load_burst(fleet).await;
+        // The limit admits 4 further partitions, and concurrent returns can exceed it.
+        let is_over_limit = |fleet: &Fleet| list_partition_counts(fleet)[RECEIVER_INDEX] > 32 + 6;
+        let excess_time = fleet.wait_until(Duration::from_secs(100), is_over_limit).await;
+        assert_eq!(excess_time, None, "{:?}", list_partition_counts(fleet));
+        let is_balanced =
+            |fleet: &Fleet| list_partition_counts(fleet) == [32; 15] && is_every_entity_at_home(fleet);
+        assert_within(fleet, 70, "rebalancing", is_balanced).await;
+    });
+}
+
+#[test]
+fn partitions_return_beyond_the_share_limit_if_the_other_hosts_stay_busy() {
+    run_scenario(15, 3, async |fleet| {
+        run_load_burst(fleet).await;
+        SENDER_INDEXES.into_iter().for_each(|index| fleet.set_stolen_fraction(index, 0.7));
+        assert_within(fleet, 210, "the return", is_every_entity_at_home).await;
+        assert!(list_partition_counts(fleet)[RECEIVER_INDEX] >= 32 + 16);
     });
 }
