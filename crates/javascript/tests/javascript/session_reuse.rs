@@ -130,9 +130,9 @@ async fn kept_handle_does_not_reach_the_next_entity() {
         ];";
     let members = "keep(index) { use = keepers[index](this.ctx); } useKept() { use?.(); return !!use; }";
     for kind in [InstanceKind::Shared, InstanceKind::DeclaredPerCall, InstanceKind::DurableObject] {
-        let host = start_host_without_cache(kind, prelude, members);
+        let mut host = start_host_without_cache(kind, prelude, members);
         for index in [0, 1, 1, 2, 3] {
-            // The pool can replace the isolate between the two calls, and the new one has no kept handle.
+            // The pool can give the second call another isolate, which has no kept handle. A new host has only one.
             let mut result = Ok(json!(false));
             for _ in 0..10 {
                 call_entity(&host, "a", "keep", json!([index])).await;
@@ -140,6 +140,7 @@ async fn kept_handle_does_not_reach_the_next_entity() {
                 if result != Ok(json!(false)) {
                     break;
                 }
+                host = start_host_without_cache(kind, prelude, members);
             }
             let error = result.unwrap_err();
             assert_contains(&error.message, "this object belongs to another entity");
