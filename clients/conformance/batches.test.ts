@@ -66,22 +66,6 @@ testScenario(
 );
 
 testScenario(
-  "by default, only a URL from the routes gets batches",
-  BOTH_PROTOCOLS,
-  async ({ startNode, startDriver }) => {
-    const [proxy, node] = [await startNode(succeed), await startNode(succeed)];
-    await startDriver(proxy, { urls_never_buffer: false }).runOperations([{}, {}, { name: "b" }]);
-    assert.deepEqual([proxy.calls.length, proxy.countRequests(BATCH_LINE)], [3, 0]);
-    node.setRoute(node, node);
-    const driver = startDriver(node, { urls_never_buffer: false });
-    await waitUntil(
-      "a batch is sent",
-      async () => (await driver.runOperations([{}, {}])) && node.countRequests(BATCH_LINE) > 0,
-    );
-  },
-);
-
-testScenario(
   "a line is joined from its parts, and other lines pass it",
   BOTH_PROTOCOLS,
   async ({ startNode, startDriver }) => {

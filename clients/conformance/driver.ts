@@ -12,7 +12,6 @@ export interface DriverConfig {
   timeout_ms: number;
   attempt_timeout_ms: number;
   urls_never_repeat: boolean;
-  urls_never_buffer: boolean;
   use_direct_routing: boolean;
 }
 
@@ -67,7 +66,6 @@ export class Driver {
       timeout_ms: 3_600_000,
       attempt_timeout_ms: 3_600_000,
       urls_never_repeat: true,
-      urls_never_buffer: true,
       use_direct_routing: true,
       ...settings,
     };

@@ -62,7 +62,6 @@ async def run_driver(config: dict[str, Any]) -> None:
         timeout_seconds=config["timeout_ms"] / 1000,
         attempt_timeout_seconds=config["attempt_timeout_ms"] / 1000,
         urls_never_repeat=config["urls_never_repeat"],
-        urls_never_buffer=config["urls_never_buffer"],
         use_direct_routing=config["use_direct_routing"],
     ) as client:
         while line := await asyncio.to_thread(sys.stdin.readline):

@@ -17,7 +17,6 @@ struct Config {
     timeout_ms: u64,
     attempt_timeout_ms: u64,
     urls_never_repeat: bool,
-    urls_never_buffer: bool,
     use_direct_routing: bool,
 }
 
@@ -114,7 +113,6 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
         timeout: Duration::from_millis(config.timeout_ms),
         attempt_timeout: Duration::from_millis(config.attempt_timeout_ms),
         urls_never_repeat: config.urls_never_repeat,
-        urls_never_buffer: config.urls_never_buffer,
         use_direct_routing: config.use_direct_routing,
         ..ClientConfig::new(config.urls, config.token)
     })?;

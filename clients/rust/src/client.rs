@@ -35,8 +35,6 @@ pub struct ClientConfig {
     pub use_direct_routing: bool,
     /// Declares that no proxy behind `urls` repeats a request, so that an error from them can be `not_applied`.
     pub urls_never_repeat: bool,
-    /// Declares that no proxy behind `urls` holds back a part of a response, so that calls to them can share a batch.
-    pub urls_never_buffer: bool,
     /// Whether to use HTTP/2 with servers that support it. Over HTTP/1.1, each waiting request takes a connection.
     pub use_http2: bool,
     /// Whether a request goes on until its deadline when none of `urls` accepts a connection.
@@ -53,7 +51,6 @@ impl ClientConfig {
             ca_certificate_pem: None,
             use_direct_routing: true,
             urls_never_repeat: false,
-            urls_never_buffer: false,
             use_http2: true,
             waits_for_connection: true,
         }

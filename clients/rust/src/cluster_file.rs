@@ -86,7 +86,6 @@ impl ClusterFile {
         let mut config = ClientConfig::new(self.list_host_urls(), &self.token);
         config.ca_certificate_pem = self.ca_certificate_pem.clone().map(Into::into);
         config.urls_never_repeat = true;
-        config.urls_never_buffer = true;
         config
     }
 

@@ -34,7 +34,6 @@ pub(crate) struct Network {
     pub http: reqwest::Client,
     pub resolver: NameResolver,
     pub use_http2: bool,
-    pub urls_never_buffer: bool,
     /// Signals that a node has become usable or unusable, or that a route has changed.
     /// It wakes requests in the order of their start, so that a node gets their copies in that order too.
     pub changes: Arc<Notify>,
@@ -97,7 +96,6 @@ impl Network {
             http,
             resolver,
             use_http2: config.use_http2,
-            urls_never_buffer: config.urls_never_buffer,
             changes: Arc::default(),
             direct_access: Mutex::new(DirectAccess::Untried),
         })

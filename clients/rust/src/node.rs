@@ -251,8 +251,6 @@ impl Node {
     /// Assigns the waiting attempts to free streams, and opens a further connection if those run out.
     fn take_exchanges(self: &Arc<Self>) -> Vec<Exchange> {
         let (mut exchanges, mut guard) = (Vec::new(), self.state.lock());
-        // A proxy that buffers would hold a batch's first answer back until its last.
-        let is_unbuffered = self.network.urls_never_buffer || self.is_advertised.load(Acquire);
         while guard.outbox.can_send() {
             let State { links, failure, outbox, pacer, .. } = &mut *guard;
             let free_link =
@@ -270,7 +268,7 @@ impl Node {
             };
             let now = Instant::now();
             let progress = Arc::new(Progress { link_id: *id, activity_time: Mutex::new(now) });
-            let attempts = outbox.take_attempts(*allows_batch && is_unbuffered, &progress);
+            let attempts = outbox.take_attempts(*allows_batch, &progress);
             let Some(request) = attempts.first().map(|attempt| &attempt.request) else { break };
             (*open_count, *has_sent) = (*open_count + 1, true);
             let upload_permit = request

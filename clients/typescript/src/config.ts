@@ -18,8 +18,6 @@ export interface ClientConfig {
   useDirectRouting?: boolean;
   /** Declares that no proxy behind `urls` repeats a request, so that an error from them can be `not_applied`. */
   urlsNeverRepeat?: boolean;
-  /** Declares that no proxy behind `urls` holds back a part of a response, so that calls to them can share a batch. */
-  urlsNeverBuffer?: boolean;
   /** Sends every request through this function, instead of the client's own connections or the global `fetch`. */
   fetch?: typeof fetch;
 }

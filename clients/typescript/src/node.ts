@@ -27,7 +27,6 @@ const PATH_TEST_INTERVAL_MS = 1000;
 export interface Network {
   readonly connect: Connector;
   readonly maxConcurrentAttempts: number | undefined;
-  readonly urlsNeverBuffer: boolean;
   /** Signals that a node has become usable or unusable, or that a route has changed. */
   readonly notifyChange: () => void;
   /** Whether the nodes that only routes name are reachable, which they are not from behind a load balancer. */
@@ -177,9 +176,7 @@ export class Node {
       if (!this.#checkRecentLimit(recentLimit)) return;
       link.openCount++;
       link.hasSent = true;
-      // A proxy that buffers would hold a batch's first answer back until its last.
-      const allowsBatch = link.allowsBatch && (this.isAdvertised || this.#network.urlsNeverBuffer);
-      const exchange = new Exchange(link, link.connection, this.#outbox.takeAttempts(allowsBatch));
+      const exchange = new Exchange(link, link.connection, this.#outbox.takeAttempts(link.allowsBatch));
       if (recentLimit < Infinity) this.#recentSendTimes.set(exchange, exchange.activityTime);
     }
   }

@@ -37,7 +37,6 @@ export class Transport {
     this.network = {
       connect: config.fetch ? (url, listener) => connectWithFetch(url, listener, config.fetch) : connect,
       maxConcurrentAttempts,
-      urlsNeverBuffer: config.urlsNeverBuffer ?? false,
       notifyChange: () => this.#notifyChange(),
       directAccess: "untried",
       nextProbeTime: 0,

@@ -14,7 +14,6 @@ const client = new Client({
   timeoutMs: config.timeout_ms,
   attemptTimeoutMs: config.attempt_timeout_ms,
   urlsNeverRepeat: config.urls_never_repeat,
-  urlsNeverBuffer: config.urls_never_buffer,
   useDirectRouting: config.use_direct_routing,
 });
 

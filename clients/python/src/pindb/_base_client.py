@@ -30,7 +30,6 @@ class BaseClient(ABC):
         ca_certificate_path: str | os.PathLike[str] | None = None,
         use_direct_routing: bool = True,
         urls_never_repeat: bool = False,
-        urls_never_buffer: bool = False,
         max_concurrent_attempts: int | None = None,
     ) -> None:
         """Create a connection pool and a route cache for one cluster.
@@ -43,8 +42,6 @@ class BaseClient(ABC):
                 is sent. It doubles each time, and each MiB of the request's body adds a second.
             ca_certificate_path: A PEM file with the certificates to trust instead of the system's.
             use_direct_routing: Whether to connect to the owners that routes name, or only to ``urls``.
-            urls_never_buffer: Declares that no proxy behind ``urls`` holds back a part of a response, so that
-                calls to them can share a batch.
             urls_never_repeat: Declares that no proxy behind ``urls`` repeats a request, so that an error
                 from them can be ``not_applied``.
             max_concurrent_attempts: The number of HTTP requests to one node, under a second old, at
@@ -69,7 +66,6 @@ class BaseClient(ABC):
             create_tls_context=create_tls_context,
             use_direct_routing=use_direct_routing,
             urls_never_repeat=urls_never_repeat,
-            urls_never_buffer=urls_never_buffer,
             max_concurrent_attempts=max_concurrent_attempts,
         )
         self._sequences = SequenceCache()

@@ -20,7 +20,6 @@ class Config:
     create_tls_context: Callable[[], ssl.SSLContext]
     use_direct_routing: bool
     urls_never_repeat: bool
-    urls_never_buffer: bool
     max_concurrent_attempts: int | None
 
 

@@ -201,9 +201,7 @@ class Node:
                 return
             link.open_count += 1
             link.has_sent = True
-            # A proxy that buffers would hold a batch's first answer back until its last.
-            is_unbuffered = self.is_advertised or config.urls_never_buffer
-            attempts = self._outbox.take_attempts(allows_batch=link.allows_batch and is_unbuffered)
+            attempts = self._outbox.take_attempts(allows_batch=link.allows_batch)
             exchange = Exchange(link, link.connection, attempts, config.authorization)
             if recent_limit < math.inf:
                 self._recent_send_times[exchange] = exchange.activity_time
