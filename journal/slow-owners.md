@@ -18,7 +18,9 @@ A client cannot tell these apart by itself. The cluster decides whether an owner
 
 A path test counts only if the owner has not been heard since it started. A saturated owner is heard once in each round, and is silent again when the test's answer arrives.
 
-Neither is the timeout of a handshake a failed path, once TCP has connected: a new connection needs several rounds of the same event loop.
+[Each method has its own tests](bugs/long_calls_take_the_path_tests_of_short_calls.md), and [a liveness check](bugs/calls_never_leave_owner_whose_proxy_answers_pings.md) finds a proxy that answers pings for an unreachable owner.
+
+The timeout of a handshake is not a failed path, once TCP has connected: a new connection needs several rounds of the same event loop.
 
 In an overloaded fleet some node is always becoming silent, and each such change woke every waiting request of the Rust client. A request that waits only for its owner now
 listens to that owner alone. The other clients still visit all requests.

@@ -108,6 +108,52 @@ testScenario("an owner that answers pings gets no copy of a slow call", HTTP2, a
   assert.equal(owner.calls.length, 20);
 });
 
+testScenario("a call leaves an owner whose proxy answers only pings", HTTP2, async (fixture) => {
+  const [owner, standby, driver] = await startRoute(fixture, { attempt_timeout_ms: 500 });
+  owner.handleCall = ignoreCall;
+  owner.ignoresGetRequests = true;
+  assert.equal(await driver.runOperation(), 7);
+  assert.ok(standby.calls.length > 0);
+});
+
+testScenario("long calls do not take the path test of another method", HTTP2, async (fixture) => {
+  const [owner, standby, driver] = await startRoute(fixture);
+  standby.handleCall = (call) => call.method === "hold" && succeed(call);
+  owner.pause();
+  for (let index = 0; index < 100; index++) {
+    driver.startOperations(repeatItem(10, () => ({ method: "poll" })));
+    await sleep(10);
+  }
+  await waitUntil("a long call tests the path", () => standby.calls.length > 0);
+  assert.equal(await driver.runOperation(), 7);
+  const precedingCount = standby.calls.findIndex(({ method }) => method === "hold");
+  assert.ok(precedingCount < 20, `the call waited for ${precedingCount} path tests`);
+});
+
+testScenario("a call with a short timeout starts a path test", HTTP2, async (fixture) => {
+  const [owner, standby, driver] = await startRoute(fixture);
+  owner.pause();
+  // The test is due during the third call. The timeout of a handshake would move the eleventh.
+  for (let index = 0; index < 9; index++) await driver.runOperation({ timeout_ms: 500 }).catch(() => {});
+  await waitUntil("the standby gets a call", () => standby.calls.length > 0);
+});
+
+testScenario("copies take no token while a retry waits", HTTP2, async ({ startNode, startDriver }) => {
+  const failOnce = answerInOrder(failWith(503), succeed);
+  const node = await startNode((call) => call.method === "hold" && failOnce(call));
+  const driver = startDriver(node, { attempt_timeout_ms: 200, use_direct_routing: false });
+  for (let index = 0; index < 100; index++) {
+    driver.startOperations(repeatItem(10, () => ({ method: "poll" })));
+    await sleep(3);
+  }
+  await waitUntil("copies have used up the tokens", () => node.calls.length > 1160);
+  assert.equal(await driver.runOperation(), 7);
+  const methods = node.calls.map(({ method }) => method);
+  // The margin is for the copies that leave before the client has read the refusal.
+  const copyCount = methods.lastIndexOf("hold") - methods.indexOf("hold") - 1;
+  assert.ok(copyCount < 30, `${copyCount} copies passed the retry`);
+});
+
 testScenario(
   "each copy around a silent forwarder takes a token",
   HTTP2,

@@ -84,6 +84,8 @@ export class ScriptedNode {
   location: ({ url: string } & Record<string, unknown>) | undefined;
   /** The status of a batch, if its calls are not to run. */
   batchStatus: number | undefined;
+  /** Whether GET requests get no response, as from a proxy that cannot reach its node. */
+  ignoresGetRequests = false;
   /** The bandwidth of each connection, in either direction. */
   bytesPerSecond = Infinity;
   /** A paused node accepts connections, as its kernel would, but reads and writes nothing. */
@@ -189,6 +191,7 @@ export class ScriptedNode {
     const remotePort = request.socket.remotePort;
     this.requestLines.push(`${method} ${path}`);
     if (method === "GET") {
+      if (this.ignoresGetRequests) return;
       const { pathname, searchParams } = new URL(path, this.url);
       let isOpen = true;
       response.on("close", () => (isOpen = false));

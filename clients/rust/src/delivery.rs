@@ -247,6 +247,8 @@ impl<'a> Delivery<'a> {
         let mut changes = self.select_changes(route);
         let mut change = changes.clone().notified_owned();
         self.start_next_attempt(&routes, route);
+        // With a short timeout, the request ends before its first timer.
+        self.test_other_path(&routes, route);
         if !self.attempts.iter().all(|attempt| attempt.is_direct) {
             // The first lookup's timer covers a change between the choice and this subscription.
             changes = &self.shared.network.changes;
@@ -346,7 +348,7 @@ impl<'a> Delivery<'a> {
         if let Some(owner) = self.find_silent_owner(route)
             && self.attempts.iter().all(is_waiting)
             && (self.request.is_repeatable || !self.attempts.iter().any(Attempt::is_sent))
-            && owner.try_start_path_test()
+            && owner.try_start_path_test(&self.request.path)
             && let Some(node) = routes.find_usable_node(route, |node| self.has_attempt_on(node))
             && self.try_release_attempts()
         {
@@ -478,6 +480,10 @@ impl<'a> Delivery<'a> {
         if now >= self.lookup_time {
             self.lookup_time = now + MIN_LOOKUP_INTERVAL.max((now - self.start_time) / 4);
             self.look_for_successor(true);
+            let owner = self.find_route(&self.shared.routes.read()).and_then(|route| route.owner.clone());
+            if let Some((entity, owner)) = self.routed_entity.zip(owner) {
+                entity.check_liveness(owner);
+            }
         }
         if now >= self.copy_time {
             self.copy_overdue_attempt(now);
@@ -511,7 +517,9 @@ impl<'a> Delivery<'a> {
         }
         attempt.is_overdue = true;
         attempt.replace_connection();
-        if self.request.is_repeatable && self.retry_wait.is_none() && self.get_budget(route).try_take_token()
+        if self.request.is_repeatable
+            && self.retry_wait.is_none()
+            && self.get_budget(route).try_take_free_token()
         {
             self.attempt_timeout = self.attempt_timeout.saturating_mul(2);
             self.start_next_attempt(&routes, route);

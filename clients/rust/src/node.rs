@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use http::Uri;
 use http::uri::Scheme;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -32,6 +33,8 @@ const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
 /// How long after an owner has become silent one request tries another path to it. A dead owner has been replaced by then.
 const FIRST_PATH_TEST_DELAY: Duration = Duration::from_millis(750);
 const PATH_TEST_INTERVAL: Duration = Duration::from_secs(1);
+/// The timeout of a liveness check, and the minimum interval between two.
+pub(crate) const LIVENESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Link {
     id: u64,
@@ -52,8 +55,13 @@ struct State {
     next_link_id: u64,
     /// When and why the node last failed or became silent. It is `None` if the node has been heard since.
     failure: Option<(Instant, String)>,
-    /// When the next path test is due. It is present while `failure` is only silence, so that the node may just be slow.
+    /// When the first path test is due. It is present while `failure` is only silence, so that the node may just be slow.
     path_test_time: Option<Instant>,
+    /// When each method's next path test is due. A long call has no timely result, so it must not delay other methods' tests.
+    method_test_times: FxHashMap<String, Instant>,
+    next_liveness_check_time: Option<Instant>,
+    /// Whether pings were answered while the latest liveness check timed out, as by a proxy that cannot reach the node.
+    answers_only_pings: bool,
     /// When the latest period of silence began.
     silence_start_time: Option<Instant>,
     reconnect_interval: Duration,
@@ -140,14 +148,38 @@ impl Node {
     pub fn is_monitored(&self, link_id: u64) -> bool {
         let is_match =
             |link: &Link| link.id == link_id && matches!(link.transport, Some(Transport::Http2(_)));
-        self.state.lock().links.iter().any(is_match)
+        let state = self.state.lock();
+        state.links.iter().any(is_match) && !state.answers_only_pings
     }
 
-    /// Returns whether one request may now go to this silent node through another one.
-    pub fn try_start_path_test(&self) -> bool {
+    /// Returns whether a request may now check that the node itself, and not only a proxy, answers the pings.
+    pub fn try_start_liveness_check(&self, now: Instant) -> bool {
+        let mut state = self.state.lock();
+        let is_due = state.failure.is_none()
+            && state.next_liveness_check_time <= Some(now)
+            && state.links.iter().any(|link| matches!(link.transport, Some(Transport::Http2(_))));
+        if is_due {
+            state.next_liveness_check_time = Some(now + LIVENESS_TIMEOUT);
+        }
+        is_due
+    }
+
+    /// A timeout does not count if the node has become silent since `start_time`, because it may be overloaded.
+    pub fn finish_liveness_check(&self, start_time: Instant, has_timed_out: bool) {
+        let mut state = self.state.lock();
+        state.answers_only_pings = has_timed_out && state.silence_start_time < Some(start_time);
+    }
+
+    /// Returns whether one request for `path` may now go to this silent node through another one.
+    pub fn try_start_path_test(&self, path: &str) -> bool {
         let (now, mut state) = (Instant::now(), self.state.lock());
-        let due_time = state.path_test_time.as_mut().filter(|time| **time <= now);
-        due_time.map(|time| *time = now + PATH_TEST_INTERVAL).is_some()
+        let method = path.rsplit('/').next().unwrap_or(path);
+        let is_due = state.path_test_time.is_some_and(|time| time <= now)
+            && state.method_test_times.get(method).is_none_or(|time| *time <= now);
+        if is_due {
+            state.method_test_times.insert(method.to_owned(), now + PATH_TEST_INTERVAL);
+        }
+        is_due
     }
 
     /// Records the answer to a path test. If the node has been silent since its `start_time`, the direct path has failed.
@@ -303,6 +335,7 @@ impl Node {
                     let now = Instant::now();
                     if state.failure.replace((now, "it does not answer".to_owned())).is_none() {
                         state.silence_start_time = Some(now);
+                        state.method_test_times.clear();
                         state.path_test_time = Some(now + FIRST_PATH_TEST_DELAY);
                     }
                 }

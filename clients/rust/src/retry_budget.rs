@@ -123,7 +123,13 @@ impl RetryBudget {
         self.add_tokens(-1.0);
     }
 
-    pub fn try_take_token(&self) -> bool {
+    /// Takes a token only if no retry waits for one.
+    pub fn try_take_free_token(&self) -> bool {
+        let has_waiters = self.balance.lock().waiter_count > 0;
+        !has_waiters && self.try_take_token()
+    }
+
+    fn try_take_token(&self) -> bool {
         let (mut balance, now) = (self.balance.lock(), Instant::now());
         let elapsed = now - std::mem::replace(&mut balance.update_time, now);
         balance.add_tokens(elapsed.as_secs_f64() * TOKENS_PER_SECOND);

@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tokio::time::Instant;
 
 use crate::entity::encode_text;
-use crate::node::{Node, format_url, parse_url};
+use crate::node::{LIVENESS_TIMEOUT, Node, format_url, parse_url};
 use crate::request::Request;
 use crate::route_table::Route;
 use crate::routes::{RouteKey, Routes};
@@ -129,6 +129,19 @@ impl Entity {
             random_node.or_else(|| routes.find_usable_node(Some(route), is_owner))
         };
         self.start_lookup(select_node, silent_owner);
+    }
+
+    /// Asks `owner` itself for the entity's location, if a liveness check is due. Any response passes it.
+    pub(crate) fn check_liveness(&self, owner: Arc<Node>) {
+        let start_time = Instant::now();
+        if !owner.try_start_liveness_check(start_time) {
+            return;
+        }
+        let (path, deadline) = (format!("{}/location", self.path), start_time + LIVENESS_TIMEOUT);
+        tokio::spawn(async move {
+            let location = fetch_location(&owner, path, deadline).await;
+            owner.finish_liveness_check(start_time, location.is_none() && Instant::now() >= deadline);
+        });
     }
 
     fn start_lookup(

@@ -118,13 +118,16 @@ export class Delivery {
     if (target.routingKey !== undefined && this.#transport.useDirectRouting)
       this.#table = this.#transport.discovery.refreshTable(target.site, startTime);
     this.#index = this.#transport.deliveries.push(this) - 1;
-    this.#getBudget(this.#findRoute()).recordRequest();
+    const route = this.#findRoute();
+    this.#getBudget(route).recordRequest();
     if (this.#table?.isInitialized === false) {
       this.#state = "awaiting_table";
       this.#resumeTime = startTime + Math.min(MAX_TABLE_WAIT_MS, this.#timeoutMs / 4);
     } else {
       this.#startNextAttempt();
       this.#lookForSuccessor(false);
+      // With a short timeout, the request ends before its first timer.
+      this.#testOtherPath(route);
     }
     this.#scheduleTimer(startTime);
   }
@@ -240,9 +243,10 @@ export class Delivery {
   /** Sends the request to its silent owner through another node, if that is due. An answer shows that the owner is not slow. */
   #testOtherPath(route: Route | undefined): boolean {
     const owner = findSilentOwner(this.#request, route);
+    if (!owner) return false;
     const isWaiting = (attempt: Attempt): boolean =>
       isOnSilentOwner(attempt, route) || isStalled(attempt, route);
-    if (!owner || !this.#attempts.every(isWaiting) || !owner.tryStartPathTest()) return false;
+    if (!this.#attempts.every(isWaiting) || !owner.tryStartPathTest(this.#request.path)) return false;
     const node = this.#transport.routes.findUsableNode(route, (node) => this.#hasAttemptOn(node));
     if (!node) return false;
     owner.retryBudget.borrowToken();
@@ -347,6 +351,8 @@ export class Delivery {
       if (now >= this.#lookupTime) {
         this.#lookupTime = now + Math.max(MIN_LOOKUP_INTERVAL_MS, (now - this.#request.startTime) / 4);
         this.#lookForSuccessor(true);
+        const owner = this.#findRoute()?.owner;
+        if (owner) this.#transport.discovery.checkLiveness(owner, this.#request.target);
       }
       if (now >= this.#copyTime) this.#copyOverdueAttempt(now);
       this.#followRoute();
@@ -397,7 +403,7 @@ export class Delivery {
       attempt.node.probeForSilence(attempt);
     attempt.isOverdue = true;
     attempt.node.replaceConnection(attempt);
-    if (this.#state !== "sending" || !this.#getBudget(route).tryTakeToken()) return;
+    if (this.#state !== "sending" || !this.#getBudget(route).tryTakeFreeToken()) return;
     this.#attemptTimeoutMs *= 2;
     this.#startNextAttempt();
   }

@@ -22,6 +22,8 @@ const MAX_RECENT_AGE_MS = 1000;
 /** How long after an owner has become silent one request tries another path to it. A dead owner has been replaced by then. */
 const FIRST_PATH_TEST_DELAY_MS = 750;
 const PATH_TEST_INTERVAL_MS = 1000;
+/** The timeout of a liveness check, and the minimum interval between two. */
+export const LIVENESS_TIMEOUT_MS = 1000;
 
 /** The state that a client's nodes share. */
 export interface Network {
@@ -41,8 +43,13 @@ export class Node {
   isAdvertised = false;
   /** For the requests whose owner is this node, whichever node they are sent to. */
   readonly retryBudget: RetryBudget = new RetryBudget();
-  /** When the next path test is due. It is present while `failure` is only silence, so that the node may just be slow. */
+  /** When the first path test is due. It is present while `failure` is only silence, so that the node may just be slow. */
   #pathTestTime: number | undefined;
+  /** When each method's next path test is due. A long call has no timely result, so it must not delay other methods' tests. */
+  readonly #methodTestTimes = new Map<string, number>();
+  #nextLivenessCheckTime = -Infinity;
+  /** Whether pings were answered while the latest liveness check timed out, as by a proxy that cannot reach the node. */
+  #answersOnlyPings = false;
   /** When the latest period of silence began. */
   #silenceStartTime = -Infinity;
   readonly #network: Network;
@@ -82,14 +89,28 @@ export class Node {
 
   /** Whether pings on `link` would detect the node's silence. */
   isMonitored(link: Link): boolean {
-    return this.#links.includes(link) && link.connection?.isMultiplexed === true;
+    return this.#links.includes(link) && link.connection?.isMultiplexed === true && !this.#answersOnlyPings;
   }
 
-  /** Returns whether one request may now go to this silent node through another one. */
-  tryStartPathTest(): boolean {
-    const now = performance.now();
-    if (now < (this.#pathTestTime ?? Infinity)) return false;
-    this.#pathTestTime = now + PATH_TEST_INTERVAL_MS;
+  /** Returns whether a request may now check that the node itself, and not only a proxy, answers the pings. */
+  tryStartLivenessCheck(now: number): boolean {
+    const hasPings = this.#links.some((link) => link.connection?.isMultiplexed);
+    if (this.failure || !hasPings || now < this.#nextLivenessCheckTime) return false;
+    this.#nextLivenessCheckTime = now + LIVENESS_TIMEOUT_MS;
+    return true;
+  }
+
+  /** A timeout does not count if the node has become silent since `startTime`, because it may be overloaded. */
+  finishLivenessCheck(startTime: number, hasTimedOut: boolean): void {
+    this.#answersOnlyPings = hasTimedOut && this.#silenceStartTime < startTime;
+  }
+
+  /** Returns whether one request for `path` may now go to this silent node through another one. */
+  tryStartPathTest(path: string): boolean {
+    const [now, method] = [performance.now(), path.slice(path.lastIndexOf("/") + 1)];
+    if (now < (this.#pathTestTime ?? Infinity) || now < (this.#methodTestTimes.get(method) ?? 0))
+      return false;
+    this.#methodTestTimes.set(method, now + PATH_TEST_INTERVAL_MS);
     return true;
   }
 
@@ -201,6 +222,7 @@ export class Node {
       if (!this.#links.includes(link)) return;
       if (!this.failure) {
         this.#silenceStartTime = performance.now();
+        this.#methodTestTimes.clear();
         this.#pathTestTime = this.#silenceStartTime + FIRST_PATH_TEST_DELAY_MS;
       }
       this.#recordFailure("the server does not respond");

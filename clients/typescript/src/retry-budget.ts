@@ -49,7 +49,12 @@ export class RetryBudget {
     this.#tokenCount--;
   }
 
-  tryTakeToken(): boolean {
+  /** Takes a token only if no retry waits for one. */
+  tryTakeFreeToken(): boolean {
+    return this.#waiters.size === 0 && this.#tryTakeToken();
+  }
+
+  #tryTakeToken(): boolean {
     const now = performance.now();
     this.#tokenCount = Math.min(this.#tokenCount + (now - this.#refillTime) / REFILL_INTERVAL_MS, MAX_TOKENS);
     this.#refillTime = now;
@@ -85,7 +90,7 @@ export class RetryBudget {
 
   #startWaiters(): void {
     for (const [key, waiters] of this.#waiters) {
-      if (!this.tryTakeToken()) {
+      if (!this.#tryTakeToken()) {
         return this.#scheduleRefill();
       }
       const [startRetry] = waiters;

@@ -3,7 +3,7 @@ import { createXXHash3, type IHasher } from "hash-wasm";
 
 import { PindbError } from "./error.ts";
 import { Attempt } from "./exchange.ts";
-import type { Node } from "./node.ts";
+import { LIVENESS_TIMEOUT_MS, type Node } from "./node.ts";
 import { CLUSTER_TARGET, type Target } from "./request.ts";
 import type { Route, RouteTable } from "./route-table.ts";
 import { normalizeUrl } from "./routes.ts";
@@ -74,6 +74,25 @@ export class RouteDiscovery {
       return (isRandom ? routes.findAnyNode(isOwner) : undefined) ?? routes.findUsableNode(route, isOwner);
     };
     this.#startLookup(table, target, selectNode, silentOwner);
+  }
+
+  /** Asks `owner` itself for the location of `target`, if a liveness check is due. Any response passes it. */
+  checkLiveness(owner: Node, target: Target): void {
+    const startTime = performance.now();
+    if (!owner.tryStartLivenessCheck(startTime)) return;
+    const request = this.#transport.requestFactory.createRequest(
+      target,
+      "location",
+      undefined,
+      LOOKUP_OPTIONS,
+    );
+    const finishCheck = (hasTimedOut: boolean): void => {
+      clearTimeout(timer);
+      attempt.cancel();
+      owner.finishLivenessCheck(startTime, hasTimedOut);
+    };
+    const attempt = new Attempt(owner, { ...request, target: CLUSTER_TARGET }, () => finishCheck(false));
+    const timer = setBackgroundTimeout(() => finishCheck(true), LIVENESS_TIMEOUT_MS);
   }
 
   async #loadTable(site: string | undefined, table: RouteTable): Promise<void> {

@@ -164,6 +164,8 @@ class _Delivery:
         else:
             self._start_next_attempt()
             self._look_for_successor(route, is_scheduled=False)
+            # With a short timeout, the request ends before its first timer.
+            self._test_other_path(route)
         self._schedule_timer()
 
     def handle_change(self) -> None:
@@ -286,7 +288,7 @@ class _Delivery:
             and all(
                 _is_on_silent_owner(other, route) or _is_stalled(other, route) for other in self._attempts
             )
-            and owner.try_start_path_test()
+            and owner.try_start_path_test(self._request.path)
             and (
                 node := self._transport.routes.find_usable_node(
                     route, [other.node for other in self._attempts]
@@ -391,7 +393,10 @@ class _Delivery:
                 self._resume_sending()
             if now >= self._lookup_time:
                 self._lookup_time = now + max(_MIN_LOOKUP_INTERVAL_SECONDS, (now - self._start_time) / 4)
-                self._look_for_successor(self._find_route(), is_scheduled=True)
+                route = self._find_route()
+                self._look_for_successor(route, is_scheduled=True)
+                if route.owner:
+                    self._transport.discovery.check_liveness(route.owner, self._request.target)
             if now >= self._copy_time:
                 self._copy_overdue_attempt(now)
             self._follow_route()
@@ -446,7 +451,7 @@ class _Delivery:
             attempt.node.probe_for_silence(attempt)
         attempt.is_overdue = True
         attempt.node.replace_connection(attempt)
-        if self._state == "sending" and self._get_budget(route).try_take_token():
+        if self._state == "sending" and self._get_budget(route).try_take_free_token():
             self._attempt_timeout_seconds *= 2
             self._start_next_attempt()
 

@@ -23,6 +23,8 @@ _MAX_RECENT_AGE_SECONDS = 1
 # How long after an owner has become silent one request tries another path. A dead owner is replaced by then.
 _FIRST_PATH_TEST_DELAY_SECONDS = 0.75
 _PATH_TEST_INTERVAL_SECONDS = 1
+# The timeout of a liveness check, and the minimum interval between two.
+LIVENESS_TIMEOUT_SECONDS = 1
 
 
 class Node:
@@ -36,8 +38,13 @@ class Node:
         self.failure_time = -math.inf
         # For the requests whose owner is this node, whichever node they are sent to.
         self.retry_budget = RetryBudget()
-        # When the next path test is due. It is present while the failure is only silence.
+        # When the first path test is due. It is present while the failure is only silence.
         self._path_test_time: float | None = None
+        # When each method's next path test is due. A long call must not delay other methods' tests.
+        self._method_test_times: dict[str, float] = {}
+        self._next_liveness_check_time = -math.inf
+        # Whether pings were answered, as by a proxy, while the latest liveness check timed out.
+        self._answers_only_pings = False
         # When the latest period of silence began.
         self._silence_start_time = -math.inf
         self._network = network
@@ -67,14 +74,26 @@ class Node:
 
     def is_monitored(self, link: Link) -> bool:
         """Whether pings on ``link`` would detect the node's silence."""
-        return link in self._links and link.is_multiplexed
+        return link in self._links and link.is_multiplexed and not self._answers_only_pings
 
-    def try_start_path_test(self) -> bool:
-        """Return whether one request may now go to this silent node through another one."""
-        now = time.monotonic()
-        if self._path_test_time is None or now < self._path_test_time:
+    def try_start_liveness_check(self, now: float) -> bool:
+        """Return whether a request may now check that the node, and not only a proxy, answers the pings."""
+        has_pings = any(link.is_multiplexed for link in self._links)
+        if self.failure or not has_pings or now < self._next_liveness_check_time:
             return False
-        self._path_test_time = now + _PATH_TEST_INTERVAL_SECONDS
+        self._next_liveness_check_time = now + LIVENESS_TIMEOUT_SECONDS
+        return True
+
+    def finish_liveness_check(self, start_time: float, *, has_timed_out: bool) -> None:
+        """A timeout does not count if the node has become silent since ``start_time``, as under overload."""
+        self._answers_only_pings = has_timed_out and self._silence_start_time < start_time
+
+    def try_start_path_test(self, path: str) -> bool:
+        """Return whether one request for ``path`` may now go to this silent node through another one."""
+        now, method = time.monotonic(), path.rpartition("/")[2]
+        if self._path_test_time is None or now < self._method_test_times.get(method, self._path_test_time):
+            return False
+        self._method_test_times[method] = now + _PATH_TEST_INTERVAL_SECONDS
         return True
 
     def finish_path_test(self, start_time: float) -> None:
@@ -146,6 +165,7 @@ class Node:
             return
         if self.failure is None:
             self._silence_start_time = time.monotonic()
+            self._method_test_times.clear()
             self._path_test_time = self._silence_start_time + _FIRST_PATH_TEST_DELAY_SECONDS
         self._record_failure(TimeoutError("the server does not respond"))
 

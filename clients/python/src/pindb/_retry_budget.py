@@ -50,7 +50,11 @@ class RetryBudget:
         """Take a token ahead of the waiters, even if that leaves a debt."""
         self._token_count = min(self._token_count, _MAX_TOKENS) - 1
 
-    def try_take_token(self) -> bool:
+    def try_take_free_token(self) -> bool:
+        """Take a token only if no retry waits for one."""
+        return not self._waiters and self._try_take_token()
+
+    def _try_take_token(self) -> bool:
         now = time.monotonic()
         refill_count = (now - self._refill_time) / _REFILL_INTERVAL_SECONDS
         self._token_count = min(self._token_count + refill_count, _MAX_TOKENS)
@@ -72,7 +76,7 @@ class RetryBudget:
                 del self._waiters[key]
 
     def _start_waiters(self) -> None:
-        while self._waiters and self.try_take_token():
+        while self._waiters and self._try_take_token():
             key, queue = self._waiters.popitem(last=False)
             start_retry, _ = queue.popitem(last=False)
             if queue:

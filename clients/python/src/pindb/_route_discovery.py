@@ -12,7 +12,7 @@ from urllib.parse import quote
 from ._errors import PindbError
 from ._exchange import Attempt, Reply
 from ._network import Network
-from ._node import Node
+from ._node import LIVENESS_TIMEOUT_SECONDS, Node
 from ._requests import CLUSTER_TARGET, READ_ONLY, Request, RequestOptions, Target
 from ._routes import Route, Routes, RouteTable, normalize_url
 
@@ -24,6 +24,14 @@ _DECODING_ERRORS = (AttributeError, LookupError, TypeError, ValueError)
 
 # Receives the body of a successful response, or a request's final error.
 CompletionHandler = Callable[[bytes | PindbError], None]
+
+
+def _create_lookup(target: Target, former_owner: Node | None = None) -> Request[Any]:
+    # With the cluster as its target, the lookup does not wait behind the entity's backlog.
+    suffix = target.path.removeprefix(f"{CLUSTER_TARGET.path}/") + "/location"
+    if former_owner:
+        suffix += f"?former_owner={quote(former_owner.url, safe='')}"
+    return Request(CLUSTER_TARGET, suffix, None, READ_ONLY, dict)
 
 
 class RouteDiscovery:
@@ -75,6 +83,25 @@ class RouteDiscovery:
             if node := node or self._routes.find_usable_node(route, [route.owner]):
                 self._start_lookup(table, route, target, node, silent_owner)
 
+    def check_liveness(self, owner: Node, target: Target) -> None:
+        """Ask ``owner`` for the location of ``target``, if a check is due. Any response passes it."""
+        start_time = time.monotonic()
+        if not owner.try_start_liveness_check(start_time):
+            return
+
+        def finish_check(*, has_timed_out: bool) -> None:
+            timer.cancel()
+            attempt.cancel()
+            owner.finish_liveness_check(start_time, has_timed_out=has_timed_out)
+
+        deadline = start_time + LIVENESS_TIMEOUT_SECONDS
+        attempt = Attempt(
+            owner, _create_lookup(target), deadline, lambda *_: finish_check(has_timed_out=False)
+        )
+        timer = self._network.loop.call_later(
+            LIVENESS_TIMEOUT_SECONDS, partial(finish_check, has_timed_out=True)
+        )
+
     def _finish_load(self, table: RouteTable, result: bytes | PindbError) -> None:
         if isinstance(result, bytes):
             with suppress(*_DECODING_ERRORS):
@@ -107,13 +134,7 @@ class RouteDiscovery:
         start_time = time.monotonic()
         route.next_lookup_time = deadline = start_time + _LOOKUP_TIMEOUT_SECONDS
         route.lookup_node = node
-        # With the cluster as its target, the lookup does not wait behind the entity's backlog.
-        suffix = target.path.removeprefix(f"{CLUSTER_TARGET.path}/") + "/location"
-        if former_owner:
-            suffix += f"?former_owner={quote(former_owner.url, safe='')}"
-        attempt = Attempt(
-            node, Request(CLUSTER_TARGET, suffix, None, READ_ONLY, dict), deadline, handle_result
-        )
+        attempt = Attempt(node, _create_lookup(target, former_owner), deadline, handle_result)
         self._network.loop.call_later(_LOOKUP_TIMEOUT_SECONDS, attempt.cancel)
 
     def _apply_location(self, table: RouteTable, previous_route: Route, location: Any) -> None:
