@@ -14,3 +14,29 @@ messages, storage and memory, but not the corrections after their reviews. Each 
 | | CPU time per hold, µs | 226 (230) | 227 (228) |
 
 Every median but one lies within the range of 0.5.0's runs; the CPU time at peak is 2.7% higher. The hot flight's p99 may have risen by 0.4 ms, which three runs cannot tell from noise. No fix was timed alone.
+
+## After the work on speed and overload
+
+The same method, with `d119e66d`. Its runs had more steal time: 6.5 s in each run of 150 s, against 2.4 s. No run lost a hold, and no call failed outside the storm.
+
+| Load | Figure | 0.5.0 | `d119e66d` |
+|---|---|---|---|
+| Peak | Hot flight's p99 above the floor, ms | 1.58 (1.66) | 1.70 (1.82) |
+| | Cold flights' p99 above it, ms | 2.05 (2.10) | 1.71 (1.80) |
+| | CPU time per hold, µs | 988 (1,007) | 1,027 (1,067) |
+| One flight at saturation | Holds per second | 35,659 (34,146) | 33,562 (28,822) |
+| | CPU time per hold, µs | 65 (67) | 74 (79) |
+| One flight, offered 30,000/s | Holds per second | 24,104 (22,789) | 26,699 (25,447) |
+| | p99, s | 4.5 (5.0) | 3.7 (3.8) |
+| Cold flights at saturation | Holds per second | 94,924 (91,857) | 98,468 (98,244) |
+| | CPU time per hold, µs | 223 (229) | 178 (183) |
+| 8,000 cold holds/s, owner on 4 cores | CPU time per hold over all servers, µs | 232 (235) | 216 (228) |
+| Retry storm | Timely holds, % of saturation | 42 (37) | 39 (36) |
+| | Cold flights' p99, ms | 50 (54) | 40 (48) |
+| The owner crashes | Slowest hold, ms | 542 (709) | 638 (686) |
+| It dies silently | The same | 808 (809) | 859 (866) |
+| A site is lost | The same | 633 (746) | 695 (713) |
+| The owner is stopped nine tenths of the time | The same | 7,930 (8,405) | 2,339 (2,410) |
+
+One flight's CPU time and the failovers got worse, for reasons that were not traced. The storm's share did not move, although [a host with two cores](read-queue.md) gained much.
+With 32 cores the loops keep up, so that storm is limited by admission and the flight's worker, which was inferred and not profiled.

@@ -15,7 +15,7 @@ The first run found confirmed holds that waited for up to 36 s on saturated host
 
 ## The runs
 
-All had the full size: 120 hosts with 4 cores in 8 sites, 28 store machines, 60 generators, and 72 million flights. [Capacity](../docs/capacity.md#method) has the commands.
+All had the full size: 120 hosts with 4 cores in 8 sites, 28 store machines, 60 generators, and 72 million flights. [Capacity](../docs/capacity.md#method) has the commands, which then ran for 420 and 120 s.
 Runs 2 and 3 shared their machines, and run 1 had others. Together they took 540 core-hours. None lost a hold or gave a wrong answer. In run 1, one host was failed over without an injected fault.
 
 | Run | Build | Offered; committed holds/s | Failed holds | Cold p50, p99 | Stolen cores of the hosts | Longest logged wait after a commit |
@@ -48,7 +48,7 @@ Three fifths of the network's share are the virtual network's tunnel. In the oth
 | Mean of the slowest 1%, in run 3 | 5,692 | 2,841 | 46 | 0.6 | 0.9 | 2,804 |
 
 These are the first holds on idle flights, from a Python probe over HTTP/1.1: 86,000 in all of run 2, of which those before the first fault count. Its p99 was 129 ms against the load's 221 ms, since it has no retries or batches, and
-spreads evenly over the partitions. With Zipf's law few calls need a restore: the median host made about three a second.
+spreads evenly over the partitions. With Zipf's law few calls need a restore: the median host made about three a second from the store. Those from its disk were not counted, and are hundreds.
 
 | CPU time for each hold | µs |
 |---|---|

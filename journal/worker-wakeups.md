@@ -30,7 +30,7 @@ The cells are medians over the ten windows: the executor threads' µs per hold, 
 
 **Neither change gains much alone: together they save 17% at 8,000 holds a second and 11% at 4,000,** for 1.3 ms and 0.2 ms of median latency. With one loop and the old rule, a worker is woken all the time. With two loops, both have cold caches whatever the rule is.
 
-- Calls get a loop on half of the cores that replication leaves: one of four, three of eight, and 15 of 32.
+- Calls got a loop on half of the cores that replication leaves: one of four. That was [undone](#one-loop-or-two), and with it most of the saving.
 - A processor joins once the waiting tasks, at the mean duration of recent slices, would take each running one 3 ms. A delay of 6 ms saves as much, but it has the worse p99: it makes a large burst wait, and still wakes a worker for the last task of a small one.
 - An entity with a backlog still gets its worker after 1 ms, since its turns cannot run in parallel with the loop's work otherwise.
 
@@ -74,3 +74,9 @@ Hosts with 1, 2, 4 and 8 cores showed no step in CPU time or latency from 100 pl
 
 [Slices of 450 µs](group-commit.md#the-serial-path-afterwards) had shown no gain in two pairs of runs. Switching every 500 ms within one run of `saturation`, 20 windows each, gave medians of 27,810 holds a second with 250 µs and 29,326 with 430 µs.
 Only a busy task on a worker gets the longer slice, so no socket waits for it.
+
+## One loop or two
+
+On virtual hosts the single loop competed with the network's tunnel, and got 60 to 70% of a core. In one run with 11,000 holds/s on each of eight hosts, four with one loop had a p99 of 59, 65 and 102 ms and failed holds.
+Four with two loops had 33, 71, 84 and 142 ms. The node took 1.7 to 2.2 cores either way. The machines differ too much for a verdict from that alone, but one loop also lowered the rate of plain requests by over a third.
+The fleet's tail ranks above CPU time, so four cores have two loops for calls again. `795a9c1e` has the other design, and `node.io_threads = 2` selects it.
