@@ -36,7 +36,7 @@ All three runs shared their machines: 120 hosts with 4 cores in 8 sites, 28 stor
 |---|---|---|---|---|---|---|---|
 | `7bce26a2` | 501,600 | 54,523, all in the first 20 s | 22, 107 ms | 68 ms | 1,100 | 380; 626 | 2,250 |
 | `7bce26a2` | 1,008,000 | 3.0%: 11% in the first 10 s, and 1 to 2% after a minute | 47 ms, failed | 168 ms | 3,300 | 249; 392 | 2,535 |
-| 0.5.0 | 1,008,000 | 5.5%: 1% in the first 10 s, and 10% after a minute | 119 ms, failed | 6.0 s | 88,600 | 273; 411 | 152 |
+| 0.5.0 | 1,008,000 | 5.5%: 1% in the first 10 s, 10% after a minute, and 3.5% after two | 119 ms, failed | 6.0 s | 88,600 | 273; 411 | 152 |
 
 With a site cut off for 30 s, no hold failed at 501,600/s. At 1,008,000/s, 7.6% failed during the cut and the 30 s after it.
 
@@ -64,13 +64,13 @@ It is of the run at 501,600/s, counted as in [the earlier table](where-time-goes
 
 - **A bulk load unbalanced the fleet.** Hosts shed partitions while they created their flights, and those then [returned to a few hosts](bugs/returning_partitions_accumulate_on_few_hosts.md). The load began with 7 to 69 partitions on a host instead of 32,
   which probably caused the early failures of both runs. That fix, and one for needless moves among busy hosts, came after these runs and have not run on many machines.
-- **A million holds a second exceed this fleet.** The median host was 82% busy, and 90% of the hosts stayed below 3.45 busy cores even while they refused calls. No host had room for another's partitions. So the load was not raised further.
+- **A million holds a second exceed this fleet.** The median host was 82% busy, and 90% of the hosts stayed below 3.5 busy cores even while they refused calls. Few had room for another's partitions. So the load was not raised further.
 
 ## What stands in the way
 
 | Obstacle | Measurement | Next step, not tried |
 |---|---|---|
-| A hold costs the node 4.8 times its limit of 52 µs. | 249 µs, against 273 with 0.5.0. JavaScript fell by half, and [the handler](handler-cost.md), [the log and the archive](cost-after-commit.md) by under a tenth. Storage has a quarter of the owner's samples, and no part of it over 3%. | |
+| A hold costs the node 4.8 times its limit of 52 µs. | 249 µs, against 273 with 0.5.0. JavaScript fell by half, and [the handler](handler-cost.md), [the log and the archive](cost-after-commit.md) by under a tenth. Storage has a quarter of the owner's samples, and its profile is flat. | |
 | The virtual network takes 1.2 of a host's 4 cores. | It follows the packets. Moves spread a client's flights over many hosts, so few calls share one. | Clients that send to their hosts in fewer, larger batches |
-| Moves are frequent, and each delays its partition's calls by 0.2 to 0.4 s. | About 5 a second at 501,600/s, among 3,840 partitions. The standbys' downloads were 1,173 B for each hold, against 420 with 0.5.0 at twice the rate. | Measure with the later fixes. Tell a closed loop from a host that cannot keep up. |
+| Moves are frequent, and each delays its partition's calls by 0.2 to 0.4 s. | Five or six a second at 501,600/s, among 3,840 partitions. The standbys' downloads were 1,173 B for each hold, against 420 with 0.5.0 at twice the rate. | Measure with the later fixes. Tell a closed loop from a host that cannot keep up. |
 | The tail follows steal time. | The load's row above | Dedicated cores |

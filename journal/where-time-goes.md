@@ -48,7 +48,7 @@ Three fifths of the network's share are the virtual network's tunnel. In the oth
 | Mean of the slowest 1%, in run 3 | 5,692 | 2,841 | 46 | 0.6 | 0.9 | 2,804 |
 
 These are the first holds on idle flights, from a Python probe over HTTP/1.1: 86,000 in all of run 2, of which those before the first fault count. Its p99 was 129 ms against the load's 221 ms, since it has no retries or batches, and
-spreads evenly over the partitions. With Zipf's law few calls need a restore: the median host made about three a second from the store. Those from its disk were not counted, and are hundreds.
+spreads evenly over the partitions. With Zipf's law few calls need a restore: the median host made about three a second from the store. Those from its disk were not counted, and were hundreds in later runs.
 
 | CPU time for each hold | µs |
 |---|---|
