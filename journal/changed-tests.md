@@ -564,4 +564,7 @@ A model that wrote none of these changes read those up to `cc96a735`. It found s
 | A sole host's certificate | The start of a real node. A unit test replaced the case. | Stands |
 | The clients' conformance driver | The default towards a proxy, which hid two regressions | See [slow owners](slow-owners.md) |
 
-No second model has read the later changes. A call's timeout again excludes its upload, so that test expects the opposite. `kept_handle_does_not_reach_the_next_entity` repeats its calls if the second ran in another isolate.
+Another model read the later changes. It found those of `fetch.rs` and `session_reuse.rs` as strict, and one weaker: a call's timeout again excludes its upload, so only a unit test covers a late body on a lagging connection.
+
+`a_relay_of_unknown_hosts_is_not_reported_as_drained` failed in 8 of 36 runs under load. Its two restarted nodes had by then recovered the unreachable hosts' logs, so the answer "drained" was true.
+Its cluster now has a failure timeout of 60 s, which keeps those logs open. The assertions are unchanged, and 48 of 48 runs passed.

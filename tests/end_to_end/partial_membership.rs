@@ -45,8 +45,9 @@ async fn wait_for_clock_offset(cluster: &TestCluster, expected_seconds: f64) {
 }
 
 /// Restarts node-1 and node-4, which then reach neither node-2 nor node-3.
-async fn start_partitioned_cluster() -> TestCluster {
-    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "4", "--sites", "3"]).await;
+async fn start_partitioned_cluster(options: &[&str]) -> TestCluster {
+    let arguments = [&["--nodes", "4", "--sites", "3"], options].concat();
+    let cluster = TestCluster::start_with_source(APPLICATION, &arguments).await;
     for node_id in ["node-1", "node-4"] {
         cluster.set_node_faults(node_id, json!({ "blocked_nodes": ["node-2", "node-3"] })).await;
     }
@@ -86,7 +87,8 @@ async fn cluster_time_follows_only_a_majority_of_the_registered_nodes() {
 
 #[tokio::test]
 async fn a_relay_of_unknown_hosts_is_not_reported_as_drained() {
-    let cluster = start_partitioned_cluster().await;
+    // After the failure timeout, the two nodes would close the other hosts' logs, and node-4 would really be drained.
+    let cluster = start_partitioned_cluster(&["--set", "log.failure_timeout_ms=60000"]).await;
     let output = cluster.run_command(&["node", "drain", "node-4", "--timeout-seconds=1"]).await;
     assert!(!output.is_success, "{output:?}");
     let (_, body) =
@@ -96,7 +98,7 @@ async fn a_relay_of_unknown_hosts_is_not_reported_as_drained() {
 
 #[tokio::test]
 async fn an_unknown_node_that_answers_clients_is_not_removed() {
-    let cluster = start_partitioned_cluster().await;
+    let cluster = start_partitioned_cluster(&[]).await;
     let (status, body) =
         send_request(cluster.build_request("node-1", Method::DELETE, "/v1/nodes/node-2")).await;
     assert_eq!(status, 400, "{body}");
@@ -104,7 +106,7 @@ async fn an_unknown_node_that_answers_clients_is_not_removed() {
 
 #[tokio::test]
 async fn a_log_query_reports_the_unknown_nodes() {
-    let cluster = start_partitioned_cluster().await;
+    let cluster = start_partitioned_cluster(&[]).await;
     let query = cluster.build_request("node-1", Method::POST, "/v1/logs/query").json(&json!({}));
     let (_, body) = send_request(query).await;
     assert!(["node-2", "node-3"].iter().all(|node_id| body["failures"][node_id].is_string()), "{body}");
