@@ -38,10 +38,14 @@ fixed, while one client wrote to 30 other entities.
 
 ## Kills for lack of memory
 
-A node whose budget exceeds the free memory was killed by a heap within its limit, and so was each successor. Only the last option was built.
+A node whose budget exceeds the free memory was killed by a heap within its limit, and so was each successor. The last two options were built.
 
 | Option | Problem |
 |---|---|
 | Name the entity where `pindb-exit` finds it | The kernel kills every process that shares the victim's memory, and so that one too. |
 | Record the entity in the bucket before its heap passes 64 MiB, and delete the record afterwards | The allocator would wait for the store. Two unrelated kills during a long job, or two failed deletions, would quarantine a healthy entity. |
 | **Refuse the growth of a large heap that the free memory cannot hold** | It misses a limit that the node cannot read, and memory that another program takes later. |
+| **Record large heaps only for 10 minutes after a takeover, and let the next successor refuse the recorded entity's** | Two nodes are still killed, and two more each time that the refusal ends. Two unrelated failures can keep a healthy entity below 64 MiB for 10 minutes. |
+
+The last option removes both objections to the second. A healthy cluster never waits for the store, and a record only refuses a large heap for a while, so it needs no deletion and no operator.
+It does not lead to a quarantine, because the evidence is a coincidence in time, and killed nodes may cost only time. With the kills of a supervisor at 200 MiB, two of seven nodes ended instead of four.

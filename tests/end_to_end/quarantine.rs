@@ -13,6 +13,7 @@ export class Worker extends Entity {
   static migrations = ["CREATE TABLE events (name TEXT)" /* migration */];
   addEvent(name) { this.ctx.storage.sql.exec("INSERT INTO events VALUES (?)", name); }
   scheduleAlarm() { this.ctx.storage.setAlarm(Date.now()); }
+  allocate(sizeMib) { return new Uint8Array(sizeMib << 20).length; }
   loopForever() { for (;;); }
   alarm() { this.loopForever(); }
 }
@@ -173,4 +174,27 @@ async fn operator_quarantines_an_entity_until_its_release() {
     assert_quarantined(add_event()).await;
     cluster.run_command(&["quarantine", "release", "Worker", "a"]).await.expect_success();
     assert_eq!(send_with_retries(add_event()).await.0, 200);
+}
+
+#[tokio::test]
+async fn large_heap_is_refused_after_the_second_of_two_hosts_was_killed_beside_it() {
+    let cluster = start_cluster().await;
+    let allocate = |name: &str, size_mib: u32| {
+        build_request(&cluster, &format!("{name}/call/allocate"), json!([size_mib]))
+    };
+    let kill_owner = async |name: &str| {
+        cluster.wait_for_full_ensemble(&cluster.get_entity("Worker", name)).await;
+        cluster.stop_process(&find_live_owner(&cluster, name).await, Signal::KILL).await;
+    };
+    // One failure beside a large heap is no evidence.
+    for _ in 0..2 {
+        assert_eq!(send_with_retries(allocate("a", 100)).await.0, 200);
+        kill_owner("a").await;
+    }
+    assert_eq!(send_with_retries(allocate("a", 20)).await.0, 200);
+    let (status, body) = send_request(allocate("a", 100)).await;
+    assert_eq!((status, &body["error"]["outcome"]), (429, &json!("not_applied")), "{body}");
+    assert!(body["error"]["message"].as_str().unwrap().contains("last host failed"), "{body}");
+    assert_eq!(send_with_retries(allocate("b", 100)).await.0, 200);
+    assert_eq!(list_crashes(&cluster).await, json!([]));
 }

@@ -1,4 +1,4 @@
-//! Runs the Worker's `scheduled` handler at least once for each cron tick. See docs/worker.md.
+//! Runs the Worker's `scheduled` handler at least once for the latest tick of each cron expression. See docs/worker.md.
 //!
 //! The *leader* is the owner of one fixed name's partition, so it fails over like an entity. It records a tick in the
 //! bucket after the tick's run, and a new leader continues from that record.

@@ -11,6 +11,7 @@ mod deployments;
 mod draining_body;
 mod forwarded_transfers;
 mod http_server;
+mod large_heaps;
 mod method_metrics;
 mod metric_catalog;
 mod metric_history;

@@ -19,6 +19,7 @@ use crate::cron_triggers::{CronProgress, run_cron_triggers};
 use crate::deployments::{HoldClasses, follow_other_hosts};
 use crate::forwarded_transfers::ForwardedTransfers;
 use crate::http_server::ConnectionLimits;
+use crate::large_heaps::LargeHeapDecisions;
 use crate::metric_history::{MetricHistory, record_samples};
 use crate::node_queries::QueryHandlers;
 use crate::public_server::PublicListenerQuery;
@@ -64,6 +65,7 @@ pub struct Node {
     pub(crate) deployments: Arc<Deployments>,
     pub(crate) tokens: TokenCache,
     pub(crate) loaded_manifests: LoadedManifests,
+    pub(crate) large_heap_decisions: LargeHeapDecisions,
     pub(crate) query_handlers: QueryHandlers,
     pub(crate) queries: QueryService,
     pub(crate) memory: Arc<MemoryBudget>,
@@ -119,6 +121,7 @@ impl Node {
             deployments,
             tokens,
             loaded_manifests: LoadedManifests::default(),
+            large_heap_decisions: LargeHeapDecisions::default(),
             query_handlers: QueryHandlers::default(),
             queries: QueryService::new(scratch_directory),
             memory,

@@ -8,6 +8,7 @@ use pindb_protocol::{EntityKey, NodeId, ProtocolVersion};
 use pindb_runtime::{CallError, ErrorCode, QuarantineLevel, QuarantineList, RunningJob, Runtime};
 use serde::{Deserialize, Serialize};
 
+use crate::large_heaps::LargeHeapRecord;
 use crate::node::Node;
 use crate::shared_manifest::SharedManifest::Quarantine;
 
@@ -20,6 +21,9 @@ const PROPAGATION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct QuarantineManifest {
     pub version: u64,
     pub entities: Vec<CrashedEntity>,
+    /// Only the bucket's copy is read, so a change does not raise `version`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub large_heaps: Vec<LargeHeapRecord>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

@@ -42,6 +42,17 @@ const MAX_SWEEP_BACKOFF_FACTOR: u32 = 8;
 pub(crate) struct FailoverState {
     plans: Mutex<BTreeMap<LogId, Arc<Plan>>>,
     recoveries: Mutex<BTreeMap<LogId, SharedRecovery>>,
+    /// When this host last began to claim a partition that each host had not released.
+    pub takeover_times: Mutex<BTreeMap<NodeId, Duration>>,
+}
+
+impl Cluster {
+    /// Returns each failed host from which this one has taken over within `max_age`, and the time since then.
+    pub fn list_takeovers(&self, max_age: Duration) -> Vec<(NodeId, Duration)> {
+        let (mut times, now) = (self.failover.takeover_times.lock(), self.membership.get_time());
+        times.retain(|_, time| now < *time + max_age);
+        times.iter().map(|(node_id, time)| (node_id.clone(), now.saturating_sub(*time))).collect()
+    }
 }
 
 type SharedRecovery = Shared<BoxFuture<'static, Option<Arc<LogManifest>>>>;

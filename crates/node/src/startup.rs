@@ -293,6 +293,8 @@ pub(crate) async fn start_node(
         scratch_directory: data_directory.clone(),
     });
     node.context.tasks.spawn(crash_reporter.report_next_crash(node.clone()));
+    let filtering_node = node.clone();
+    pindb_runtime::set_large_heap_filter(Box::new(move |key| filtering_node.admit_large_heap(key)));
     // A change that was made since the first load may not have known this node. Every later one does.
     tokio::select! {
         () = node.cluster.wait_until_registered() => {}

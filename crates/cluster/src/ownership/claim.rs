@@ -310,6 +310,9 @@ impl ClaimBatch {
                         self.request_route(partition, node_id);
                         return Ok(None);
                     };
+                    if self.release.is_none() {
+                        cluster.failover.takeover_times.lock().insert(node_id.clone(), start_time);
+                    }
                     Some(end_index)
                 }
             };
