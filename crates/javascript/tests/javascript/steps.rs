@@ -31,6 +31,8 @@ async fn pay_order(host: &TestHost, id: &str) -> Result<Value, CallError> {
     loop {
         let mut request = create_call_request("Test", "a", "pay", &json!([id]));
         request.idempotency_key = Some(id.into());
+        // A delayed retry holds the later reads of its client.
+        request.client_id = 2;
         match host.execute_json(request).await {
             Err(error) if error.code == ErrorCode::Unavailable => {
                 tokio::time::sleep(Duration::from_millis(5)).await;
@@ -270,12 +272,47 @@ async fn rollbacks_of_other_calls_restart_the_steps_of_a_shared_instance_only_tw
             }
             wait_for_log(&host, count_runs(2)).await;
             let (failure, release) =
-                tokio::join!(biased; call_method(&host, "a", "fail"), call_read_only(&host, "a", "release"));
+                tokio::join!(biased; call_method(&host, "a", "fail"), release_from_other_client(&host));
             assert_eq!((failure.unwrap_err().code, release), (ErrorCode::ApplicationError, Ok(Value::Null)));
         });
         result.unwrap();
         assert_eq!(wait_for_log(&host, 0).await.len(), count_runs(2), "{kind:?}");
     }
+}
+
+/// A read of the default client would wait behind that client's delayed calls.
+async fn release_from_other_client(host: &TestHost) -> Result<Value, CallError> {
+    let mut request = create_read_only_request("a", "release");
+    request.client_id = 1;
+    host.execute_json(request).await
+}
+
+#[tokio::test]
+async fn reads_do_not_overtake_a_delayed_write_of_their_own_client() {
+    let members = format_payment(
+        "await step('a', async () => { this.append('run'); while (!globalThis.isReleased) await scheduler.wait(1); })",
+    )
+        + "fail() { this.append('lost'); throw new Error(); } release() { globalThis.isReleased = true; }
+        mark() { this.append('marked'); }";
+    let config = pindb_runtime::HostConfig { alarm_retry_delay_ms: 1, ..Default::default() };
+    let host = InstanceKind::Shared.start_host_with_config(&members, config);
+    let (result, ()) = tokio::join!(biased; pay_order(&host, "a"), async {
+        for run_count in 1..=2 {
+            wait_for_log(&host, run_count).await;
+            call_method(&host, "a", "fail").await.unwrap_err();
+        }
+        wait_for_log(&host, 3).await;
+        let (write, call_log, sql_log, release) = tokio::join!(biased;
+            call_method(&host, "a", "mark"),
+            call_read_only(&host, "a", "readLog"),
+            read_log(&host),
+            release_from_other_client(&host),
+        );
+        assert_eq!([write.err(), release.err()], [None, None]);
+        let expected = json!(["run", "run", "run", "marked"]);
+        assert_eq!([&call_log.unwrap(), &sql_log], [&expected; 2]);
+    });
+    result.unwrap();
 }
 
 /// Each run stores another step beside the long one, before the rollback.
@@ -303,7 +340,7 @@ async fn rollbacks_restart_a_step_only_twice_although_its_call_stores_other_step
         }
         wait_for_log(&host, 6).await;
         let (failure, release) =
-            tokio::join!(biased; call_method(&host, "a", "fail"), call_read_only(&host, "a", "release"));
+            tokio::join!(biased; call_method(&host, "a", "fail"), release_from_other_client(&host));
         assert_eq!((failure.unwrap_err().code, release), (ErrorCode::ApplicationError, Ok(Value::Null)));
     });
     result.unwrap();

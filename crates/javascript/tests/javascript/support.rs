@@ -182,10 +182,14 @@ pub fn create_keyed_request(method: &str) -> Request {
     request
 }
 
-pub async fn call_read_only(host: &TestHost, name: &str, method: &str) -> Result<Value, CallError> {
+pub fn create_read_only_request(name: &str, method: &str) -> Request {
     let operation =
         Operation::ReadOnlyCall { method: method.into(), arguments: Default::default(), order: None };
-    host.execute_json(Request::new(EntityKey::new("Test", name).unwrap(), operation)).await
+    Request::new(EntityKey::new("Test", name).unwrap(), operation)
+}
+
+pub async fn call_read_only(host: &TestHost, name: &str, method: &str) -> Result<Value, CallError> {
+    host.execute_json(create_read_only_request(name, method)).await
 }
 
 #[track_caller]

@@ -32,6 +32,22 @@ impl EntityState {
         slot.enqueue_at(deadline, Job::CheckTimeouts);
         (run.delays_events, run.protected_steps) = (delays_events, protected_steps);
     }
+
+    /// Whether `job`, which the delay itself exempts, would overtake a delayed request of its own connection or batch.
+    pub fn follows_delayed_request(&self, job: &Job) -> bool {
+        let get_client_id = |job: &Job| match job {
+            Job::Request(request) if request.call_depth == 0 => Some(request.responder.flow.client_id),
+            _ => None,
+        };
+        !self.deferred_jobs.is_empty()
+            && (job.is_read_only_call() || job.is_sql())
+            && self.exclusive_work.is_none()
+            && self.instance.as_ref().is_some_and(|instance| instance.activity.is_delaying_events())
+            && get_client_id(job).is_some_and(|client_id| {
+                (self.deferred_jobs.iter())
+                    .any(|earlier| get_client_id(earlier) == Some(client_id) && !earlier.is_abandoned())
+            })
+    }
 }
 
 impl Activity {
