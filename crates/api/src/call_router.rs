@@ -20,6 +20,7 @@ use pindb_runtime::{
 };
 use pindb_transport::{Lane, MAX_MESSAGE_BYTES, NodeContext, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 pub(crate) use self::batch_order::{BatchOrder, BatchPosition};
@@ -296,7 +297,10 @@ impl CallRouter {
         loop {
             request.timeout_ms = Some((deadline - Instant::now()).as_micros().div_ceil(1000) as u64);
             let is_redirect = forwarding == Forwarding::Disabled && matches!(route, Route::Remote { .. });
+            let (attempt_guard, attempt_end) =
+                (listing.is_some() && !can_abandon_attempt(&request)).then(oneshot::channel).unzip();
             let attempt = async {
+                let _guard = attempt_guard;
                 match (&route, first_error.take()) {
                     (_, Some(error)) => Some(Err(error)),
                     (Route::Remote { node_id, .. }, _) if needs_probe => {
@@ -314,8 +318,9 @@ impl CallRouter {
                 }
             };
             // The attempt's first poll sends or queues it.
-            let record_attempt = async { listing.iter().for_each(|listing| listing.record_attempt(&route)) };
-            let (Some(result), ()) = futures::future::join(attempt, record_attempt).await else {
+            let record_attempt =
+                async { listing.as_ref().map(|listing| listing.record_attempt(&route, attempt_end)) };
+            let (Some(result), _) = futures::future::join(attempt, record_attempt).await else {
                 needs_probe = false;
                 continue;
             };

@@ -10,6 +10,7 @@ use std::task::{Context, Poll, Waker};
 
 use futures::future::{FusedFuture, MaybeDone, maybe_done};
 use parking_lot::Mutex;
+use pindb_protocol::NodeId;
 use tokio::sync::oneshot;
 
 tokio::task_local! {
@@ -63,12 +64,14 @@ pub fn run_ordered_call<F: Future<Output: Send> + Send + 'static>(
 pub(crate) struct Wakeup {
     sender: oneshot::Sender<()>,
     call: Option<Weak<dyn ResumeCall>>,
+    /// The node whose reply the call must await before it can be sent again, and the end of that wait.
+    pub pending_reply: Option<(NodeId, oneshot::Receiver<()>)>,
 }
 
 impl Wakeup {
     pub fn for_current_call() -> (Self, oneshot::Receiver<()>) {
         let (sender, receiver) = oneshot::channel();
-        (Self { sender, call: CURRENT_CALL.try_with(Weak::clone).ok() }, receiver)
+        (Self { sender, call: CURRENT_CALL.try_with(Weak::clone).ok(), pending_reply: None }, receiver)
     }
 
     /// Completes the receiver, and polls its call on this thread if that runs in [`run_ordered_call`].

@@ -7,7 +7,8 @@
 //! earliest due waiter, so the order also holds if the route changes again meanwhile.
 //!
 //! A call is also *listed* from its arrival to its end, with the route of its latest attempt. So it keeps its position
-//! while its thread is between two waits.
+//! while its thread is between two waits. If it cannot abandon that attempt, later calls also wait for the reply of a
+//! former owner that still runs, which usually refuses the call.
 //!
 //! An owner can also become reachable again on the same route. So an entity's calls that retry a route all become due
 //! when the first of their timers expires. On their own timers, they would reach that owner in any order.
@@ -19,7 +20,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, MutexGuard};
 use pindb_executor::TaskScope;
-use pindb_protocol::EntityKey;
+use pindb_protocol::{EntityKey, NodeId};
 use tokio::runtime::Handle;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -29,6 +30,8 @@ use crate::{Cluster, Route};
 
 /// A task resumes this many calls before it lets other tasks run.
 const WAKE_GROUP_SIZE: usize = 64;
+/// How long an entity's calls wait in total for a former owner's replies to earlier ones.
+const FORMER_OWNER_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The call's arrival time, and a unique number.
 type WaiterId = (Instant, u64);
@@ -158,16 +161,17 @@ impl<'a> CallListing<'a> {
     }
 
     /// Records that the call has been sent on `route`. Once that changes, no later call resumes before this one is polled.
-    pub fn record_attempt(&self, route: &Route) {
+    /// `attempt_end` completes with an attempt that the call cannot abandon.
+    pub fn record_attempt(&self, route: &Route, attempt_end: Option<oneshot::Receiver<()>>) {
         let WaiterGuard(waiters, key, id) = self.0;
+        let mut wakeup = Wakeup::for_current_call().0;
+        if let Route::Remote { node_id, .. } = route {
+            wakeup.pending_reply = attempt_end.map(|attempt_end| (node_id.clone(), attempt_end));
+        }
         let mut table = waiters.table.lock();
         let entity = table.entry(key.clone()).or_insert_with(EntityWaiters::new);
         entity.remove_waiter(id);
-        entity.insert_waiter(
-            Condition::Listed { stale_route: route.clone() },
-            id,
-            Wakeup::for_current_call().0,
-        );
+        entity.insert_waiter(Condition::Listed { stale_route: route.clone() }, id, wakeup);
     }
 }
 
@@ -175,6 +179,8 @@ trait RouteSource: Send + Sync + 'static {
     fn get_waiters(&self) -> &RouteWaiters;
 
     fn get_tasks(&self) -> &TaskScope;
+
+    fn is_host_running(&self, node_id: &NodeId) -> bool;
 
     /// Returns a lookup function. No route changes until it is dropped.
     fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route;
@@ -313,9 +319,22 @@ async fn resume_calls(source: Arc<impl RouteSource>, key: EntityKey) {
         }
         wakeup
     };
+    // After a split, the same node may run the call for a long time.
+    let is_former_owner = |owner: &NodeId| {
+        let route = source.lock_routes()(&key);
+        !matches!(route, Route::Remote { node_id, .. } if node_id == *owner)
+    };
+    let mut reply_deadline = None;
     loop {
         for _ in 0..WAKE_GROUP_SIZE {
-            let Some(wakeup) = source.update_waiters(&key, take_first_due) else { return };
+            let Some(mut wakeup) = source.update_waiters(&key, take_first_due) else { return };
+            if let Some((owner, attempt_end)) = wakeup.pending_reply.take()
+                && is_former_owner(&owner)
+                && source.is_host_running(&owner)
+            {
+                let deadline = *reply_deadline.get_or_insert_with(|| Instant::now() + FORMER_OWNER_TIMEOUT);
+                _ = tokio::time::timeout_at(deadline, attempt_end).await;
+            }
             wakeup.resume_call().await;
         }
         tokio::task::yield_now().await;
@@ -329,6 +348,10 @@ impl RouteSource for Cluster {
 
     fn get_tasks(&self) -> &TaskScope {
         &self.membership.context.tasks
+    }
+
+    fn is_host_running(&self, node_id: &NodeId) -> bool {
+        Self::is_host_running(self, node_id)
     }
 
     fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route {
@@ -352,7 +375,7 @@ impl Cluster {
         arrival_time: Instant,
     ) -> CallListing<'a> {
         let listing = CallListing::new(&self.route_waiters, key, arrival_time);
-        listing.record_attempt(route);
+        listing.record_attempt(route, None);
         listing
     }
 

@@ -27,6 +27,10 @@ impl RouteSource for TestRoutes {
         self.tasks.get_or_init(TaskScope::new)
     }
 
+    fn is_host_running(&self, node_id: &NodeId) -> bool {
+        *node_id != "failed".into()
+    }
+
     fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route {
         let epoch = self.epoch.lock();
         move |key| {
@@ -184,7 +188,7 @@ async fn a_call_keeps_its_position_while_its_thread_is_between_two_waits() {
         let (call_routes, call_key) = (routes.clone(), key.clone());
         let first_call = run_ordered_call(async move {
             let listing = CallListing::new(&call_routes.waiters, &call_key, start_time);
-            listing.record_attempt(&Route::Unknown);
+            listing.record_attempt(&Route::Unknown, None);
             sender.send(()).unwrap();
             // The thread stalls until the route has changed, and the later call has run or waits for this one.
             let is_resumed = || call_routes.waiters.table.lock()[&call_key].resumed_id.is_some();
@@ -210,5 +214,37 @@ async fn a_call_keeps_its_position_while_its_thread_is_between_two_waits() {
         later_call.await;
         thread.join().unwrap();
         assert_eq!(*routes.attempts.lock(), [(0, 2), (1, 2)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_later_call_waits_for_a_running_former_owner_to_refuse_an_earlier_one() {
+    for (owner, reply_delay_ms, expected_order, expected_delay) in [
+        ("running", 100, [0, 1], Duration::from_millis(100)),
+        ("running", 5000, [1, 0], FORMER_OWNER_TIMEOUT),
+        ("failed", 100, [1, 0], Duration::ZERO),
+    ] {
+        let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
+        let (node_id, url, path) = (owner.into(), "".into(), Default::default());
+        let old_route = Route::Remote { node_id, url, epoch: Epoch(1), path };
+        let (earlier_routes, earlier_route) = (routes.clone(), old_route.clone());
+        let mut earlier_call = Box::pin(run_ordered_call(async move {
+            let key = EntityKey::new("Flight", "moved").unwrap();
+            let listing = CallListing::new(&earlier_routes.waiters, &key, start_time);
+            let (attempt_guard, attempt_end) = oneshot::channel();
+            listing.record_attempt(&earlier_route, Some(attempt_end));
+            tokio::time::sleep(Duration::from_millis(reply_delay_ms)).await;
+            drop(attempt_guard);
+            earlier_routes.send_call("moved", earlier_route, start_time, 0).await;
+        }));
+        assert!(futures::poll!(&mut earlier_call).is_pending());
+        routes.set_epoch(2);
+        let later_routes = routes.clone();
+        let later_call = run_ordered_call(async move {
+            later_routes.send_call("moved", old_route, start_time, 1).await;
+            start_time.elapsed()
+        });
+        assert_eq!(tokio::join!(earlier_call, later_call).1, expected_delay, "{owner}");
+        assert_eq!(*routes.attempts.lock(), expected_order.map(|index| (index, 2)), "{owner}");
     }
 }
