@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use pindb_executor::{Group, Task, get_slice_duration, get_slice_id, is_slice_long, set_slice_handler};
 use pindb_flow_control::Flow;
 use pindb_protocol::{EntityKey, EntityPin};
@@ -64,6 +64,19 @@ struct Inbox {
     interruption: Option<Interruption>,
     /// The number of [`JobSuspension`]s.
     suspension_count: u8,
+}
+
+impl Inbox {
+    fn pop_job(&mut self) -> Option<Job> {
+        self.interruption = None;
+        self.jobs.pop_front()
+    }
+
+    fn remove_abandoned_jobs(&mut self) {
+        while self.jobs.front().is_some_and(Job::is_abandoned) {
+            self.pop_job();
+        }
+    }
 }
 
 /// While it exists, the entity starts no job.
@@ -144,7 +157,7 @@ impl Slot {
 
     pub fn enqueue(self: &Arc<Self>, job: Job) {
         let mut inbox = self.inbox.lock();
-        while inbox.jobs.pop_front_if(|job| job.is_abandoned()).is_some() {}
+        inbox.remove_abandoned_jobs();
         // The slot may be queued behind the long turns of an abandoned request's handler, or of its class's alarms.
         let flow = self.get_caller_flow(&inbox, &job).or_else(|| job.get_flow(self));
         let has_new_handler = flow.is_some_and(|flow| flow.handler_id != inbox.flow.handler_id)
@@ -181,7 +194,7 @@ impl Slot {
     /// handler is at `Flow::max_long_tasks`. It then only passes the wake-up to the next waiter.
     pub fn enqueue_wakeup(self: &Arc<Self>) {
         let mut inbox = self.inbox.lock();
-        while inbox.jobs.pop_front_if(|job| job.is_abandoned()).is_some() {}
+        inbox.remove_abandoned_jobs();
         inbox.jobs.push_back(Job::CheckTimeouts);
         inbox.is_slice_due |= !std::mem::replace(&mut inbox.is_scheduled, true);
         inbox.has_wakeup = true;
@@ -269,16 +282,14 @@ impl Slot {
 
     /// Deferred jobs precede those in the inbox, except for an operator's request that has waited too long.
     fn take_next_job(&self, state: &mut EntityState) -> Option<Job> {
-        if self.inbox.lock().suspension_count > 0 {
+        let mut inbox = self.inbox.lock();
+        if inbox.suspension_count > 0 {
             return None;
         }
-        let can_resume = !state.deferred_jobs.is_empty() && self.get_interruption().is_none();
-        let deferred_job = can_resume.then(|| state.resume_deferred_job(self)).flatten();
-        let mut inbox = self.inbox.lock();
-        let job = deferred_job.or_else(|| {
-            inbox.interruption = None;
-            inbox.jobs.pop_front()
-        })?;
+        let can_resume = !state.deferred_jobs.is_empty() && inbox.interruption.is_none();
+        let deferred_job =
+            can_resume.then(|| MutexGuard::unlocked(&mut inbox, || state.resume_deferred_job(self)));
+        let job = deferred_job.flatten().or_else(|| inbox.pop_job())?;
         inbox.flow = job.get_flow(self).unwrap_or(inbox.flow);
         if job.get_responder().is_some() {
             inbox.request_flow = inbox.flow;

@@ -184,3 +184,32 @@ async fn callback_to_a_draining_partition_follows_the_call_that_the_drain_refuse
     finish_call(&host, &mut incoming_calls, call).await;
     closing.await.unwrap();
 }
+
+#[tokio::test]
+async fn a_withdrawn_inspection_lets_no_call_overtake_deferred_ones() {
+    let host = start_shared_class(
+        "async blockEvents() { await this.ctx.blockConcurrencyWhile(() => scheduler.wait(20)); }
+         runLongTurn() { for (const endTime = Date.now() + 400; Date.now() < endTime; ); }",
+    );
+    for name in ["a", "b", "c"] {
+        let call = async |method, arguments| host.call_method("Test", name, method, arguments).await.unwrap();
+        call("append", json!([0])).await;
+        let inspect_and_append = async {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+            let mut request =
+                Request::new(pindb_protocol::EntityKey::new("Test", name).unwrap(), Operation::Inspect);
+            // It moves to the front of the queue, and is withdrawn while the long turn still runs.
+            request.timeout_ms = Some(100);
+            _ = host.execute_json(request).await;
+            call("append", json!([2])).await;
+        };
+        tokio::join!(
+            biased;
+            call("blockEvents", json!([])),
+            call("runLongTurn", json!([])),
+            call("append", json!([1])),
+            inspect_and_append
+        );
+        assert_eq!(call("readLog", json!([])).await, json!([0, 1, 2]));
+    }
+}
