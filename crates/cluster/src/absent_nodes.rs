@@ -93,7 +93,7 @@ impl Cluster {
         registrations
     }
 
-    fn list_absent_nodes(&self) -> Vec<(NodeId, SiteId)> {
+    pub(crate) fn list_absent_nodes(&self) -> Vec<(NodeId, SiteId)> {
         let sites = self.get_absent_registrations().sites;
         sites.into_iter().filter_map(|(node_id, site)| Some((node_id, site?))).collect()
     }

@@ -153,7 +153,9 @@ impl Cluster {
             relays: Vec::new(),
         });
         self.update_drain_reasons(|_| {});
-        tasks.spawn(run_membership(membership.clone(), self.archive.clone()));
+        let cluster = self.clone();
+        let list_absent_sites = move || cluster.summarize_absent_nodes().1;
+        tasks.spawn(run_membership(membership.clone(), self.archive.clone(), list_absent_sites));
         tasks.spawn(monitor_registration(membership.clone(), self.archive.clone()));
         tasks.spawn(accept_remaining_nodes(membership.clone()));
         tasks.spawn(synchronize_clock(self.clone()));

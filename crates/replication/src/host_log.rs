@@ -11,7 +11,7 @@ use pindb_archive::{Archive, ArchiveError};
 use pindb_executor::{Environment, combine_wakeups};
 use pindb_protocol::{
     AppendRefusal, BatchIndex, CommitLog, ConfirmCallback, Ensemble, EntityKey, LinkEncoder, LogEnded, LogId,
-    LogManifest, LogRecord, LogWriter, NodeInstance, RelayLatency, RelayMessage, WriterAction,
+    LogManifest, LogRecord, LogWriter, NodeId, NodeInstance, RelayLatency, RelayMessage, WriterAction,
 };
 use pindb_transport::{NodeContext, Service};
 use tokio::sync::{Semaphore, oneshot, watch};
@@ -27,6 +27,8 @@ use crate::{LogConfig, RecoveryError, recover_log};
 const CANDIDATE_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A busy host, or one with distant relays, can be without a lease for this long although it has a quorum.
 const MAX_LEASE_GAP: Duration = Duration::from_millis(400);
+/// TCP, TLS and the `Hello`s take one each before a connection carries the first heartbeat.
+const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
 
 type Writer = LogWriter<ConfirmCallback>;
 type Action = WriterAction<ConfirmCallback>;
@@ -39,6 +41,11 @@ pub trait RelaySelector: Send + Sync + 'static {
 
     /// Whether the cluster has a relay outside this node's site, even one that is down.
     fn has_remote_relays(&self) -> bool;
+
+    /// The expected round trip to `relay`, or zero if it is unknown.
+    fn get_round_trip(&self, _relay: &NodeId) -> Duration {
+        Duration::ZERO
+    }
 }
 
 /// The log that this host writes. A node has at most one that has not ended.
@@ -110,7 +117,8 @@ impl HostLog {
             sent_byte_counter: metrics::counter!("pindb_log_sent_bytes_total"),
         });
         let has_remote_relays = log.selector.has_remote_relays();
-        log.mark_remote_members(&mut log.writer.lock(), has_remote_relays);
+        let round_trips = log.list_round_trips(&log.get_ensemble().members);
+        log.describe_members(&mut log.writer.lock(), has_remote_relays, &round_trips);
         register_service(&log.context, Service::LogWriter, &log, |log, sender, message, _| {
             log.update_writer(|writer, now| writer.handle_message(now, sender, message));
         });
@@ -135,6 +143,10 @@ impl HostLog {
 
     pub fn get_relay_latencies(&self) -> Vec<RelayLatency> {
         self.writer.lock().get_relay_latencies()
+    }
+
+    pub fn has_responsive_remote_member(&self) -> bool {
+        self.writer.lock().has_responsive_remote_member()
     }
 
     /// A record that is appended after this call has a higher index.
@@ -260,9 +272,10 @@ impl HostLog {
                 self.context.tasks.spawn(async move {
                     let proposal = log.selector.select_relays(&members, &excluded);
                     let has_remote_relays = log.selector.has_remote_relays();
+                    let round_trips = log.list_round_trips(&proposal);
                     log.update_writer(|writer, now| {
                         writer.propose_ensemble(now, proposal);
-                        log.mark_remote_members(writer, has_remote_relays);
+                        log.describe_members(writer, has_remote_relays, &round_trips);
                     });
                 });
             }
@@ -273,8 +286,23 @@ impl HostLog {
         }
     }
 
-    fn mark_remote_members(&self, writer: &mut Writer, has_remote_relays: bool) {
+    fn list_round_trips(&self, relays: &[NodeInstance]) -> Vec<(NodeId, Duration)> {
+        relays
+            .iter()
+            .map(|relay| (relay.node_id.clone(), self.selector.get_round_trip(&relay.node_id)))
+            .collect()
+    }
+
+    fn describe_members(
+        &self,
+        writer: &mut Writer,
+        has_remote_relays: bool,
+        round_trips: &[(NodeId, Duration)],
+    ) {
         let NodeContext { network, site, .. } = &self.context;
+        for (node_id, round_trip) in round_trips {
+            writer.allow_handshake_time(node_id, HANDSHAKE_ROUND_TRIP_COUNT * *round_trip);
+        }
         writer.set_has_remote_relays(has_remote_relays);
         writer.mark_remote_members(|node_id| {
             network.get_address(node_id).is_some_and(|peer| peer.site != *site)

@@ -1,6 +1,7 @@
 //! Starts, stops and observes simulated nodes.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
@@ -134,6 +135,12 @@ impl Fleet {
     }
 
     pub async fn add_nodes(&mut self, count: usize, roles: &[Role]) {
+        let indexes = self.define_nodes(count, roles);
+        self.start_nodes(indexes).await;
+    }
+
+    /// Adds nodes without starting them, and returns their indexes. The cluster never learns of those that stay unstarted.
+    pub fn define_nodes(&mut self, count: usize, roles: &[Role]) -> Range<usize> {
         for _ in 0..count {
             let disk = MemoryDisk::new(DISK_BYTES);
             self.nodes.push(Node {
@@ -145,7 +152,7 @@ impl Fleet {
             });
             self.topology.lock().usage.push(NodeUsage::default());
         }
-        self.start_nodes(self.nodes.len() - count..self.nodes.len()).await;
+        self.nodes.len() - count..self.nodes.len()
     }
 
     /// Starts a process for the node. One that is already running keeps running, with its own copy of the disk.
@@ -288,6 +295,16 @@ impl Fleet {
     /// Delays each message that the node sends to another.
     pub fn set_node_delay(&self, index: usize, delay: Duration) {
         self.topology.lock().node_delays.insert(index, delay);
+    }
+
+    /// Adds `distance` to the round trips between the site of node `index` and all others.
+    pub fn set_site_distance(&self, index: usize, distance: Duration) {
+        self.topology.lock().site_distances.insert(index % self.config.site_count, distance);
+    }
+
+    /// From now on, the first messages on each lane between two nodes wait for a handshake.
+    pub fn enable_handshakes(&self) {
+        self.topology.lock().connection_times.get_or_insert_default();
     }
 
     pub fn set_sync_delay(&self, index: usize, delay: Duration) {

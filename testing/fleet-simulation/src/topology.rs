@@ -7,7 +7,10 @@ use std::time::Duration;
 use pindb_executor::Environment;
 use pindb_protocol::{NodeId, SiteId};
 use pindb_transport::{Service, Transmission};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+/// TCP, TLS and the `Hello`s take one each.
+const HANDSHAKE_ROUND_TRIP_COUNT: u32 = 3;
 
 /// What one node used since its usage was last taken.
 #[derive(Clone, Debug, Default)]
@@ -31,6 +34,10 @@ pub(crate) struct Topology {
     pub max_jitter: Duration,
     /// Added to each message that a node sends to another.
     pub node_delays: BTreeMap<usize, Duration>,
+    /// Added to the round trips between each site, by index, and all others.
+    pub site_distances: BTreeMap<usize, Duration>,
+    /// When the connection of each lane and pair of nodes opened or will open. With `None`, handshakes take no time.
+    pub connection_times: Option<FxHashMap<(u8, usize, usize), Duration>>,
     pub usage: Vec<NodeUsage>,
 }
 
@@ -53,6 +60,8 @@ impl Topology {
             is_blocked: Box::new(|_, _| false),
             max_jitter: Duration::ZERO,
             node_delays: BTreeMap::new(),
+            site_distances: BTreeMap::new(),
+            connection_times: None,
             usage: Vec::new(),
         }
     }
@@ -62,9 +71,13 @@ impl Topology {
         let step_count = (sender % self.site_count).abs_diff(recipient % self.site_count);
         let compute_chord =
             |step_count: usize| (TAU / 2.0 * step_count as f64 / self.site_count as f64).sin();
+        let distances = [sender, recipient].map(|node| self.site_distances.get(&(node % self.site_count)));
         match step_count {
             0 => Duration::from_millis(1),
-            _ => Duration::from_millis(10).mul_f64(compute_chord(step_count) / compute_chord(1)),
+            _ => {
+                Duration::from_millis(10).mul_f64(compute_chord(step_count) / compute_chord(1))
+                    + distances.into_iter().flatten().sum::<Duration>()
+            }
         }
     }
 
@@ -85,7 +98,14 @@ impl Topology {
                 usage.message_bytes += message.payload.len() as u64;
             }
         }
-        let mut delay = self.compute_round_trip(sender, recipient) / 2;
+        let round_trip = self.compute_round_trip(sender, recipient);
+        let mut delay = round_trip / 2;
+        if let Some(connection_times) = &mut self.connection_times {
+            let now = environment.get_monotonic_time();
+            let connection = (message.lane as u8, sender.min(recipient), sender.max(recipient));
+            let open_time = now + HANDSHAKE_ROUND_TRIP_COUNT * round_trip;
+            delay += connection_times.entry(connection).or_insert(open_time).saturating_sub(now);
+        }
         delay += self.node_delays.get(&sender).copied().filter(|_| sender != recipient).unwrap_or_default();
         if !self.max_jitter.is_zero() {
             delay += self.max_jitter.mul_f64(environment.generate_random() as f64 / u64::MAX as f64);

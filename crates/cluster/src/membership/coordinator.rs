@@ -8,7 +8,7 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use pindb_archive::Archive;
 use pindb_executor::TaskScope;
-use pindb_protocol::{NodeId, NodeInstance};
+use pindb_protocol::{NodeId, NodeInstance, SiteId};
 
 use super::Membership;
 use super::change_feed::ChangeFeed;
@@ -34,7 +34,7 @@ pub(super) async fn run_coordinator(
     membership: &Arc<Membership>,
     archive: &Archive,
     term: u64,
-    predecessor: Option<NodeId>,
+    known_peers: &[(NodeId, SiteId)],
 ) {
     tracing::info!(site = %membership.context.site, term, "this node is the coordinator of its site");
     let tasks = membership.context.tasks.child();
@@ -50,8 +50,9 @@ pub(super) async fn run_coordinator(
     coordinator.feed.append_facts(unsent_facts.into(), true, membership.get_time());
     membership.update_own_record(|record| record.is_coordinator = true);
     // A predecessor that still runs steps down at the first poll of this term.
-    if let Some(node_id) = predecessor {
-        coordinator.peers.add_peer(membership, &node_id, &membership.context.site, term - 1);
+    for (node_id, site) in known_peers {
+        let known_term = if *site == membership.context.site { term - 1 } else { 0 };
+        coordinator.peers.add_peer(membership, node_id, site, known_term);
     }
     tokio::select! {
         biased;

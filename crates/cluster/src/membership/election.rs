@@ -1,8 +1,9 @@
 //! Follows the site's coordinator, and replaces it by conditional put when it does not answer.
 //!
-//! A node stays with its coordinator for as long as that answers, whatever the manifest says. So a split site
-//! has one coordinator in each part instead of repeated elections, and the lower term yields when they meet.
+//! A node stays with its coordinator for as long as that answers, whatever the manifest says, unless it has better links.
+//! So a split site has one coordinator in each part instead of repeated elections, and the lower term yields when they meet.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +18,7 @@ use super::change_feed::MAX_MESSAGE_FACTS;
 use super::coordinator::run_coordinator;
 use super::registration::{Registration, format_registration_path, update_registration};
 use super::subscription::{Subscription, SubscriptionError};
+use super::takeover::wait_for_takeover;
 use crate::directory::{Directory, NodeEntry};
 use crate::fact::Fact;
 use crate::messages::{Notify, Publish, Subscriber, send_message, send_request};
@@ -104,19 +106,32 @@ pub(super) async fn read_coordinator(
 }
 
 /// Keeps this registered node connected to the cluster, as a member or as a coordinator.
-pub(crate) async fn run_membership(membership: Arc<Membership>, archive: Archive) {
-    let mut failed_term = None;
+pub(crate) async fn run_membership(
+    membership: Arc<Membership>,
+    archive: Archive,
+    list_absent_sites: impl Fn() -> BTreeSet<SiteId>,
+) {
+    let (mut failed_term, mut takeover_peers) = (None, Vec::new());
     while membership.get_own_record().is_some_and(|record| record.state != NodeState::Stopped) {
         let find = || find_coordinator(&membership, &archive, failed_term);
         let (manifest, predecessor) = retry_until_success(&membership, "find the coordinator", find).await;
-        if manifest.node_id == *membership.node_id() {
-            run_coordinator(&membership, &archive, manifest.term, predecessor).await;
-        } else {
-            let Err(error) = follow_coordinator(&membership, &manifest).await;
-            tracing::info!(coordinator = %manifest.node_id, %error, "lost the coordinator");
-            wait_for_turn(&membership, &manifest.node_id).await;
-        }
+        let predecessor = predecessor.map(|node_id| (node_id, membership.context.site.clone()));
+        let known_peers = Vec::from_iter(takeover_peers.drain(..).chain(predecessor));
         failed_term = Some(manifest.term);
+        if manifest.node_id == *membership.node_id() {
+            run_coordinator(&membership, &archive, manifest.term, &known_peers).await;
+        } else {
+            tokio::select! {
+                biased;
+                Err(error) = follow_coordinator(&membership, &manifest) => {
+                    tracing::info!(coordinator = %manifest.node_id, %error, "lost the coordinator");
+                    wait_for_turn(&membership, &manifest.node_id).await;
+                }
+                takeover = wait_for_takeover(&membership, &archive, &manifest.node_id, &list_absent_sites) => {
+                    (failed_term, takeover_peers) = (Some(takeover.term), takeover.peers);
+                }
+            }
+        }
         // The steps above can all be ready at once, and a task is cancelled only while it waits.
         tokio::time::sleep(Duration::from_millis(1)).await;
     }

@@ -9,6 +9,7 @@ mod isolation;
 mod peers;
 pub(crate) mod registration;
 mod subscription;
+mod takeover;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;

@@ -4,11 +4,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_archive::ArchiveError;
-use pindb_protocol::{CommitLog, ENSEMBLE_SIZE, LogId, LogManifest, PartitionHost};
+use pindb_protocol::{CommitLog, ENSEMBLE_SIZE, LogId, LogManifest, Mutation, PartitionHost};
 use pindb_replication::{HostLog, RecoveryError, RelaySelector, recover_log};
 
 use super::owned_log::OwnedLog;
 use super::reclaim::PreviousOwnership;
+use super::release::is_object_store_usable;
 use super::sweep::{sweep_partitions, wait_for_seeding_turn};
 use crate::Cluster;
 use crate::failover::fail_over;
@@ -22,6 +23,7 @@ use crate::slow_nodes::stalled_hand_over::end_log_if_hand_over_stalls;
 use crate::standby::feed::feed_standbys;
 
 const CLOSED_LOG_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const MISSING_RELAY_WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub(crate) async fn run_host(
     cluster: Arc<Cluster>,
@@ -33,7 +35,7 @@ pub(crate) async fn run_host(
         cluster.clock.wait_until_synchronized().await;
         wait_for_relays(&cluster, previous.is_some()).await;
         // If another site has been unreachable since this node's start, only the registrations show that it exists.
-        if !DirectorySelector(cluster.clone()).has_remote_relays() {
+        if !DirectorySelector::new(cluster.clone()).has_remote_relays() {
             retry_until_success(membership, "list the registered nodes", || cluster.load_absent_nodes())
                 .await;
         }
@@ -56,6 +58,7 @@ pub(crate) async fn run_host(
         owned.tasks.spawn(report_partition_sizes(cluster.clone(), owned.clone()));
         owned.tasks.spawn(end_log_if_hand_over_stalls(cluster.clone(), owned.clone()));
         owned.tasks.spawn(end_log_when_isolated(cluster.clone(), owned.clone()));
+        owned.tasks.spawn(close_log_when_site_is_cut_off(cluster.clone(), owned.clone()));
         tokio::select! {
             biased;
             () = owned.log.wait_until_ended() => {}
@@ -82,7 +85,7 @@ async fn start_standbys(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
 /// restart calls are waiting, so it does not wait long for a missing host.
 async fn wait_for_relays(cluster: &Arc<Cluster>, is_restart: bool) {
     let membership = &cluster.membership;
-    let selector = DirectorySelector(cluster.clone());
+    let selector = DirectorySelector::new(cluster.clone());
     let startup_wait = Duration::from_millis(membership.config.startup_wait_ms);
     let deadline = membership.get_time() + 4 * startup_wait;
     loop {
@@ -130,8 +133,21 @@ async fn open_log(
         None => register_log(cluster).await?,
     };
     let (context, archive) = (membership.context.clone(), cluster.archive.clone());
-    let selector = Arc::new(DirectorySelector(cluster.clone()));
-    HostLog::open(context, archive, cluster.log_config.clone(), selector, log_id).await
+    let selector = Arc::new(DirectorySelector::new(cluster.clone()));
+    let report_missing_relays = async {
+        loop {
+            tokio::time::sleep(MISSING_RELAY_WARNING_INTERVAL).await;
+            tracing::warn!(
+                needs_remote_relay = cluster.has_own_site_limit(),
+                "cannot open a log without 3 reachable relays; start the missing nodes, or remove those that are lost"
+            );
+        }
+    };
+    tokio::select! {
+        biased;
+        result = HostLog::open(context, archive, cluster.log_config.clone(), selector, log_id) => result,
+        never = report_missing_relays => never,
+    }
 }
 
 async fn publish_ensembles(cluster: &Cluster, owned: &OwnedLog) {
@@ -177,6 +193,35 @@ async fn end_log_when_isolated(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
         // If every relay is lost instead, this host holds the last copy of the unarchived commits.
         if log.get_archived_index() >= log.get_committed_index() {
             return log.end();
+        }
+    }
+}
+
+/// Gives the partitions up if only this site's relays answer, and may not form a quorum. The other sites usually close
+/// the log first, but cannot if one of its three members there has failed too.
+async fn close_log_when_site_is_cut_off(cluster: Arc<Cluster>, owned: Arc<OwnedLog>) {
+    let (log, membership) = (&owned.log, &cluster.membership);
+    let is_cut_off = || {
+        !log.has_recent_quorum()
+            && !log.has_responsive_remote_member()
+            && cluster.is_local_quorum_forbidden()
+            && !Mutation::KeepLogOfCutOffSite.is_active()
+    };
+    let mut contact_time = membership.get_time();
+    loop {
+        tokio::time::sleep(membership.config.get_heartbeat_interval()).await;
+        if !is_cut_off() {
+            contact_time = membership.get_time();
+        } else if membership.get_time() > contact_time + 2 * membership.config.get_node_timeout()
+            && log.get_archived_index() >= log.get_committed_index()
+            // Without the object store no other host could take over, and the links may return first.
+            && is_object_store_usable(&cluster, &owned).await
+            && is_cut_off()
+        {
+            tracing::warn!(log_id = %log.log_id(), "no relay of another site answers; closing the log");
+            let log = log.clone();
+            membership.context.tasks.spawn(async move { log.close_if_archived().await });
+            return;
         }
     }
 }

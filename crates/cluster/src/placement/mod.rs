@@ -9,4 +9,5 @@ pub(crate) mod relay_selection;
 mod relief_plan;
 mod return_limits;
 pub(crate) mod saturation;
+mod site_backoffs;
 pub(crate) mod successors;

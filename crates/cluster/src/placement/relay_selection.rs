@@ -1,12 +1,14 @@
 //! Chooses a host's relays by site, round trip and load.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use pindb_protocol::{ENSEMBLE_SIZE, NodeId, NodeInstance, SiteId, WRITE_QUORUM};
+use parking_lot::Mutex;
+use pindb_protocol::{ENSEMBLE_SIZE, Mutation, NodeId, NodeInstance, SiteId, WRITE_QUORUM};
 use pindb_replication::RelaySelector;
 
+use super::site_backoffs::{SiteBackoffs, SiteFailures};
 use crate::Cluster;
 use crate::directory::{Directory, NodeEntry};
 use crate::fact::compute_hash;
@@ -16,29 +18,93 @@ use crate::node_record::NodeState;
 const ROUND_TRIP_TOLERANCE: Duration = Duration::from_millis(3);
 /// The least loaded of this many relays of a site is chosen.
 const LOAD_CHOICE_COUNT: usize = 3;
+/// With at most this many members in the host's site, the other sites can recover its log by themselves.
+const OWN_SITE_LIMIT: usize = WRITE_QUORUM - 1;
 
-pub(crate) struct DirectorySelector(pub Arc<Cluster>);
+impl Cluster {
+    /// Whether `OWN_SITE_LIMIT` applies, which it does if the other sites could take over this site's partitions: they
+    /// are two or more, and have a quorum of relays. A node that is down, unreachable or absent may be running, so it counts.
+    pub(crate) fn has_own_site_limit(&self) -> bool {
+        // In this order, a relay that joins between the two listings is not omitted.
+        let absent_nodes = self.list_absent_nodes();
+        let directory = self.membership.read_directory();
+        let relays = directory.iter_nodes().filter(|entry| {
+            entry.record.is_relay
+                && matches!(entry.record.state, NodeState::Active | NodeState::Down)
+                && (entry.is_available() || !Mutation::LiftOwnSiteLimit.is_active())
+        });
+        let relay_sites =
+            relays.map(|entry| &entry.record.site).chain(absent_nodes.iter().map(|(_, site)| site));
+        let mut sites = BTreeSet::new();
+        relay_sites.filter(|site| **site != self.membership.context.site).enumerate().any(|(index, site)| {
+            sites.insert(site);
+            sites.len() >= 2 && index + 1 >= WRITE_QUORUM
+        })
+    }
+
+    /// Whether `OWN_SITE_LIMIT` keeps this host from a quorum of its own site's relays.
+    pub(crate) fn is_local_quorum_forbidden(&self) -> bool {
+        let membership = &self.membership;
+        let is_local_candidate = |entry: &&NodeEntry| {
+            entry.record.is_relay && entry.is_available() && entry.record.node_id() != membership.node_id()
+        };
+        let site = &membership.context.site;
+        let candidate_count =
+            membership.read_directory().iter_site_nodes(site).filter(is_local_candidate).count();
+        candidate_count >= WRITE_QUORUM && self.has_own_site_limit()
+    }
+}
+
+pub(crate) struct DirectorySelector {
+    cluster: Arc<Cluster>,
+    backoffs: Mutex<SiteBackoffs>,
+}
+
+impl DirectorySelector {
+    pub fn new(cluster: Arc<Cluster>) -> Self {
+        Self { cluster, backoffs: Mutex::default() }
+    }
+}
 
 impl RelaySelector for DirectorySelector {
     fn select_relays(&self, current: &[NodeInstance], excluded: &[NodeInstance]) -> Vec<NodeInstance> {
-        let membership = &self.0.membership;
-        let slow_nodes = self.0.slow_node_detector.lock().list_slow_nodes(membership.get_time());
+        let (membership, recorded) = (&self.cluster.membership, &self.cluster.get_relays());
+        let (now, has_own_site_limit) = (membership.get_time(), self.cluster.has_own_site_limit());
+        let slow_nodes = self.cluster.slow_node_detector.lock().list_slow_nodes(now);
+        let mut backoffs = self.backoffs.lock();
+        backoffs.record_outcomes(current, excluded, recorded, now);
+        let directory = &membership.read_directory();
         let selection = Selection {
-            directory: &membership.read_directory(),
+            directory,
             host: membership.node_id(),
             host_site: &membership.context.site,
+            has_own_site_limit,
             current,
             excluded,
+            recorded,
+            backoffs: &backoffs,
+            now,
         };
         let slow_relays = slow_nodes.into_iter().map(|slow| slow.node).collect();
-        selection.select_fast_relays(membership.get_stable_time(), slow_relays)
+        let relays = selection.select_fast_relays(membership.get_stable_time(), slow_relays);
+        for relay in relays.iter().filter(|relay| !current.contains(relay)) {
+            let entry = directory.get_node(&relay.node_id).expect("a new relay comes from the directory");
+            backoffs.add_candidate(relay.clone(), entry.record.site.clone());
+        }
+        relays
+    }
+
+    fn get_round_trip(&self, relay: &NodeId) -> Duration {
+        let directory = self.cluster.membership.read_directory();
+        let site = directory.get_node(relay).map(|entry| &entry.record.site);
+        site.and_then(|site| directory.site_view().round_trips.get(site)).copied().unwrap_or_default()
     }
 
     /// An absent node counts as a relay, since its roles are unknown.
     fn has_remote_relays(&self) -> bool {
-        let membership = &self.0.membership;
+        let membership = &self.cluster.membership;
         // In this order, a relay that joins between the two checks is not omitted.
-        if self.0.has_absent_remote_nodes() {
+        if self.cluster.has_absent_remote_nodes() {
             return true;
         }
         let directory = membership.read_directory();
@@ -49,12 +115,17 @@ impl RelaySelector for DirectorySelector {
 }
 
 #[derive(Clone, Copy)]
-pub(crate) struct Selection<'a> {
-    pub directory: &'a Directory,
-    pub host: &'a NodeId,
-    pub host_site: &'a SiteId,
-    pub current: &'a [NodeInstance],
-    pub excluded: &'a [NodeInstance],
+struct Selection<'a> {
+    directory: &'a Directory,
+    host: &'a NodeId,
+    host_site: &'a SiteId,
+    has_own_site_limit: bool,
+    current: &'a [NodeInstance],
+    excluded: &'a [NodeInstance],
+    /// The ensemble in the log's manifest.
+    recorded: &'a [NodeId],
+    backoffs: &'a SiteBackoffs,
+    now: Duration,
 }
 
 struct SiteOption<'a> {
@@ -65,6 +136,7 @@ struct SiteOption<'a> {
     /// Other eligible relays that are not selected yet, up to `ENSEMBLE_SIZE`.
     candidate_count: usize,
     selected_count: usize,
+    failures: SiteFailures,
 }
 
 impl<'a> Selection<'a> {
@@ -107,8 +179,10 @@ impl<'a> Selection<'a> {
     }
 
     /// A relay that became available after `stable_time` fills a vacancy, but displaces no member.
-    pub fn select_relays(&self, stable_time: Duration) -> Vec<NodeInstance> {
-        let has_vacancy = self.iter_retained_members().count() < ENSEMBLE_SIZE;
+    fn select_relays(&self, stable_time: Duration) -> Vec<NodeInstance> {
+        let local_count = self.iter_retained_members().filter(|(_, site)| *site == self.host_site).count();
+        let has_vacancy = self.iter_retained_members().count() < ENSEMBLE_SIZE
+            || self.has_own_site_limit && local_count > OWN_SITE_LIMIT;
         let mut relays = self.select_by_site(if has_vacancy { Duration::MAX } else { stable_time });
         // Draining members stay until they can be replaced without losing the quorum.
         for member in self.current {
@@ -153,20 +227,36 @@ impl<'a> Selection<'a> {
             members: retained.iter().filter(|member| member.1 == site).map(|member| member.0).collect(),
             candidate_count: self.iter_candidates(site, stable_time).take(ENSEMBLE_SIZE).count(),
             selected_count: 0,
+            failures: self.backoffs.get_failures(site),
         });
         options.filter(|option| option.members.len() + option.candidate_count > 0).collect()
     }
 
     /// Takes one relay from each site, nearest first and the host's own last, before any site gets another.
+    ///
+    /// A failing site gets a new member only after its backoff, unless the quorum needs one. While the recorded ensemble
+    /// lacks a member, such a site also comes last, since a further failure would delay the repair.
     fn select_by_site(&self, stable_time: Duration) -> Vec<NodeInstance> {
         let mut options = self.list_site_options(stable_time);
-        let other_site_count = options.iter().filter(|option| option.site != self.host_site).count();
-        let site_limit = if other_site_count >= 2 { 2 } else { ENSEMBLE_SIZE };
-        let get_tier = |option: &SiteOption| (option.selected_count, option.site == self.host_site);
+        let recorded_members =
+            self.iter_retained_members().filter(|(member, _)| self.recorded.contains(&member.node_id));
+        let needs_repair = recorded_members.count() < ENSEMBLE_SIZE;
+        let is_at_limit = |option: &SiteOption| {
+            let has_limit = self.has_own_site_limit && option.site == self.host_site;
+            (has_limit || Mutation::CapEverySite.is_active()) && option.selected_count >= OWN_SITE_LIMIT
+        };
+        let get_tier = |option: &SiteOption| {
+            let is_last = option.members.is_empty()
+                && (option.failures.is_in_backoff(self.now) || needs_repair && option.failures.is_failing());
+            let failure_count = if is_last { option.failures.count } else { 0 };
+            (failure_count, is_at_limit(option), option.selected_count, option.site == self.host_site)
+        };
         let mut relays = Vec::new();
         while relays.len() < ENSEMBLE_SIZE {
             options.retain(|option| {
-                option.selected_count < site_limit && option.members.len() + option.candidate_count > 0
+                let is_postponed = option.failures.is_in_backoff(self.now) && relays.len() >= WRITE_QUORUM;
+                !option.members.is_empty()
+                    || option.candidate_count > 0 && !is_at_limit(option) && !is_postponed
             });
             let Some((tier, nearest)) =
                 options.iter().map(|option| (get_tier(option), option.round_trip)).min()
@@ -207,8 +297,12 @@ impl<'a> Selection<'a> {
             .collect();
         let site_hosts = self.directory.iter_site_nodes(self.host_site).filter(|entry| entry.record.is_host);
         let host_rank = site_hosts.take_while(|entry| entry.record.node_id() < self.host).count();
-        let start = (compute_hash(self.host_site) as u32 as usize + host_rank) % candidates.len();
-        let choices = candidates.iter().cycle().skip(start).take(LOAD_CHOICE_COUNT.min(candidates.len()));
+        // After a failure the relays take turns, since an unreachable one is likely to be the least loaded.
+        let failure_count = self.backoffs.get_failures(site).count as usize;
+        let choice_count = if failure_count > 0 { 1 } else { LOAD_CHOICE_COUNT.min(candidates.len()) };
+        let start =
+            (compute_hash(self.host_site) as u32 as usize + host_rank + failure_count) % candidates.len();
+        let choices = candidates.iter().cycle().skip(start).take(choice_count);
         // Below the usual load the first choice stands, since the counts lag while many hosts choose.
         let get_load =
             |relay: &&&NodeInstance| self.directory.count_relayed_logs(&relay.node_id).max(ENSEMBLE_SIZE - 1);

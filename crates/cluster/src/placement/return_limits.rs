@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use pindb_protocol::{NodeId, PlacementGroup};
+use pindb_protocol::{Mutation, NodeId, PlacementGroup};
 
 use super::capacity::RECEIVING_DELAY;
 use super::rebalance::compute_log_shares;
@@ -50,7 +50,8 @@ impl ReturnLimits {
                 Some(previous) if !previous.host_shares.iter().any(has_decreased) => previous.decrease_time,
                 _ => now,
             };
-            if now < decrease_time + LIMIT_DURATION {
+            let has_limit = now < decrease_time + LIMIT_DURATION || Mutation::NeverEndReturnLimit.is_active();
+            if has_limit && !Mutation::IgnoreReturnLimit.is_active() {
                 let max_share = MAX_SHARE_FACTOR / host_shares.len() as f64;
                 spare_shares.extend(
                     host_shares.iter().map(|(node_id, share)| ((group, node_id.clone()), max_share - share)),

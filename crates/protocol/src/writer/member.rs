@@ -5,7 +5,7 @@ use std::time::Duration;
 use super::LogWriterConfig;
 use super::latency::LatencyMeter;
 use super::tail::Tail;
-use crate::{BatchIndex, Generation, HeartbeatRound, NodeInstance, RelayProgress};
+use crate::{BatchIndex, Generation, HeartbeatRound, Mutation, NodeInstance, RelayProgress};
 
 /// A member may lag by this many stall timeouts.
 const MAX_LAG_FACTOR: u64 = 5;
@@ -50,6 +50,7 @@ pub(super) struct Member {
     answered_gap: Option<BatchIndex>,
     /// The time left until the member counts as unresponsive.
     response_timeout_ms: u64,
+    has_handshake_allowance: bool,
     stalled_heartbeat_count: u64,
     /// The log's last index `lag_heartbeat_count` heartbeats ago.
     lag_index: BatchIndex,
@@ -80,6 +81,7 @@ impl Member {
             latency: LatencyMeter::default(),
             answered_gap: None,
             response_timeout_ms: config.relay_timeout_ms,
+            has_handshake_allowance: false,
             stalled_heartbeat_count: 0,
             lag_index: archived_index,
             lag_heartbeat_count: 0,
@@ -94,6 +96,13 @@ impl Member {
 
     pub fn is_healthy(&self) -> bool {
         self.is_responsive() && !self.is_slow
+    }
+
+    pub fn allow_handshake_time(&mut self, handshake_time: Duration) {
+        let is_new = !std::mem::replace(&mut self.has_handshake_allowance, true);
+        if is_new && self.is_responsive() && !Mutation::IgnoreHandshakeTime.is_active() {
+            self.response_timeout_ms += handshake_time.as_millis() as u64;
+        }
     }
 
     pub fn mark_unresponsive(&mut self) {

@@ -172,7 +172,11 @@ impl Membership {
     /// Returns the members to keep and the relays to avoid.
     pub fn prepare_selection(&mut self, now: Duration) -> (Vec<NodeInstance>, Vec<NodeInstance>) {
         self.exclusions.retain(|(_, end_time)| now < *end_time);
-        let healthy = self.iterate_latest_members().filter(|member| member.is_healthy());
+        // If a new member has failed, the recorded one that it was to displace is kept instead.
+        let has_failed_attempt =
+            self.members.iter().any(|member| !member.is_recorded && !member.is_healthy());
+        let displaced = self.members.iter().filter(|member| has_failed_attempt && !member.is_candidate);
+        let healthy = self.iterate_latest_members().chain(displaced).filter(|member| member.is_healthy());
         let unhealthy =
             self.members.iter().filter(|member| !member.is_healthy()).map(|member| &member.instance);
         let excluded = unhealthy.chain(self.exclusions.iter().map(|(instance, _)| instance));

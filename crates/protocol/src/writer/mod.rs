@@ -271,6 +271,20 @@ impl<T> LogWriter<T> {
         }
     }
 
+    /// Extends the timeout for the first answer of a new member on `node_id` by `handshake_time`, once.
+    pub fn allow_handshake_time(&mut self, node_id: &NodeId, handshake_time: Duration) {
+        let members = self.membership.members.iter_mut();
+        for member in members.filter(|member| member.instance.node_id == *node_id) {
+            member.allow_handshake_time(handshake_time);
+        }
+    }
+
+    /// Whether a member outside the writer's site has answered within `relay_timeout_ms`.
+    pub fn has_responsive_remote_member(&self) -> bool {
+        let mut members = self.membership.members.iter();
+        members.any(|member| member.is_remote && member.is_responsive() && member.granted_round.number > 0)
+    }
+
     /// While this is set, a record is completed only once a remote member holds it, or once it is archived.
     pub fn set_has_remote_relays(&mut self, has_remote_relays: bool) {
         self.membership.has_remote_relays = has_remote_relays;

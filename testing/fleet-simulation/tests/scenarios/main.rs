@@ -5,6 +5,7 @@ mod failover;
 mod group_manifests;
 mod membership;
 mod outages;
+mod partial_partitions;
 mod placement;
 mod replay;
 mod saturation;

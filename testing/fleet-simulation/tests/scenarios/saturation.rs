@@ -129,3 +129,19 @@ fn partitions_return_beyond_the_share_limit_if_the_other_hosts_stay_busy() {
         assert!(list_partition_counts(fleet)[RECEIVER_INDEX] >= 32 + 16);
     });
 }
+
+#[cfg(feature = "mutations")]
+#[test]
+#[should_panic(expected = "left: Some(")]
+fn returns_without_a_share_limit_are_caught() {
+    pindb_protocol::Mutation::set_active(Some(pindb_protocol::Mutation::IgnoreReturnLimit));
+    returning_partitions_do_not_accumulate_on_the_only_host_that_accepts_them();
+}
+
+#[cfg(feature = "mutations")]
+#[test]
+#[should_panic(expected = "the return took over")]
+fn share_limit_that_never_ends_is_caught() {
+    pindb_protocol::Mutation::set_active(Some(pindb_protocol::Mutation::NeverEndReturnLimit));
+    partitions_return_beyond_the_share_limit_if_the_other_hosts_stay_busy();
+}
