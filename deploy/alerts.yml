@@ -28,12 +28,12 @@ groups:
 
       - alert: PindbRequestsFailing
         expr: >-
-          sum by (job) (rate(pindb_http_errors_total{code=~"internal|damaged_data|no_quorum|no_owner|unavailable|deadline_exceeded"}[2m]))
+          sum by (job) (rate(pindb_http_errors_total{code=~"internal|damaged_data|migration_failed|schema_too_new|no_quorum|no_owner|unavailable|deadline_exceeded"}[2m]))
           / sum by (job) (rate(pindb_request_duration_seconds_count[2m])) > 0.01
         for: 3m
         labels: { severity: page }
         annotations:
-          summary: "{{ $value | humanizePercentage }} of requests fail with status 5xx."
+          summary: "{{ $value | humanizePercentage }} of requests fail with status 5xx, or because of migrations."
           runbook: docs/runbooks.md#pindbrequestsfailing
 
       - alert: PindbWritesRefused

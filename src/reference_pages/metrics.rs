@@ -77,3 +77,11 @@ fn every_alert_has_a_runbook() {
     let anchors: Vec<_> = alerts.iter().map(|alert| alert.to_lowercase()).collect();
     assert_eq!(find_captures(RULES_PATH, r"runbooks\.md#(\w+)"), anchors);
 }
+
+#[test]
+fn the_alert_on_failing_requests_counts_failed_migrations() {
+    let codes = find_captures(RULES_PATH, r#"pindb_http_errors_total\{code=~"([^"]+)""#).join("|");
+    for code in [pindb_runtime::ErrorCode::MigrationFailed, pindb_runtime::ErrorCode::SchemaTooNew] {
+        assert!(codes.split('|').any(|name| serde_json::json!(code) == name), "{code:?}");
+    }
+}

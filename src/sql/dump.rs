@@ -29,7 +29,32 @@ pub fn convert_dump(path: &Path) -> anyhow::Result<Option<NamedTempFile>> {
     let database_file = NamedTempFile::new()?;
     load_dump(input, &Connection::open(database_file.path())?)
         .context("it is neither a SQLite 3 database nor a complete SQL dump")?;
+    check_full_text_indexes(&Connection::open(database_file.path())?)?;
     Ok(Some(database_file))
+}
+
+/// A dump renumbers the rows of a table without an `INTEGER PRIMARY KEY`, but not their entries in a full-text index.
+fn check_full_text_indexes(connection: &Connection) -> anyhow::Result<()> {
+    const LIST_INDEXES: &str = "SELECT name, sql LIKE '%fts5%' FROM sqlite_schema
+        WHERE type = 'table' AND rootpage = 0 AND sql LIKE '%fts%content%=%'";
+    let mut statement = connection.prepare(LIST_INDEXES)?;
+    let indexes: Vec<(String, bool)> =
+        statement.query_map([], |row| row.try_into())?.collect::<Result<_, _>>()?;
+    for (name, is_fts5) in indexes {
+        let table = quote_identifier(&name);
+        let sql = match is_fts5 {
+            true => format!("INSERT INTO {table} ({table}, rank) VALUES ('integrity-check', 1)"),
+            false => format!("INSERT INTO {table} ({table}) VALUES ('integrity-check')"),
+        };
+        // An index that cannot be checked, such as one without content, gives another error.
+        let error_code = connection.execute(&sql, []).err().and_then(|error| error.sqlite_error_code());
+        ensure!(
+            error_code != Some(rusqlite::ErrorCode::DatabaseCorrupt),
+            "the full-text index {table} does not match its content table; create the dump with \
+             `.dump --preserve-rowids`, or import the database file"
+        );
+    }
+    Ok(())
 }
 
 fn load_dump(input: impl Read, connection: &Connection) -> anyhow::Result<()> {
@@ -164,4 +189,24 @@ fn a_dump_that_selects_wal_mode_gives_a_file_in_rollback_mode() {
     let file = convert_dump(dump.path()).unwrap().unwrap();
     assert_eq!(std::fs::read(&file).unwrap()[18..20], [1, 1]);
     assert_eq!(Connection::open(&file).unwrap().query_row("SELECT a FROM t", [], |row| row.get(0)), Ok(7));
+}
+
+#[test]
+fn a_dump_that_renumbers_the_rows_of_a_full_text_index_is_refused() {
+    for (module, rowid_column) in [("fts5", "rowid"), ("fts4", "docid")] {
+        let convert = |content_rowid: u32| {
+            let dump = NamedTempFile::new().unwrap();
+            let sql = format!(
+                "CREATE TABLE notes (body); INSERT INTO notes (rowid, body) VALUES ({content_rowid}, 'aisle');
+                 CREATE VIRTUAL TABLE search USING {module} (body, content='notes');
+                 INSERT INTO search ({rowid_column}, body) VALUES (7, 'aisle');
+                 CREATE VIRTUAL TABLE terms USING {module} (body, content='');
+                 INSERT INTO terms ({rowid_column}, body) VALUES (7, 'aisle');"
+            );
+            std::fs::write(&dump, sql).unwrap();
+            convert_dump(dump.path())
+        };
+        convert(7).unwrap();
+        assert!(convert(1).unwrap_err().to_string().contains("--preserve-rowids"), "{module}");
+    }
 }
