@@ -63,7 +63,7 @@ paths:
         - $ref: "#/components/parameters/Timing"
         - name: Pindb-Line-Parts
           in: header
-          description: A long line may come in parts that start with `+`, and the last with `=`, so that others can pass it.
+          description: A long line may come in parts that start with `+`, and the last with `=`, so that others can pass it. A line of spaces is padding.
           schema: { type: boolean, default: false }
       requestBody:
         required: true
@@ -250,6 +250,10 @@ paths:
           in: query
           description: While another node with this URL is the owner, the response waits, until the deadline.
           schema: { type: string }
+        - name: probe_owner
+          in: query
+          description: The request fails unless the owner answers the node that got it.
+          schema: { type: boolean, default: false }
       responses:
         "200":
           description: The owner and its relays

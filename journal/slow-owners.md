@@ -18,7 +18,7 @@ A client cannot tell these apart by itself. The cluster decides whether an owner
 
 A path test counts only if the owner has not been heard since it started. A saturated owner is heard once in each round, and is silent again when the test's answer arrives.
 
-[Each method has its own tests](bugs/long_calls_take_the_path_tests_of_short_calls.md), and [a liveness check](bugs/calls_never_leave_owner_whose_proxy_answers_pings.md) finds a proxy that answers pings for an unreachable owner.
+[A probe](path-tests.md) has since replaced the call as the test.
 
 The timeout of a handshake is not a failed path, once TCP has connected: a new connection needs several rounds of the same event loop.
 

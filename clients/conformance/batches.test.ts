@@ -66,7 +66,7 @@ testScenario(
 );
 
 testScenario(
-  "a line is joined from its parts, and other lines pass it",
+  "a line is joined from its parts, and other lines and padding pass it",
   BOTH_PROTOCOLS,
   async ({ startNode, startDriver }) => {
     const node = await startNode(succeed);
@@ -77,7 +77,7 @@ testScenario(
     await waitUntil("the batch arrives", () => node.calls.length === 4);
     const { request, response } = node.calls[1];
     assert.equal(request.headers["pindb-line-parts"], "true");
-    response.write('+0 {"index":0,"result":"a +\n');
+    response.write(`+0 {"index":0,"result":"a +\n${" ".repeat(16_383)}\n`);
     succeed(node.calls[3]);
     assert.equal(await small, 7);
     response.write('+1 {"index":1,"res\n+0  ü\n=1 ult":2,"sequence":1}\n=0 ","sequence":1}\n');

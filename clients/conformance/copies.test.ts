@@ -22,6 +22,7 @@ import {
 
 /** Its timeout for a copy is 2 s longer than a small call's. */
 const LARGE_CALL = { arguments: ["x".repeat(2 * 2 ** 20)] };
+const PROBE_LINE = "GET /v1/entities/Flight/a/location?probe_owner=true";
 
 /** Returns an owner and a standby without calls, and a client that is connected to the owner. */
 async function startRoute(
@@ -30,6 +31,7 @@ async function startRoute(
 ): Promise<[ScriptedNode, ScriptedNode, Driver]> {
   const [owner, standby] = [await startNode(succeed), await startNode(succeed)];
   owner.setRoute(owner, standby);
+  standby.probedOwner = owner;
   const driver = startDriver(owner, settings);
   await waitUntil(
     "the owner gets a call",
@@ -57,24 +59,24 @@ testScenario(
   },
 );
 
-testScenario("a silent owner's calls wait for it, but for one a second", HTTP2, async (fixture) => {
+testScenario("a silent owner's calls wait for it while no other node reaches it", HTTP2, async (fixture) => {
   const [owner, standby, driver] = await startRoute(fixture, { attempt_timeout_ms: 500 });
-  standby.handleCall = ignoreCall;
+  standby.probedOwner = undefined;
   standby.setLocation(owner);
   owner.pause();
   const startTime = performance.now();
   const calls = driver.startOperations(repeatItem(100, () => ({})));
-  await waitUntil("the standby gets a call", () => standby.calls.length > 0);
+  await waitUntil("the standby gets a probe", () => standby.countRequests(PROBE_LINE) > 0);
   calls.push(...driver.startOperations(repeatItem(100, () => ({}))));
+  // The answer of another owner says nothing about this one.
+  standby.probedOwner = standby;
   // By then the client has abandoned its connection, and the handshake of the next one has timed out.
   await sleep(6000);
+  assert.equal(standby.calls.length, 0);
   owner.resume();
-  const maxCopyCount = (performance.now() - startTime) / 1000;
-  const copyCount = standby.calls.length;
-  standby.handleCall = succeed;
-  standby.calls.forEach(succeed);
+  const probeCount = standby.countRequests(PROBE_LINE);
+  assert.ok(probeCount <= 1 + (performance.now() - startTime) / 1000, `${probeCount} probes`);
   await Promise.all(calls);
-  assert.ok(copyCount <= maxCopyCount, `${copyCount} copies`);
 });
 
 testScenario(
@@ -84,6 +86,7 @@ testScenario(
     const [owner, standby, driver] = await startRoute(fixture);
     const successor = await fixture.startNode(succeed);
     standby.handleCall = ignoreCall;
+    standby.probedOwner = undefined;
     standby.setLocation(owner);
     owner.pause();
     const results = driver.runOperations(repeatItem(1000, () => ({})));
@@ -116,26 +119,56 @@ testScenario("a call leaves an owner whose proxy answers only pings", HTTP2, asy
   assert.ok(standby.calls.length > 0);
 });
 
-testScenario("long calls do not take the path test of another method", HTTP2, async (fixture) => {
+testScenario(
+  "calls with a short timeout leave an owner whose proxy cannot reach it, and return to it",
+  BOTH_PROTOCOLS,
+  async (fixture) => {
+    const [owner, standby, driver] = await startRoute(fixture);
+    owner.handleCall = ignoreCall;
+    owner.ignoresGetRequests = true;
+    const runShortCall = (): Promise<unknown> => driver.runOperation({ timeout_ms: 400 }).catch(() => {});
+    await waitUntil("the standby gets a call", async () => (await runShortCall(), standby.calls.length > 0));
+    owner.handleCall = (call) => call.answer(200, { result: "owner", sequence: 1 });
+    owner.ignoresGetRequests = false;
+    await waitUntil("the owner gets calls again", async () => (await driver.runOperation()) === "owner");
+  },
+);
+
+testScenario("long calls do not delay the test of a failed path", HTTP2, async (fixture) => {
   const [owner, standby, driver] = await startRoute(fixture);
-  standby.handleCall = (call) => call.method === "hold" && succeed(call);
+  standby.handleCall = (call) => call.name === "a" && succeed(call);
   owner.pause();
   for (let index = 0; index < 100; index++) {
-    driver.startOperations(repeatItem(10, () => ({ method: "poll" })));
+    driver.startOperations(repeatItem(10, () => ({ name: "poll" })));
     await sleep(10);
   }
-  await waitUntil("a long call tests the path", () => standby.calls.length > 0);
+  await waitUntil("the calls leave the owner", () => standby.calls.length >= 1000);
   assert.equal(await driver.runOperation(), 7);
-  const precedingCount = standby.calls.findIndex(({ method }) => method === "hold");
-  assert.ok(precedingCount < 20, `the call waited for ${precedingCount} path tests`);
 });
 
 testScenario("a call with a short timeout starts a path test", HTTP2, async (fixture) => {
   const [owner, standby, driver] = await startRoute(fixture);
   owner.pause();
-  // The test is due during the third call. The timeout of a handshake would move the eleventh.
+  // The test ends during the third call. The timeout of a handshake would move the eleventh.
   for (let index = 0; index < 9; index++) await driver.runOperation({ timeout_ms: 500 }).catch(() => {});
   await waitUntil("the standby gets a call", () => standby.calls.length > 0);
+});
+
+testScenario("an owner keeps its calls if it responds during a path test", HTTP2, async (fixture) => {
+  const [owner, standby, driver] = await startRoute(fixture);
+  owner.ignoresGetRequests = true;
+  owner.handleCall = ignoreCall;
+  const heldProbes: (() => void)[] = [];
+  standby.scheduleProbeAnswer = (answer) => heldProbes.push(answer);
+  const [first, second] = driver.startOperations([{}, {}]);
+  await waitUntil("the standby gets a probe", () => heldProbes.length > 0);
+  succeed(owner.calls[0]);
+  await first;
+  heldProbes[0]();
+  await sleep(200);
+  succeed(owner.calls[1]);
+  await second;
+  assert.equal(standby.calls.length, 0);
 });
 
 testScenario("copies take no token while a retry waits", HTTP2, async ({ startNode, startDriver }) => {

@@ -16,6 +16,10 @@ function sendLines(lines: object[], tail?: string): Handler {
   };
 }
 
+function createErrorLine(status: number, code: string): object {
+  return { error: { status, code, message: "", outcome: "not_applied" } };
+}
+
 testScenario(
   "a query continues from the cursor of its last whole line",
   HTTP1,
@@ -64,15 +68,47 @@ testScenario(
   },
 );
 
-testScenario("an error line ends a query", HTTP1, async ({ startNode, startDriver }) => {
-  const error = { status: 503, code: "no_owner", message: "", outcome: "not_applied" };
-  const node = await startNode(sendLines([{ cursor: "0" }, { error }], ""));
-  await assert.rejects(startDriver(node).runOperation({ query: QUERY }), {
-    kind: "unavailable",
-    code: "no_owner",
-  });
-  assert.equal(node.calls.length, 1);
+testScenario("a statement's error or timeout ends a query", HTTP1, async ({ startNode, startDriver }) => {
+  for (const [status, code] of [
+    [400, "sql_error"],
+    [504, "deadline_exceeded"],
+  ] as const) {
+    const node = await startNode(sendLines([{ cursor: "0" }, createErrorLine(status, code)], ""));
+    await assert.rejects(startDriver(node).runOperation({ query: QUERY }), { code });
+    assert.equal(node.calls.length, 1);
+  }
 });
+
+testScenario("a query leaves a node that reaches no owner", HTTP1, async ({ startNode, startDriver }) => {
+  const handleCall = answerInOrder(
+    sendLines([{ columns: COLUMNS, rows: [["a", 1]], cursor: "0" }, createErrorLine(503, "no_owner")], ""),
+    sendLines([{ rows: [["b", 2]], cursor: "1" }, createErrorLine(503, "no_owner")], ""),
+    sendLines([{ entity_count: 2, done: true }], ""),
+  );
+  const nodes = [await startNode(handleCall), await startNode(handleCall)];
+  const driver = startDriver(nodes[0], { urls: nodes.map(({ url }) => url) });
+  const rows = [
+    ["a", 1],
+    ["b", 2],
+  ];
+  assert.deepEqual(await driver.runOperation({ query: QUERY }), { columns: COLUMNS, rows, entity_count: 2 });
+  const cursors = nodes.map(({ calls }) =>
+    calls.map((call) => (call.arguments as { cursor?: string }).cursor ?? "").join(),
+  );
+  assert.deepEqual(cursors.sort(), [",1", "0"]);
+});
+
+testScenario(
+  "a query fails if no node reaches an owner within its timeout",
+  HTTP1,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(sendLines([{ cursor: "0" }, createErrorLine(503, "no_owner")], ""));
+    await assert.rejects(startDriver(node, { timeout_ms: 1000 }).runOperation({ query: QUERY }), {
+      kind: "unavailable",
+      code: "no_owner",
+    });
+  },
+);
 
 testScenario("a query that is no longer read is cancelled", HTTP1, async ({ startNode, startDriver }) => {
   const node = await startNode(sendLines([{ cursor: "0" }]));

@@ -125,3 +125,18 @@ testScenario(
     assert.equal(await startDriver(owner, { urls: urls.slice(0, 2) }).runOperation(), 7);
   },
 );
+
+testScenario(
+  "a name that no proxy would pass is refused at once",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const node = await startNode(succeed);
+    const driver = startDriver(node);
+    for (const field of ["name", "method"])
+      await assert.rejects(driver.runOperation({ [field]: "x".repeat(20_000) }), {
+        code: "bad_request",
+        outcome: "not_applied",
+      });
+    assert.equal(await driver.runOperation({ name: "席".repeat(170) }), 7);
+  },
+);

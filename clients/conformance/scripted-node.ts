@@ -73,6 +73,11 @@ async function listenOnFreePort(server: Server): Promise<number> {
   return (server.address() as AddressInfo).port;
 }
 
+/** Locates every entity in one partition. */
+function createLocation({ url }: { url: string }): { url: string } & Record<string, unknown> {
+  return { owner: "a", url, epoch: 2, relays: [], partition: `0-${"0".repeat(16)}-${"f".repeat(16)}` };
+}
+
 export class ScriptedNode {
   url = "";
   /** The POST requests, and each call of a batch. */
@@ -82,6 +87,9 @@ export class ScriptedNode {
   /** The bodies of `/v1/routes` and of any entity's location, which are not found while they are undefined. */
   routeTable: object | undefined;
   location: ({ url: string } & Record<string, unknown>) | undefined;
+  /** The owner that answers this node's probes. Without one, a lookup with `probe_owner` gets no response. */
+  probedOwner: { url: string } | undefined;
+  scheduleProbeAnswer = (answer: () => void): unknown => answer();
   /** The status of a batch, if its calls are not to run. */
   batchStatus: number | undefined;
   /** Whether GET requests get no response, as from a proxy that cannot reach its node. */
@@ -131,15 +139,8 @@ export class ScriptedNode {
     this.routeTable = { urls: [owner.url, standby.url], partitions: [["0".repeat(16), 0, 1]] };
   }
 
-  /** Locates every entity in one partition. */
-  setLocation({ url }: { url: string }): void {
-    this.location = {
-      owner: "a",
-      url,
-      epoch: 2,
-      relays: [],
-      partition: `0-${"0".repeat(16)}-${"f".repeat(16)}`,
-    };
+  setLocation(owner: { url: string }): void {
+    this.location = createLocation(owner);
   }
 
   countRequests(requestLine: string): number {
@@ -193,6 +194,10 @@ export class ScriptedNode {
     if (method === "GET") {
       if (this.ignoresGetRequests) return;
       const { pathname, searchParams } = new URL(path, this.url);
+      if (searchParams.get("probe_owner") === "true") {
+        const location = this.probedOwner && createLocation(this.probedOwner);
+        return void (location && this.scheduleProbeAnswer(() => response.end(JSON.stringify(location))));
+      }
       let isOpen = true;
       response.on("close", () => (isOpen = false));
       while (isOpen && searchParams.get("former_owner") === this.location?.url) await sleep(10);

@@ -197,6 +197,22 @@ async fn an_answer_passes_a_long_line_that_is_in_parts() {
 }
 
 #[tokio::test]
+async fn an_answer_beside_a_slow_call_is_padded_for_proxies_over_http1() {
+    let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
+    let calls =
+        [create_call("fast", "countValues", json!([])), create_call("slow", "waitForValue", json!([]))];
+    let request = cluster.build_request("node-1", Method::POST, "/v1/batch").json(&json!({ "calls": calls }));
+    let request = request.header("Pindb-Line-Parts", "true").header("Pindb-Timeout-Ms", "180000");
+    let mut response = request.timeout(TEST_TIMEOUT).send().await.unwrap();
+    assert_eq!(response.headers()["cache-control"], "no-transform");
+    let mut bytes = Vec::new();
+    while !bytes.ends_with(b" \n") {
+        bytes.extend_from_slice(&response.chunk().await.unwrap().expect("the slow call is open"));
+    }
+    assert!(bytes.starts_with(b"{\"index\":0,") && bytes.len() > 16 << 10);
+}
+
+#[tokio::test]
 async fn the_token_the_headers_and_the_limits_apply() {
     let cluster = TestCluster::start_with_source(APPLICATION, &SMALL_CLUSTER).await;
     let location = cluster.get_entity("Ledger", "eu-1").get_location().await.unwrap();

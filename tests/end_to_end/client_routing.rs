@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::{join_all, try_join_all};
 use pindb_client::{Client, ClientConfig, Method};
-use pindb_test_support::{Signal, TestCluster, send_request};
+use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
 use serde_json::{Value, json};
 
 const APPLICATION: &str = r#"
@@ -90,4 +90,22 @@ async fn a_lookup_with_a_former_owner_waits_for_its_successor() {
 
     cluster.send_signal(&location.owner, Signal::STOP);
     assert_ne!(find_owner_url(&location.url, 3_600_000).await.as_str().unwrap(), location.url);
+}
+
+#[tokio::test]
+async fn a_lookup_with_a_probe_names_only_an_owner_that_answers() {
+    let arguments = ["--nodes=7", "--sites=7", "--set=cluster.rebalance_delay_ms=3600000"];
+    let cluster = TestCluster::start_with_source(APPLICATION, &arguments).await;
+    let location = cluster.wait_for_full_ensemble(&cluster.get_entity("Counter", "a")).await;
+    let node = cluster.file.nodes.iter().find(|node| node.id != location.owner).unwrap();
+    let find_owner_url = async || {
+        let path = "/v1/entities/Counter/a/location?probe_owner=true";
+        send_request(cluster.build_request(&node.id, Method::GET, path)).await.1["url"].take()
+    };
+    wait_until("the owner answers", async || (find_owner_url().await == location.url).then_some(())).await;
+    cluster.send_signal(&location.owner, Signal::STOP);
+    // The signal is delivered asynchronously.
+    let health_request = || cluster.build_request(&location.owner, Method::GET, "/healthz");
+    while health_request().timeout(Duration::from_millis(50)).send().await.is_ok() {}
+    assert_ne!(find_owner_url().await, location.url);
 }

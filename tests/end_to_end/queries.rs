@@ -1,12 +1,13 @@
 //! Queries across entities, through the command, the client and HTTP.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
 
 use base64::prelude::{BASE64_URL_SAFE_NO_PAD, Engine};
 use futures::{StreamExt, TryStreamExt};
 use pindb_client::{EntityQuery, Method, SqlValue, Statement};
 use pindb_protocol::{PlacementGroup, encode_versioned};
-use pindb_test_support::{Signal, TestCluster, send_request, wait_until};
+use pindb_test_support::{Signal, TEST_TIMEOUT, TestCluster, send_request, wait_until};
 use serde_json::{Value, json};
 
 const NODE_IDS: [&str; 6] = ["node-1", "node-2", "node-3", "node-4", "node-5", "node-6"];
@@ -139,7 +140,7 @@ async fn a_cancelled_query_stops_on_the_owners() {
     let cluster = TestCluster::start(&["--nodes", "5", "--sites", "5"]).await;
     create_flights(&cluster, 1).await;
     let create_query = |sql| EntityQuery {
-        timeout: Some(std::time::Duration::from_hours(1)),
+        timeout: Some(Duration::from_hours(1)),
         ..EntityQuery::new("Flight", Statement::new(sql))
     };
     for _ in 0..5 {
@@ -209,4 +210,47 @@ async fn dormant_and_active_entities_are_read_once_while_the_query_s_node_and_ow
         sum_metric(&cluster, &NODE_IDS[2..], "pindb_host_created_instances_total").await,
         instance_count
     );
+}
+
+/// A host runs at most four statements at a time, so the last query waits for many times its timeout.
+#[tokio::test]
+async fn a_query_s_wait_behind_other_statements_does_not_count_against_its_timeout() {
+    let cluster = TestCluster::start(&["--nodes", "5", "--sites", "5"]).await;
+    create_flights(&cluster, 1).await;
+    let send_query = async |sql: &str, timeout_ms: u64| {
+        let request = cluster.build_request("node-1", Method::POST, "/v1/query").timeout(TEST_TIMEOUT);
+        let body = json!({ "class": "Flight", "sql": sql });
+        request.header("Pindb-Timeout-Ms", timeout_ms).json(&body).send().await.unwrap()
+    };
+    let endless_queries =
+        futures::future::join_all([(); 4].map(|()| send_query(ENDLESS_QUERY, 3_600_000))).await;
+    let response = send_query("SELECT 1", 2000).await;
+    tokio::time::sleep(Duration::from_secs(9)).await;
+    drop(endless_queries);
+    let text = response.text().await.unwrap();
+    assert!(text.ends_with("\"entity_count\":1,\"progress\":1.0000,\"done\":true}\n"), "{text}");
+}
+
+#[tokio::test]
+async fn a_reduced_query_sends_lines_while_it_inserts_an_entity_s_rows() {
+    let cluster = TestCluster::start(&["--nodes", "5", "--sites", "5"]).await;
+    create_flights(&cluster, 1).await;
+    let sql =
+        "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r LIMIT 3000000) SELECT 1 AS n FROM r";
+    let body = json!({ "class": "Flight", "sql": sql, "reduce": "SELECT 0 AS n" });
+    let request = cluster.build_request("node-1", Method::POST, "/v1/query").timeout(TEST_TIMEOUT);
+    let mut response = request.header("Pindb-Timeout-Ms", 3_600_000).json(&body).send().await.unwrap();
+    let (mut text, mut insertion_start_time) = (String::new(), Instant::now());
+    // The entity is counted before its rows are inserted.
+    let is_counted = |line: &str| line.contains("\"entity_count\":1,");
+    while let Some(chunk) = response.chunk().await.unwrap() {
+        text += str::from_utf8(&chunk).unwrap();
+        if !is_counted(&text) {
+            insertion_start_time = Instant::now();
+        }
+    }
+    // One line can follow the insertion, and a fast machine needs no other.
+    let line_count =
+        text.lines().take_while(|line| !line.contains("columns")).filter(|line| is_counted(line)).count();
+    assert!(line_count >= 2 || insertion_start_time.elapsed() < Duration::from_secs(1), "{text}");
 }

@@ -24,8 +24,6 @@ pub(crate) struct Attempt {
     pub has_large_body: bool,
     /// Whether only the owner can answer, so that no other node is a way around a slow one.
     pub needs_owner: bool,
-    /// The silent owner that this attempt tries to reach through `node`, and since when.
-    pub path_test: Option<(Arc<Node>, Instant)>,
     /// The token that the attempt has spent, and when its refund is due.
     pub token: Option<(Token, Instant)>,
     pub reply: PendingReply,

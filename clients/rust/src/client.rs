@@ -200,7 +200,7 @@ impl Client {
         let mut retries = Retries::new(config, Instant::now(), config.timeout, false);
         let mut may_have_proxy_copy = false;
         loop {
-            self.probe_configured_nodes().await;
+            self.probe_configured_nodes(None).await;
             let request = build_request()?.build().map_err(Error::from)?;
             let (url, is_read_only) = (request.url().to_string(), request.method().is_safe());
             let result = self.monitor_transfer(&url, self.send_once(request)).await?;

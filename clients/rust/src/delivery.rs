@@ -248,7 +248,7 @@ impl<'a> Delivery<'a> {
         let mut change = changes.clone().notified_owned();
         self.start_next_attempt(&routes, route);
         // With a short timeout, the request ends before its first timer.
-        self.test_other_path(&routes, route);
+        self.test_path_if_due(route, self.start_time, false);
         if !self.attempts.iter().all(|attempt| attempt.is_direct) {
             // The first lookup's timer covers a change between the choice and this subscription.
             changes = &self.shared.network.changes;
@@ -329,7 +329,7 @@ impl<'a> Delivery<'a> {
         let routes = self.shared.routes.read();
         let route = self.find_route(&routes);
         if !self.attempts.iter().all(|attempt| attempt.is_stalled(route)) {
-            return self.test_other_path(&routes, route);
+            return;
         }
         let Some(node) = self.find_node(&routes, route, |node| self.has_attempt_on(node)) else { return };
         // A new owner gets each request once without a token, like any owner.
@@ -342,21 +342,11 @@ impl<'a> Delivery<'a> {
         }
     }
 
-    /// Sends the request to its silent owner through another node, if that is due. An answer shows that the owner is not slow.
-    fn test_other_path(&mut self, routes: &Routes, route: Option<&Route>) {
-        let is_waiting = |attempt: &Attempt| attempt.is_on_silent_owner(route) || attempt.is_stalled(route);
-        if let Some(owner) = self.find_silent_owner(route)
-            && self.attempts.iter().all(is_waiting)
-            && (self.request.is_repeatable || !self.attempts.iter().any(Attempt::is_sent))
-            && owner.try_start_path_test(&self.request.path)
-            && let Some(node) = routes.find_usable_node(route, |node| self.has_attempt_on(node))
-            && self.try_release_attempts()
+    fn test_path_if_due(&self, route: Option<&Route>, now: Instant, is_call_slow: bool) {
+        if let Some((entity, route)) =
+            self.routed_entity.zip(route).filter(|_| self.request.staleness.is_none())
         {
-            owner.retry_budget.borrow_token();
-            self.start_attempt(node, route);
-            if let Some(attempt) = self.attempts.last_mut() {
-                attempt.path_test = Some((owner.clone(), Instant::now()));
-            }
+            entity.test_path_if_due(route, now, is_call_slow);
         }
     }
 
@@ -380,7 +370,6 @@ impl<'a> Delivery<'a> {
             is_overdue: false,
             has_large_body: self.request.body.len() > MAX_SMALL_BODY_BYTES,
             needs_owner: self.request.staleness.is_none(),
-            path_test: None,
             token: None,
             reply: node.send_request(self.request.clone(), self.retries.deadline, allows_batch),
             node,
@@ -439,7 +428,6 @@ impl<'a> Delivery<'a> {
                 if let Some((token, _)) = attempt.token {
                     token.refund(true);
                 }
-                attempt.path_test.inspect(|(owner, start_time)| owner.finish_path_test(*start_time));
                 result.map(Some)
             }
         }
@@ -480,10 +468,7 @@ impl<'a> Delivery<'a> {
         if now >= self.lookup_time {
             self.lookup_time = now + MIN_LOOKUP_INTERVAL.max((now - self.start_time) / 4);
             self.look_for_successor(true);
-            let owner = self.find_route(&self.shared.routes.read()).and_then(|route| route.owner.clone());
-            if let Some((entity, owner)) = self.routed_entity.zip(owner) {
-                entity.check_liveness(owner);
-            }
+            self.test_path_if_due(self.find_route(&self.shared.routes.read()), now, true);
         }
         if now >= self.copy_time {
             self.copy_overdue_attempt(now);

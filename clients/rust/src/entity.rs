@@ -17,6 +17,8 @@ use crate::reserved_keys::Checked;
 use crate::routes::RouteKey;
 use crate::{Client, Error, Idempotency, Outcome, RequestOptions, SqlResponse, Statement, StatementResult};
 
+/// Valid names need far less. A proxy may reset the stream of a longer path, which would cause retries.
+const MAX_PATH_BYTES: usize = 8192;
 const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b':');
 
 pub(crate) fn encode_text(text: &str) -> Cow<'_, str> {
@@ -217,6 +219,12 @@ impl Entity {
     ) -> Result<Request, Error> {
         let mut request =
             Request::new(method, [&self.path, separator, suffix].concat(), &options.idempotency)?;
+        if request.path.len() > MAX_PATH_BYTES {
+            let byte_count = request.path.len();
+            let message =
+                format!("a name is too long: the path has {byte_count} bytes, not at most {MAX_PATH_BYTES}");
+            return Err(Error::invalid_request(message));
+        }
         request.entity_hash = self.key.hash;
         // Only calls and SQL have a body, and only they can be restricted.
         request.is_read_only = body.is_some() && options.idempotency == Idempotency::ReadOnly;

@@ -33,20 +33,20 @@ enum ResponseBody {
 }
 
 impl ResponseBody {
-    async fn read_chunk(&mut self, progress: &Progress) -> Result<Option<Bytes>, Error> {
+    async fn read_chunk(&mut self, record_activity: &impl Fn()) -> Result<Option<Bytes>, Error> {
         let chunk = match self {
             Self::Http2(body) => body.read_chunk().await?,
             Self::Http1(response) => response.chunk().await?,
         };
-        *progress.activity_time.lock() = Instant::now();
+        record_activity();
         Ok(chunk)
     }
 
-    async fn read_to_end(&mut self, progress: &Progress) -> Result<Bytes, Error> {
-        let first_chunk = self.read_chunk(progress).await?.unwrap_or_default();
-        let Some(second_chunk) = self.read_chunk(progress).await? else { return Ok(first_chunk) };
+    async fn read_to_end(&mut self, record_activity: &impl Fn()) -> Result<Bytes, Error> {
+        let first_chunk = self.read_chunk(record_activity).await?.unwrap_or_default();
+        let Some(second_chunk) = self.read_chunk(record_activity).await? else { return Ok(first_chunk) };
         let mut bytes = [first_chunk, second_chunk].concat();
-        while let Some(chunk) = self.read_chunk(progress).await? {
+        while let Some(chunk) = self.read_chunk(record_activity).await? {
             bytes.extend_from_slice(&chunk);
         }
         Ok(bytes.into())
@@ -125,8 +125,13 @@ impl Exchange {
                 }
             }
             .into_parts();
+            node.record_response(head.status);
+            let record_activity = || {
+                *progress.activity_time.lock() = Instant::now();
+                node.record_response(head.status);
+            };
             if is_batch && head.status == StatusCode::OK {
-                read_lines(body, &progress, &recipients).await?;
+                read_lines(body, &record_activity, &recipients).await?;
                 let message = "the response to a batch ended without the call's answer";
                 return Ok(Err(Error::new(
                     ErrorKind::Connection,
@@ -135,7 +140,7 @@ impl Exchange {
                     Outcome::Unknown,
                 )));
             }
-            let mut reply = Reply::from_response(&head, body.read_to_end(&progress).await?);
+            let mut reply = Reply::from_response(&head, body.read_to_end(&record_activity).await?);
             reply.is_batch_refusal = is_batch
                 && head.status.is_client_error()
                 && !matches!(head.status, StatusCode::UNAUTHORIZED | StatusCode::TOO_MANY_REQUESTS);
@@ -167,11 +172,11 @@ async fn send_over_http1(
 /// An incomplete last line is ignored, since a proxy may have cut the response off.
 async fn read_lines(
     mut body: ResponseBody,
-    progress: &Progress,
+    record_activity: &impl Fn(),
     recipients: &Recipients,
 ) -> Result<(), Error> {
     let (mut line_start, mut parts) = (Vec::new(), FxHashMap::<Vec<u8>, Vec<u8>>::default());
-    while let Some(mut chunk) = body.read_chunk(progress).await? {
+    while let Some(mut chunk) = body.read_chunk(record_activity).await? {
         while let Some(length) = chunk.iter().position(|byte| *byte == b'\n') {
             let mut line = chunk.split_to(length + 1);
             if !line_start.is_empty() {

@@ -29,6 +29,7 @@ mod network;
 mod node;
 mod non_finite_floats;
 mod outbox;
+mod path_monitor;
 mod query;
 mod raw_json;
 mod readiness;

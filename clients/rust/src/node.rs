@@ -9,10 +9,9 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use http::Uri;
 use http::uri::Scheme;
+use http::{StatusCode, Uri};
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -21,6 +20,7 @@ use crate::exchange::Exchange;
 use crate::link::{LinkEvent, LinkTask, Transport};
 use crate::network::Network;
 use crate::outbox::{Outbox, PendingReply, Progress};
+use crate::path_monitor::PathMonitor;
 use crate::request::Request;
 use crate::retry_budget::RetryBudget;
 use crate::write_pacer::{SentCalls, WritePacer};
@@ -30,11 +30,6 @@ const MIN_RECONNECT_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_RECONNECT_INTERVAL: Duration = Duration::from_secs(5);
 /// Failed attempts replace a connection at most this often.
 const MIN_CONNECTION_AGE: Duration = Duration::from_secs(1);
-/// How long after an owner has become silent one request tries another path to it. A dead owner has been replaced by then.
-const FIRST_PATH_TEST_DELAY: Duration = Duration::from_millis(750);
-const PATH_TEST_INTERVAL: Duration = Duration::from_secs(1);
-/// The timeout of a liveness check, and the minimum interval between two.
-pub(crate) const LIVENESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 struct Link {
     id: u64,
@@ -55,15 +50,6 @@ struct State {
     next_link_id: u64,
     /// When and why the node last failed or became silent. It is `None` if the node has been heard since.
     failure: Option<(Instant, String)>,
-    /// When the first path test is due. It is present while `failure` is only silence, so that the node may just be slow.
-    path_test_time: Option<Instant>,
-    /// When each method's next path test is due. A long call has no timely result, so it must not delay other methods' tests.
-    method_test_times: FxHashMap<String, Instant>,
-    next_liveness_check_time: Option<Instant>,
-    /// Whether pings were answered while the latest liveness check timed out, as by a proxy that cannot reach the node.
-    answers_only_pings: bool,
-    /// When the latest period of silence began.
-    silence_start_time: Option<Instant>,
     reconnect_interval: Duration,
     outbox: Outbox,
     pacer: WritePacer,
@@ -81,10 +67,11 @@ pub(crate) struct Node {
     pub retry_budget: Arc<RetryBudget>,
     /// Like `Network::changes`, but only for this node and the routes that it has lost.
     pub changes: Arc<Notify>,
+    pub path: PathMonitor,
     state: Mutex<State>,
     is_flush_scheduled: AtomicBool,
-    /// Whether `State::path_test_time` was present after the latest link event, so that a call to a responsive node takes no further lock.
-    may_be_silent: AtomicBool,
+    /// Whether `State::failure` is only silence, so that the node may just be slow. It changes under the lock of `state`.
+    is_silent: AtomicBool,
 }
 
 /// Parses a base URL, so that all spellings of it are equal.
@@ -104,7 +91,7 @@ pub(crate) fn format_url(base_url: &Uri, path: &str) -> String {
 
 impl Node {
     pub fn new(url: Uri, is_configured: bool, network: Arc<Network>) -> Arc<Self> {
-        let [is_advertised, is_flush_scheduled, may_be_silent] = Default::default();
+        let [is_advertised, is_flush_scheduled, is_silent] = Default::default();
         Arc::new(Self {
             url,
             is_configured,
@@ -112,13 +99,14 @@ impl Node {
             network,
             retry_budget: RetryBudget::new(),
             changes: Arc::default(),
+            path: PathMonitor::new(),
             state: Mutex::default(),
             is_flush_scheduled,
-            may_be_silent,
+            is_silent,
         })
     }
 
-    fn notify_change(&self) {
+    pub fn notify_change(&self) {
         self.changes.notify_waiters();
         self.network.changes.notify_waiters();
     }
@@ -133,67 +121,39 @@ impl Node {
     }
 
     pub fn is_usable(&self) -> bool {
-        self.state.lock().failure.is_none()
-            && (self.is_configured || !self.network.is_direct_access_failing())
+        self.state.lock().failure.is_none() && self.has_path()
     }
 
     /// Whether the node is unusable only because it has not answered, which an overloaded node may not either.
     pub fn is_silent(&self) -> bool {
-        self.may_be_silent.load(Acquire)
-            && self.state.lock().path_test_time.is_some()
-            && (self.is_configured || !self.network.is_direct_access_failing())
+        self.is_silent.load(Acquire) && self.has_path()
+    }
+
+    fn has_path(&self) -> bool {
+        !self.path.has_failed() && (self.is_configured || !self.network.is_direct_access_failing())
     }
 
     /// Whether pings on the link `link_id` would detect the node's silence.
     pub fn is_monitored(&self, link_id: u64) -> bool {
         let is_match =
             |link: &Link| link.id == link_id && matches!(link.transport, Some(Transport::Http2(_)));
-        let state = self.state.lock();
-        state.links.iter().any(is_match) && !state.answers_only_pings
+        self.state.lock().links.iter().any(is_match)
     }
 
-    /// Returns whether a request may now check that the node itself, and not only a proxy, answers the pings.
-    pub fn try_start_liveness_check(&self, now: Instant) -> bool {
-        let mut state = self.state.lock();
-        let is_due = state.failure.is_none()
-            && state.next_liveness_check_time <= Some(now)
-            && state.links.iter().any(|link| matches!(link.transport, Some(Transport::Http2(_))));
-        if is_due {
-            state.next_liveness_check_time = Some(now + LIVENESS_TIMEOUT);
-        }
-        is_due
-    }
-
-    /// A timeout does not count if the node has become silent since `start_time`, because it may be overloaded.
-    pub fn finish_liveness_check(&self, start_time: Instant, has_timed_out: bool) {
-        let mut state = self.state.lock();
-        state.answers_only_pings = has_timed_out && state.silence_start_time < Some(start_time);
-    }
-
-    /// Returns whether one request for `path` may now go to this silent node through another one.
-    pub fn try_start_path_test(&self, path: &str) -> bool {
-        let (now, mut state) = (Instant::now(), self.state.lock());
-        let method = path.rsplit('/').next().unwrap_or(path);
-        let is_due = state.path_test_time.is_some_and(|time| time <= now)
-            && state.method_test_times.get(method).is_none_or(|time| *time <= now);
-        if is_due {
-            state.method_test_times.insert(method.to_owned(), now + PATH_TEST_INTERVAL);
-        }
-        is_due
-    }
-
-    /// Records the answer to a path test. If the node has been silent since its `start_time`, the direct path has failed.
-    pub fn finish_path_test(&self, start_time: Instant) {
-        let mut state = self.state.lock();
-        if state.silence_start_time <= Some(start_time) && state.path_test_time.take().is_some() {
-            drop(state);
+    /// Records a part of a response. A 5xx `status` may come from a proxy that cannot reach the node.
+    pub fn record_response(&self, status: StatusCode) {
+        if !status.is_server_error() && self.path.record_response() {
             self.notify_change();
         }
     }
 
-    /// Starts a connection to an unusable node in the background, unless the last one failed too recently.
+    /// Starts a connection to an unusable node in the background, or probes its failed path, unless the last try is too recent.
     pub fn reconnect_if_due(self: &Arc<Self>) {
-        let (now, state) = (Instant::now(), self.state.lock());
+        let now = Instant::now();
+        if self.path.has_failed() && self.get_failure_time().is_none() {
+            self.repeat_probe_if_due(now);
+        }
+        let state = self.state.lock();
         let is_due = state.links.is_empty()
             && state.failure.as_ref().is_none_or(|(time, _)| *time + state.reconnect_interval <= now);
         if is_due && (self.is_configured || self.network.try_start_probe(now)) {
@@ -239,6 +199,7 @@ impl Node {
         deadline: Instant,
         allows_batch: bool,
     ) -> PendingReply {
+        self.path.record_request();
         let reply = self.state.lock().outbox.add_attempt(request, deadline, allows_batch);
         self.schedule_flush();
         reply
@@ -327,33 +288,33 @@ impl Node {
             match event {
                 LinkEvent::Opened(transport) => {
                     state.links[index].transport = Some(transport);
-                    (state.failure, state.path_test_time, state.reconnect_interval) =
-                        (None, None, Duration::ZERO);
+                    state.reconnect_interval = Duration::ZERO;
+                    self.end_failure(state);
                 }
                 LinkEvent::StreamLimit(limit) => state.links[index].stream_limit = limit,
                 LinkEvent::Silent => {
                     let now = Instant::now();
                     if state.failure.replace((now, "it does not answer".to_owned())).is_none() {
-                        state.silence_start_time = Some(now);
-                        state.method_test_times.clear();
-                        state.path_test_time = Some(now + FIRST_PATH_TEST_DELAY);
+                        self.is_silent.store(true, Release);
                     }
                 }
-                LinkEvent::Heard => (state.failure, state.path_test_time) = (None, None),
+                LinkEvent::Heard => self.end_failure(state),
                 LinkEvent::Closed if !state.links[index].has_sent && state.outbox.can_send() => {
-                    self.record_failure(state, "the connection closed before its first request".to_owned());
+                    self.record_failure(
+                        state,
+                        "the connection closed before its first request".to_owned(),
+                        false,
+                    );
                 }
                 LinkEvent::Closed if state.failure.is_none() => return drop(state.links.remove(index)),
                 // Only a new handshake could end the failure.
                 LinkEvent::Closed | LinkEvent::Abandoned => state.links.clear(),
-                LinkEvent::Failed(error) => self.record_failure(state, error.message),
+                LinkEvent::Failed(error) => self.record_failure(state, error.message, false),
                 LinkEvent::TimedOut(error) => {
-                    let path_test_time = state.path_test_time;
-                    self.record_failure(state, error.message);
-                    state.path_test_time = path_test_time;
+                    let is_silent = self.is_silent.load(Acquire);
+                    self.record_failure(state, error.message, is_silent);
                 }
             }
-            self.may_be_silent.store(state.path_test_time.is_some(), Release);
             if !self.is_configured {
                 self.network.record_direct_access(state.failure.is_none());
             }
@@ -363,8 +324,17 @@ impl Node {
         }
     }
 
-    fn record_failure(&self, state: &mut State, reason: String) {
-        (state.failure, state.path_test_time) = (Some((Instant::now(), reason)), None);
+    fn end_failure(&self, state: &mut State) {
+        // A proxy is never silent, so only the end of a failure shows that the node itself is there.
+        if state.failure.take().is_some() {
+            self.path.record_response();
+        }
+        self.is_silent.store(false, Release);
+    }
+
+    fn record_failure(&self, state: &mut State, reason: String, is_silent: bool) {
+        state.failure = Some((Instant::now(), reason));
+        self.is_silent.store(is_silent, Release);
         state.reconnect_interval =
             (2 * state.reconnect_interval).clamp(MIN_RECONNECT_INTERVAL, MAX_RECONNECT_INTERVAL);
         state.links.clear();

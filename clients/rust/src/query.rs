@@ -80,6 +80,8 @@ pub struct QueryReader {
     request: ScanRequest,
     timeout: Duration,
     response: Option<reqwest::Response>,
+    /// The URL of the latest response, which a further request avoids.
+    last_url: Option<String>,
     /// What has arrived of the next lines.
     buffer: Vec<u8>,
     columns: Vec<String>,
@@ -111,6 +113,7 @@ impl Client {
             request,
             timeout,
             response: None,
+            last_url: None,
             buffer: Vec::new(),
             columns: Vec::new(),
             cursor: None,
@@ -126,6 +129,13 @@ fn create_connection_error(message: &str) -> Error {
     Error::new(ErrorKind::Connection, "connection_failed", message, Outcome::NotApplied)
 }
 
+fn parse_line(text: &[u8]) -> Result<Line, Error> {
+    match serde_json::from_slice(text).map_err(Error::invalid_response)? {
+        Line { error: Some(LineError { status }), .. } => Err(Error::from_response(status, text)),
+        line => Ok(line),
+    }
+}
+
 async fn limit_silence<T>(read: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
     let result = tokio::time::timeout(SILENCE_TIMEOUT, read).await;
     result.unwrap_or_else(|_| Err(create_connection_error("the node that runs the query is silent")))
@@ -135,7 +145,7 @@ impl QueryReader {
     async fn send_request(&self) -> Result<reqwest::Response, Error> {
         let body = QueryBody { request: &self.request, cursor: self.cursor.as_deref() };
         let body = serde_json::to_vec(&body).map_err(Error::invalid_request)?;
-        self.client.probe_configured_nodes().await;
+        self.client.probe_configured_nodes(self.last_url.as_deref()).await;
         let path = match self.request {
             ScanRequest::Query(_) => "/v1/query",
             ScanRequest::MigrationTrial { .. } => "/v1/deployments/trial",
@@ -151,7 +161,9 @@ impl QueryReader {
             Some(response) => response,
             None => {
                 self.buffer.clear();
-                self.send_request().await?
+                let response = self.send_request().await?;
+                self.last_url = Some(response.url().to_string());
+                response
             }
         };
         let mut searched_bytes = 0;
@@ -168,7 +180,7 @@ impl QueryReader {
         }
     }
 
-    async fn read_line_with_retries(&mut self) -> Result<Vec<u8>, Error> {
+    async fn read_line_with_retries(&mut self) -> Result<Line, Error> {
         let (client, mut retries) = (self.client.clone(), None);
         loop {
             if self.response.is_none() && !self.can_resume {
@@ -177,7 +189,11 @@ impl QueryReader {
                 ));
             }
             let error = match self.read_line().await {
-                Ok(line) => return Ok(line),
+                Ok(text) => match parse_line(&text).inspect_err(|_| self.response = None) {
+                    // A statement that has exceeded its timeout would do so on any node.
+                    Err(error) if error.kind != ErrorKind::Timeout => error,
+                    result => return result,
+                },
                 Err(error) => Error { outcome: Outcome::NotApplied, ..error },
             };
             let (start_time, timeout) = (*self.failure_time.get_or_insert_with(Instant::now), self.timeout);
@@ -194,15 +210,8 @@ impl QueryReader {
         if self.is_done {
             return Ok(None);
         }
-        let text = self.read_line_with_retries().await?;
-        let Line { columns, rows, entity_count, progress, cursor, done, error } =
-            serde_json::from_slice(&text)
-                .map_err(Error::invalid_response)
-                .inspect_err(|_| self.response = None)?;
-        if let Some(LineError { status }) = error {
-            self.response = None;
-            return Err(Error::from_response(status, &text));
-        }
+        let Line { columns, rows, entity_count, progress, cursor, done, .. } =
+            self.read_line_with_retries().await?;
         if entity_count > self.max_entity_count {
             (self.max_entity_count, self.failure_time) = (entity_count, None);
         }

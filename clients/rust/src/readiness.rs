@@ -56,11 +56,17 @@ impl Client {
         }
     }
 
-    /// Sets `Routes::probed_node` to a configured node that is ready, or else to one that answers.
-    pub(crate) async fn probe_configured_nodes(&self) {
-        let nodes = self.shared.routes.read().list_configured_nodes();
+    /// Sets `Routes::probed_node` to a configured node that is ready, or else to one that answers. The node of the request
+    /// to `avoided_url` is no candidate.
+    pub(crate) async fn probe_configured_nodes(&self, avoided_url: Option<&str>) {
+        let mut nodes = self.shared.routes.read().list_configured_nodes();
         if nodes.len() == 1 {
             return;
+        }
+        let is_avoided =
+            |node: &Arc<Node>| avoided_url.is_some_and(|url| url.starts_with(&format_url(&node.url, "/")));
+        if let Some(index) = nodes.iter().position(is_avoided) {
+            nodes.remove(index);
         }
         let (start_time, mut probes) = (Instant::now(), JoinSet::new());
         let mut nodes = nodes.into_iter().take(MAX_PROBED_NODES).map(|node| self.clone().probe_node(node));

@@ -118,11 +118,6 @@ impl RetryBudget {
         balance.add_tokens(count);
     }
 
-    /// Takes a token ahead of the waiters, even if that leaves a debt.
-    pub fn borrow_token(&self) {
-        self.add_tokens(-1.0);
-    }
-
     /// Takes a token only if no retry waits for one.
     pub fn try_take_free_token(&self) -> bool {
         let has_waiters = self.balance.lock().waiter_count > 0;

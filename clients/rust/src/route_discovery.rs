@@ -9,7 +9,7 @@ use serde::Deserialize;
 use tokio::time::Instant;
 
 use crate::entity::encode_text;
-use crate::node::{LIVENESS_TIMEOUT, Node, format_url, parse_url};
+use crate::node::{Node, format_url, parse_url};
 use crate::request::Request;
 use crate::route_table::Route;
 use crate::routes::{RouteKey, Routes};
@@ -131,17 +131,29 @@ impl Entity {
         self.start_lookup(select_node, silent_owner);
     }
 
-    /// Asks `owner` itself for the entity's location, if a liveness check is due. Any response passes it.
-    pub(crate) fn check_liveness(&self, owner: Arc<Node>) {
-        let start_time = Instant::now();
-        if !owner.try_start_liveness_check(start_time) {
-            return;
+    /// Looks the entity up on the owner of `route`, and if that does not respond, on another node that probes it.
+    pub(crate) fn test_path_if_due(&self, route: &Route, now: Instant, is_call_slow: bool) {
+        let Some(owner) = &route.owner else { return };
+        let create_probe = || {
+            let path = (owner.is_usable() || owner.is_silent()).then(|| format!("{}/location", self.path))?;
+            Request::new(Method::GET, path, &Idempotency::ReadOnly).ok().map(Arc::new)
+        };
+        if let Some(probe) = owner.path.try_start_test(now, is_call_slow, create_probe) {
+            let ask_other_node = self.clone().probe_through_other_node(owner.clone(), route.standby.clone());
+            tokio::spawn(owner.clone().test_path(probe, ask_other_node));
         }
-        let (path, deadline) = (format!("{}/location", self.path), start_time + LIVENESS_TIMEOUT);
-        tokio::spawn(async move {
-            let location = fetch_location(&owner, path, deadline).await;
-            owner.finish_liveness_check(start_time, location.is_none() && Instant::now() >= deadline);
-        });
+    }
+
+    /// Returns whether `owner` has answered another node.
+    async fn probe_through_other_node(self, owner: Arc<Node>, standby: Option<Arc<Node>>) -> bool {
+        // The standby may be as unreachable as the owner.
+        let node = standby
+            .filter(|standby| standby.is_usable() && rand::random_ratio(3, 4))
+            .or_else(|| self.client.shared.routes.read().find_random_node(|node| Arc::ptr_eq(node, &owner)));
+        let Some(node) = node else { return false };
+        let path = format!("{}/location?probe_owner=true", self.path);
+        let location = fetch_location(&node, path, Instant::now() + LOOKUP_TIMEOUT).await;
+        location.is_some_and(|location| parse_url(&location.url).is_ok_and(|url| url == owner.url))
     }
 
     fn start_lookup(

@@ -1,4 +1,5 @@
 // The change feed.
+import { checkOptionNames } from "./config.ts";
 import { PindbError } from "./error.ts";
 import { CLUSTER_TARGET } from "./request.ts";
 import type { Transport } from "./transport.ts";
@@ -50,6 +51,7 @@ export async function readChanges<Event>(
   transport: Transport,
   query: ChangeQuery,
 ): Promise<ChangePage<Event>> {
+  checkOptionNames(query, ["cursor", "start", "shard", "className", "prefix", "limit"]);
   const { className, ...parameters } = query;
   const body = { ...parameters, class: className };
   const page = (await transport.send(CLUSTER_TARGET, "changes", body, {

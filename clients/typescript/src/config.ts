@@ -1,3 +1,5 @@
+import { createInvalidRequestError } from "./error.ts";
+
 export interface ClientConfig {
   /** The base URLs of one or more hosts, or of a load balancer. */
   urls: string | readonly string[];
@@ -32,4 +34,32 @@ export interface RequestOptions {
   /** The W3C trace context of the caller's span, which becomes the parent of the cluster's spans. */
   traceparent?: string;
   timeoutMs?: number;
+}
+
+export const CLIENT_OPTION_NAMES: readonly (keyof ClientConfig)[] = [
+  "urls",
+  "token",
+  "timeoutMs",
+  "attemptTimeoutMs",
+  "maxConcurrentAttempts",
+  "useDirectRouting",
+  "urlsNeverRepeat",
+  "fetch",
+];
+export const REQUEST_OPTION_NAMES: readonly (keyof RequestOptions)[] = [
+  "idempotencyKey",
+  "isReadOnly",
+  "isQuorumRead",
+  "traceparent",
+  "timeoutMs",
+];
+
+/** Refuses a misspelled option. Ignoring one, such as `idempotencyKey` or `prefix`, would change the result. */
+export function checkOptionNames<Options extends object>(
+  options: Options,
+  names: readonly (keyof Options)[],
+): void {
+  for (const name in options)
+    if (!names.includes(name))
+      throw createInvalidRequestError(`unknown option "${name}"; the options are ${names.join(", ")}`);
 }

@@ -127,7 +127,7 @@ export class Delivery {
       this.#startNextAttempt();
       this.#lookForSuccessor(false);
       // With a short timeout, the request ends before its first timer.
-      this.#testOtherPath(route);
+      this.#testPathIfDue(route, startTime, false);
     }
     this.#scheduleTimer(startTime);
   }
@@ -226,7 +226,7 @@ export class Delivery {
       this.#state = "sending";
     }
     if (this.#state !== "sending" || performance.now() >= this.#sendDeadline) return false;
-    return areAllStalled ? this.#bypassStalledAttempts(route) : this.#testOtherPath(route);
+    return areAllStalled && this.#bypassStalledAttempts(route);
   }
 
   /** Moves an unsent request to a usable node, or sends a copy there. Returns whether there is such a node. */
@@ -240,18 +240,10 @@ export class Delivery {
     return true;
   }
 
-  /** Sends the request to its silent owner through another node, if that is due. An answer shows that the owner is not slow. */
-  #testOtherPath(route: Route | undefined): boolean {
-    const owner = findSilentOwner(this.#request, route);
-    if (!owner) return false;
-    const isWaiting = (attempt: Attempt): boolean =>
-      isOnSilentOwner(attempt, route) || isStalled(attempt, route);
-    if (!this.#attempts.every(isWaiting) || !owner.tryStartPathTest(this.#request.path)) return false;
-    const node = this.#transport.routes.findUsableNode(route, (node) => this.#hasAttemptOn(node));
-    if (!node) return false;
-    owner.retryBudget.borrowToken();
-    this.#startAttempt(node, route).pathTest = { owner, startTime: performance.now() };
-    return true;
+  #testPathIfDue(route: Route | undefined, now: number, isCallSlow: boolean): void {
+    const owner = this.#request.staleness ? undefined : route?.owner;
+    if (owner?.path.isTestDue(now, isCallSlow) && (owner.isUsable || owner.isSilent))
+      this.#transport.discovery.testPath(owner, route?.standby, this.#request.target);
   }
 
   #startAttempt(node: Node, route: Route | undefined): Attempt {
@@ -322,7 +314,6 @@ export class Delivery {
     }
     this.#finish(bodyOrError);
     attempt.token?.budget.refundToken(attempt.token, true);
-    attempt.pathTest?.owner.finishPathTest(attempt.pathTest.startTime);
   }
 
   #handleFailure(node: Node, error: PindbError): void {
@@ -351,8 +342,7 @@ export class Delivery {
       if (now >= this.#lookupTime) {
         this.#lookupTime = now + Math.max(MIN_LOOKUP_INTERVAL_MS, (now - this.#request.startTime) / 4);
         this.#lookForSuccessor(true);
-        const owner = this.#findRoute()?.owner;
-        if (owner) this.#transport.discovery.checkLiveness(owner, this.#request.target);
+        this.#testPathIfDue(this.#findRoute(), now, true);
       }
       if (now >= this.#copyTime) this.#copyOverdueAttempt(now);
       this.#followRoute();

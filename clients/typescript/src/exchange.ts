@@ -18,8 +18,6 @@ export class Attempt {
   /** Whether `attemptTimeoutMs` has passed, after which the request no longer relies on a response. */
   isOverdue = false;
   allowsBatch = true;
-  /** The silent owner that this attempt tries to reach through `node`, and since when. */
-  pathTest: { owner: Node; startTime: number } | undefined;
   /** The token that the attempt has spent, and when its refund is due. */
   token: Token | undefined;
   refundTime = Infinity;
@@ -113,6 +111,7 @@ export class Exchange implements ResponseHandler {
   handleHead(status: number, getHeader: (name: string) => string | undefined): void {
     const reply = this.#reply;
     reply.status = status;
+    this.#recordResponse();
     reply.ownerUrl = getHeader("pindb-owner-url");
     reply.retryAfterMs = Number(getHeader("retry-after")) * 1000 || undefined;
     reply.isBatchRefusal =
@@ -122,6 +121,7 @@ export class Exchange implements ResponseHandler {
 
   handleText(text: string): void {
     this.activityTime = performance.now();
+    this.#recordResponse();
     const lines = this.#hasLines ? text.split("\n") : [text];
     lines[0] = this.#reply.body + lines[0];
     // An incomplete last line is never used, since a proxy may have cut the response off.
@@ -150,6 +150,11 @@ export class Exchange implements ResponseHandler {
         hasFailed ? createConnectionError(this.#node.url, cause, error?.outcome ?? "unknown") : this.#reply,
       );
     }
+  }
+
+  /** A 5xx status may come from a proxy that cannot reach the node. */
+  #recordResponse(): void {
+    if (this.#reply.status < 500) this.#node.path.recordResponse();
   }
 
   #end(): boolean {

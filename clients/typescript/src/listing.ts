@@ -1,4 +1,5 @@
 // Lists of entities.
+import { checkOptionNames } from "./config.ts";
 import { CLUSTER_TARGET } from "./request.ts";
 import type { Transport } from "./transport.ts";
 
@@ -29,6 +30,7 @@ interface EncodedPage {
 }
 
 export async function* listEntities(transport: Transport, query: ListQuery): AsyncGenerator<ListedEntity> {
+  checkOptionNames(query, ["className", "prefix"]);
   const parameters = new URLSearchParams({ limit: "10000" });
   if (query.className !== undefined) parameters.set("class", query.className);
   if (query.prefix !== undefined) parameters.set("prefix", query.prefix);

@@ -8,6 +8,7 @@ import {
 import { createConnectionError, type PindbError } from "./error.ts";
 import { type Attempt, Exchange, type Link } from "./exchange.ts";
 import { Outbox } from "./outbox.ts";
+import { PathMonitor } from "./path-monitor.ts";
 import { RetryBudget } from "./retry-budget.ts";
 import { runAfterIteration, setBackgroundTimeout, type Timer } from "./timer.ts";
 
@@ -19,11 +20,6 @@ const PROBE_INTERVAL_MS = 100;
 const MIN_CONNECTION_AGE_MS = 1000;
 /** An older request does not count against `maxConcurrentAttempts`, so that slow calls cannot block all others. */
 const MAX_RECENT_AGE_MS = 1000;
-/** How long after an owner has become silent one request tries another path to it. A dead owner has been replaced by then. */
-const FIRST_PATH_TEST_DELAY_MS = 750;
-const PATH_TEST_INTERVAL_MS = 1000;
-/** The timeout of a liveness check, and the minimum interval between two. */
-export const LIVENESS_TIMEOUT_MS = 1000;
 
 /** The state that a client's nodes share. */
 export interface Network {
@@ -43,15 +39,9 @@ export class Node {
   isAdvertised = false;
   /** For the requests whose owner is this node, whichever node they are sent to. */
   readonly retryBudget: RetryBudget = new RetryBudget();
-  /** When the first path test is due. It is present while `failure` is only silence, so that the node may just be slow. */
-  #pathTestTime: number | undefined;
-  /** When each method's next path test is due. A long call has no timely result, so it must not delay other methods' tests. */
-  readonly #methodTestTimes = new Map<string, number>();
-  #nextLivenessCheckTime = -Infinity;
-  /** Whether pings were answered while the latest liveness check timed out, as by a proxy that cannot reach the node. */
-  #answersOnlyPings = false;
-  /** When the latest period of silence began. */
-  #silenceStartTime = -Infinity;
+  readonly path: PathMonitor;
+  /** Whether `failure` is only silence, so that the node may just be slow. */
+  #isSilent = false;
   readonly #network: Network;
   readonly #outbox = new Outbox();
   /** The links that are opening, or accept requests. There are several only if the streams of one have not sufficed. */
@@ -70,6 +60,7 @@ export class Node {
     network: Network,
   ) {
     this.#network = network;
+    this.path = new PathMonitor(this, network.notifyChange);
   }
 
   get isConnected(): boolean {
@@ -77,56 +68,27 @@ export class Node {
   }
 
   get isUsable(): boolean {
-    return !this.failure && (this.isConfigured || this.#network.directAccess !== "failing");
+    return !this.failure && this.#hasPath;
   }
 
   /** Whether the node is unusable only because it has not answered, which an overloaded node may not either. */
   get isSilent(): boolean {
-    return (
-      this.#pathTestTime !== undefined && (this.isConfigured || this.#network.directAccess !== "failing")
-    );
+    return this.#isSilent && this.#hasPath;
+  }
+
+  get #hasPath(): boolean {
+    return !this.path.hasFailed && (this.isConfigured || this.#network.directAccess !== "failing");
   }
 
   /** Whether pings on `link` would detect the node's silence. */
   isMonitored(link: Link): boolean {
-    return this.#links.includes(link) && link.connection?.isMultiplexed === true && !this.#answersOnlyPings;
+    return this.#links.includes(link) && link.connection?.isMultiplexed === true;
   }
 
-  /** Returns whether a request may now check that the node itself, and not only a proxy, answers the pings. */
-  tryStartLivenessCheck(now: number): boolean {
-    const hasPings = this.#links.some((link) => link.connection?.isMultiplexed);
-    if (this.failure || !hasPings || now < this.#nextLivenessCheckTime) return false;
-    this.#nextLivenessCheckTime = now + LIVENESS_TIMEOUT_MS;
-    return true;
-  }
-
-  /** A timeout does not count if the node has become silent since `startTime`, because it may be overloaded. */
-  finishLivenessCheck(startTime: number, hasTimedOut: boolean): void {
-    this.#answersOnlyPings = hasTimedOut && this.#silenceStartTime < startTime;
-  }
-
-  /** Returns whether one request for `path` may now go to this silent node through another one. */
-  tryStartPathTest(path: string): boolean {
-    const [now, method] = [performance.now(), path.slice(path.lastIndexOf("/") + 1)];
-    if (now < (this.#pathTestTime ?? Infinity) || now < (this.#methodTestTimes.get(method) ?? 0))
-      return false;
-    this.#methodTestTimes.set(method, now + PATH_TEST_INTERVAL_MS);
-    return true;
-  }
-
-  /** Records the answer to a path test. If the node has been silent since its `startTime`, the direct path has failed. */
-  finishPathTest(startTime: number): void {
-    if (this.#silenceStartTime <= startTime) this.#recordPathFailure();
-  }
-
-  #recordPathFailure(): void {
-    if (this.#pathTestTime !== undefined) this.#network.notifyChange();
-    this.#pathTestTime = undefined;
-  }
-
-  /** Starts a connection to an unusable node, unless the last one failed too recently. */
+  /** Starts a connection to an unusable node, or probes its failed path, unless the last try is too recent. */
   reconnectIfDue(): void {
     const now = performance.now();
+    if (!this.failure) this.path.repeatProbeIfDue(now);
     if (this.#links.length > 0 || (this.failure && now < this.failure.time + this.#reconnectIntervalMs))
       return;
     if (!this.isConfigured && this.#network.directAccess === "failing") {
@@ -158,6 +120,7 @@ export class Node {
 
   /** Sends `attempt` together with the others of this event loop iteration, once the node is connected. */
   sendAttempt(attempt: Attempt): void {
+    this.path.recordRequest();
     this.#outbox.addAttempt(attempt);
     this.#scheduleFlush();
   }
@@ -220,11 +183,7 @@ export class Node {
     let handshakeTimer: Timer | undefined;
     const onSilent = (): void => {
       if (!this.#links.includes(link)) return;
-      if (!this.failure) {
-        this.#silenceStartTime = performance.now();
-        this.#methodTestTimes.clear();
-        this.#pathTestTime = this.#silenceStartTime + FIRST_PATH_TEST_DELAY_MS;
-      }
+      this.#isSilent ||= !this.failure;
       this.#recordFailure("the server does not respond");
     };
     const onHandshakeStep = (): void => {
@@ -256,7 +215,10 @@ export class Node {
     if (!this.isUsable) this.#network.notifyChange();
     if (!this.isConfigured) this.#network.directAccess = "available";
     link.connection = connection;
-    this.failure = this.#pathTestTime = undefined;
+    // A proxy is never silent, so only the end of a failure shows that the node itself is there.
+    if (this.failure) this.path.recordResponse();
+    this.failure = undefined;
+    this.#isSilent = false;
     this.#reconnectIntervalMs = 0;
     this.#scheduleFlush();
   }
@@ -268,7 +230,10 @@ export class Node {
     if (!link.hasSent && this.#outbox.canSend()) cause ??= "the connection closed before its first request";
     if (cause !== undefined) {
       this.#recordFailure(cause);
-      if (!(cause instanceof HandshakeTimeoutError)) this.#recordPathFailure();
+      if (this.#isSilent && !(cause instanceof HandshakeTimeoutError)) {
+        this.#isSilent = false;
+        this.#network.notifyChange();
+      }
     }
     // After a failure no link sends, so only a new handshake could end it.
     const closedLinks = this.failure ? this.#links : [link];

@@ -1,4 +1,5 @@
 // Queries across the entities of a class. They use `fetch`, whose streams pass backpressure on to the server.
+import { checkOptionNames } from "./config.ts";
 import { createConnectionError, PindbError } from "./error.ts";
 import { getCause, readTextParts } from "./fetch-connection.ts";
 import { encodeJson } from "./json.ts";
@@ -82,6 +83,7 @@ async function* requestLines(
 }
 
 export async function* queryEntities(transport: Transport, query: EntityQuery): AsyncGenerator<QueryPage> {
+  checkOptionNames(query, ["className", "sql", "params", "prefix", "reduce", "timeoutMs"]);
   const { className, prefix, reduce } = query;
   const timeoutMs = Math.ceil(
     Math.min(query.timeoutMs ?? transport.requestFactory.defaultTimeoutMs, 2 ** 31),
@@ -93,13 +95,17 @@ export async function* queryEntities(transport: Transport, query: EntityQuery): 
   let [maxEntityCount, retryDeadline] = [0, Infinity];
   for (let attemptIndex = 0; ; attemptIndex++) {
     const url = urls[attemptIndex % urls.length];
-    // It is false after the query's own error, and after rows without a cursor, which a new request would repeat.
+    // It is false after a statement's timeout, which any node would repeat, and after rows without a cursor.
     let canResume = true;
     try {
       for await (const text of requestLines(transport, url, encodeJson({ ...fields, cursor }), timeoutMs)) {
         const line = decodeResult({}, text) as Line;
-        canResume &&= !line.error && (line.rows.length === 0 || line.cursor !== undefined);
-        if (line.error) throw decodeError({ status: line.error.status, body: text });
+        if (line.error) {
+          const error = decodeError({ status: line.error.status, body: text });
+          canResume &&= error.kind !== "timeout";
+          throw error;
+        }
+        canResume &&= line.rows.length === 0 || line.cursor !== undefined;
         if (line.entity_count > maxEntityCount)
           [maxEntityCount, retryDeadline] = [line.entity_count, Infinity];
         [columns, cursor] = [line.columns ?? columns, line.cursor];

@@ -44,11 +44,6 @@ export class RetryBudget {
     this.#addTokens(failureTime >= takeTime ? PARTIAL_REFUND : FULL_REFUND);
   }
 
-  /** Takes a token ahead of the waiters, even if that leaves a debt. */
-  borrowToken(): void {
-    this.#tokenCount--;
-  }
-
   /** Takes a token only if no retry waits for one. */
   tryTakeFreeToken(): boolean {
     return this.#waiters.size === 0 && this.#tryTakeToken();

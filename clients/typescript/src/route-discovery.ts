@@ -3,8 +3,8 @@ import { createXXHash3, type IHasher } from "hash-wasm";
 
 import { PindbError } from "./error.ts";
 import { Attempt } from "./exchange.ts";
-import { LIVENESS_TIMEOUT_MS, type Node } from "./node.ts";
-import { CLUSTER_TARGET, type Target } from "./request.ts";
+import type { Node } from "./node.ts";
+import { CLUSTER_TARGET, type Request, type Target } from "./request.ts";
 import type { Route, RouteTable } from "./route-table.ts";
 import { normalizeUrl } from "./routes.ts";
 import { setBackgroundTimeout } from "./timer.ts";
@@ -37,6 +37,16 @@ export function findRoute(table: RouteTable, target: Target): Route | undefined 
     .update(target.routingKey ?? "")
     .digest();
   return target.hash === undefined ? undefined : table.getRoute(target.hash);
+}
+
+/** Returns undefined for a body that pindb did not write, such as a proxy's. */
+function parseLocation(body: string): EncodedLocation | undefined {
+  try {
+    const location = JSON.parse(body) as EncodedLocation;
+    return typeof location.url === "string" ? location : undefined;
+  } catch {
+    return undefined;
+  }
 }
 
 export class RouteDiscovery {
@@ -76,23 +86,35 @@ export class RouteDiscovery {
     this.#startLookup(table, target, selectNode, silentOwner);
   }
 
-  /** Asks `owner` itself for the location of `target`, if a liveness check is due. Any response passes it. */
-  checkLiveness(owner: Node, target: Target): void {
-    const startTime = performance.now();
-    if (!owner.tryStartLivenessCheck(startTime)) return;
-    const request = this.#transport.requestFactory.createRequest(
-      target,
-      "location",
-      undefined,
-      LOOKUP_OPTIONS,
-    );
-    const finishCheck = (hasTimedOut: boolean): void => {
+  /** Looks `target` up on `owner`, and if that does not respond, on another node that probes it. */
+  testPath(owner: Node, standby: Node | undefined, target: Target): void {
+    owner.path.startTest(this.#createLookup(target, "location"), (confirmOwner) => {
+      const { routes } = this.#transport;
+      // The standby may be as unreachable as the owner.
+      const prefersStandby = standby?.isUsable && Math.random() < 0.75;
+      const node = prefersStandby ? standby : routes.findAnyNode((node) => node === owner);
+      if (!node) return;
+      this.#sendLookup(node, this.#createLookup(target, "location?probe_owner=true"), (location) => {
+        if (location && normalizeUrl(location.url) === owner.url) confirmOwner();
+      });
+    });
+  }
+
+  /** With the cluster as its target, the lookup does not wait behind the entity's backlog. */
+  #createLookup(target: Target, suffix: string): Request {
+    const request = this.#transport.requestFactory.createRequest(target, suffix, undefined, LOOKUP_OPTIONS);
+    return { ...request, target: CLUSTER_TARGET };
+  }
+
+  /** `handleLocation` is not called after a timeout. */
+  #sendLookup(node: Node, request: Request, handleLocation: (location?: EncodedLocation) => void): void {
+    const attempt = new Attempt(node, request, (result) => {
       clearTimeout(timer);
-      attempt.cancel();
-      owner.finishLivenessCheck(startTime, hasTimedOut);
-    };
-    const attempt = new Attempt(owner, { ...request, target: CLUSTER_TARGET }, () => finishCheck(false));
-    const timer = setBackgroundTimeout(() => finishCheck(true), LIVENESS_TIMEOUT_MS);
+      handleLocation(
+        result instanceof PindbError || result.status !== 200 ? undefined : parseLocation(result.body),
+      );
+    });
+    const timer = setBackgroundTimeout(() => attempt.cancel(), LOOKUP_OPTIONS.timeoutMs);
   }
 
   async #loadTable(site: string | undefined, table: RouteTable): Promise<void> {
@@ -140,27 +162,14 @@ export class RouteDiscovery {
     route.nextLookupTime = now + LOOKUP_OPTIONS.timeoutMs;
     const node = (route.lookupNode = selectNode(route));
     if (!node) return;
-    const request = this.#transport.requestFactory.createRequest(
-      target,
-      formerOwner ? `location?former_owner=${encodeURIComponent(formerOwner.url)}` : "location",
-      undefined,
-      LOOKUP_OPTIONS,
-    );
-    // The lookup must not wait behind the entity's backlog.
-    const attempt = new Attempt(node, { ...request, target: CLUSTER_TARGET }, (result) => {
-      clearTimeout(timer);
+    const suffix = formerOwner ? `location?former_owner=${encodeURIComponent(formerOwner.url)}` : "location";
+    this.#sendLookup(node, this.#createLookup(target, suffix), (location) => {
       if (route.lookupNode === node) {
         route.lookupNode = undefined;
         route.nextLookupTime = now + MIN_LOOKUP_INTERVAL_MS;
       }
-      if (result instanceof PindbError || result.status !== 200) return;
-      try {
-        this.#applyLocation(table, route, JSON.parse(result.body) as EncodedLocation);
-      } catch {
-        // A body that pindb did not write, such as a proxy's, leaves the route unchanged.
-      }
+      if (location) this.#applyLocation(table, route, location);
     });
-    const timer = setBackgroundTimeout(() => attempt.cancel(), LOOKUP_OPTIONS.timeoutMs);
   }
 
   #applyLocation(table: RouteTable, previousRoute: Route, location: EncodedLocation): void {

@@ -1,4 +1,10 @@
-import type { ClientConfig, RequestOptions } from "./config.ts";
+import {
+  checkOptionNames,
+  CLIENT_OPTION_NAMES,
+  type ClientConfig,
+  REQUEST_OPTION_NAMES,
+  type RequestOptions,
+} from "./config.ts";
 import type { Connector } from "./connection.ts";
 import { Delivery } from "./delivery.ts";
 import { createInvalidRequestError, PindbError } from "./error.ts";
@@ -9,6 +15,9 @@ import { RetryBudget } from "./retry-budget.ts";
 import { RouteDiscovery } from "./route-discovery.ts";
 import { Routes } from "./routes.ts";
 import { SequenceCache } from "./sequence-cache.ts";
+
+/** Valid names need far less. A proxy may reset the stream of a longer path, which would cause retries. */
+const MAX_PATH_BYTES = 8192;
 
 /** Sends a client's requests, and holds the state that they share. */
 export class Transport {
@@ -29,6 +38,7 @@ export class Transport {
 
   /** `connect` applies unless `config` has a `fetch`. */
   constructor(config: ClientConfig, connect: Connector) {
+    checkOptionNames(config, CLIENT_OPTION_NAMES);
     const { maxConcurrentAttempts } = config;
     if (maxConcurrentAttempts !== undefined && !(maxConcurrentAttempts >= 1))
       throw createInvalidRequestError(
@@ -57,7 +67,12 @@ export class Transport {
     options: RequestOptions,
     batchPrefix?: string,
   ): Promise<unknown> {
+    checkOptionNames(options, REQUEST_OPTION_NAMES);
     const request = this.requestFactory.createRequest(target, suffix, body, options, batchPrefix);
+    if (request.path.length > MAX_PATH_BYTES)
+      throw createInvalidRequestError(
+        `a name is too long: the path has ${request.path.length} bytes, not at most ${MAX_PATH_BYTES}`,
+      );
     const { minSequence = 0 } = target;
     if (target.maxStalenessMs && body && request.isReadOnly && !request.isQuorumRead)
       request.staleness = {

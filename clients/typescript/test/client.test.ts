@@ -87,6 +87,20 @@ test("values and names that would change are refused before they are sent", asyn
   assert.equal(requests.length, 0);
 });
 
+test("a misspelled option is refused before anything is sent", async (context) => {
+  const { url, entity, requests } = await startNode(context, succeed);
+  const expected = { kind: "invalid_request", message: /unknown option "misspelled"/ };
+  const [config, options] = [{ urls: url, token: "token" }, { misspelled: 1 } as object];
+  const client = new Client(config);
+  assert.throws(() => new Client({ ...config, ...options }), expected);
+  await assert.rejects(entity.callWithOptions("hold", [], options), expected);
+  await assert.rejects(entity.executeSqlWithOptions(["SELECT 1"], options), expected);
+  await assert.rejects(client.listEntities(options).next(), expected);
+  await assert.rejects(client.followChanges(options).next(), expected);
+  await assert.rejects(client.queryEntities({ className: "Flight", sql: "", ...options }).next(), expected);
+  assert.equal(requests.length, 0);
+});
+
 test("JSON keeps blobs, large integers and every key", () => {
   const text = '[{"$base64":"AP8="},9007199254740993,1.5,{"__proto__":{"isAdmin":true}}]';
   const values = [

@@ -414,6 +414,24 @@ impl CallRouter {
         }
     }
 
+    /// Succeeds only if the owner on `route` has answered this node, for a client that gets no response from it.
+    pub async fn confirm_owner_responds(
+        &self,
+        key: &EntityKey,
+        route: &Route,
+        deadline: Instant,
+    ) -> Result<(), CallError> {
+        let Route::Remote { node_id, .. } = route else { return Ok(()) };
+        let now = Instant::now();
+        let mut probe = create_probe(key.clone(), Some((deadline - now).as_millis() as u64));
+        match self.forward_request(node_id, route, &mut probe, true, now..deadline).await {
+            Err(error) if error.code != ErrorCode::BadRequest => {
+                Err(CallError { outcome: Outcome::NotApplied, ..error })
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// Returns a route other than `Route::Unknown`.
     pub async fn wait_for_route(&self, key: &EntityKey, deadline: Instant) -> Result<Route, CallError> {
         let mut route = self.cluster.get_route(key);

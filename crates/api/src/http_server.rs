@@ -40,6 +40,7 @@ mod dispatch;
 mod handoff_delay;
 mod http2;
 mod limits;
+mod line_padding;
 mod line_parts;
 mod startup_server;
 mod unpaced_body;
@@ -205,7 +206,7 @@ impl HttpServer {
                         .insert(header::CONNECTION, header::HeaderValue::from_static("close"));
                 }
                 if let Some(&unpaced_body) = response.extensions().get::<UnpacedBody>() {
-                    return Ok(response.map(|body| unpaced_body.buffer_body(body, account)));
+                    return Ok(response.map(|body| unpaced_body.buffer_http1_body(body, account)));
                 }
                 let charge_frame = move |frame: hyper::body::Frame<Bytes>| {
                     frame.map_data(|bytes| account.charge_output(bytes))

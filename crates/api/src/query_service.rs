@@ -14,12 +14,15 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_flow_control::MemoryCharge;
-use pindb_protocol::{NodeId, NodeInstance, PartitionId, PlacementGroup, decode_versioned, encode_versioned};
+use pindb_protocol::{
+    NodeId, NodeInstance, PartitionId, PlacementGroup, ProtocolVersion, decode_versioned, encode_versioned,
+};
 use pindb_runtime::query::{Scan, ScanCursor, ScanPlan, ScanReply, ScanRequest, ScanRouter, ScanWorkspace};
 use pindb_runtime::{CallError, ErrorCode};
-use pindb_transport::{Lane, Responder, Service};
+use pindb_transport::{Lane, RequestError, Responder, Service};
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::call_router::convert_request_error;
@@ -29,6 +32,8 @@ use crate::shared_manifest::convert_read_error;
 const MESSAGE_VERSION: u8 = 1;
 /// How often a waiting request checks whether its recipient is still the owner.
 const OWNER_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+/// The time for which a request can wait behind others on an owner that keeps confirming it.
+const MAX_REQUEST_DURATION: Duration = Duration::from_hours(24);
 
 #[derive(Serialize, Deserialize)]
 enum ScanMessage {
@@ -36,8 +41,12 @@ enum ScanMessage {
         id: u64,
         request: ScanRequest,
     },
-    /// It is only an optimization, since a request also ends at its timeout.
+    /// It is only an optimization, since a request's work is bounded.
     Cancel {
+        id: u64,
+    },
+    /// Has an empty reply, but only if the recipient is answering the request. It needs protocol version 5.
+    ConfirmRunning {
         id: u64,
     },
 }
@@ -69,6 +78,27 @@ impl Drop for PendingRequest<'_> {
     fn drop(&mut self) {
         let payload = encode_versioned(MESSAGE_VERSION, &ScanMessage::Cancel { id: self.id });
         self.node.context.network.send(self.owner, Service::Scan, Lane::Bulk, payload);
+    }
+}
+
+impl PendingRequest<'_> {
+    /// Returns once the owner has not confirmed the request for twice `timeout`.
+    async fn wait_until_lost(&self, timeout: Duration) {
+        let network = &self.node.context.network;
+        let payload = encode_versioned(MESSAGE_VERSION, &ScanMessage::ConfirmRunning { id: self.id });
+        loop {
+            tokio::time::sleep(timeout).await;
+            let deadline = Instant::now() + timeout;
+            let is_confirmed = network.accepted_peers().get_cluster_version() >= ProtocolVersion::V5
+                && network
+                    .request(self.owner, Service::Scan, Lane::Bulk, payload.clone(), timeout)
+                    .await
+                    .is_ok();
+            if !is_confirmed {
+                // The request's reply may be in transit.
+                return tokio::time::sleep_until(deadline).await;
+            }
+        }
     }
 }
 
@@ -150,7 +180,7 @@ impl Node {
     }
 
     async fn request_from_owner(&self, request: ScanRequest) -> Result<ScanReply, CallError> {
-        let ((group, hash), timeout) = (request.get_position(), request.get_reply_timeout());
+        let ((group, hash), timeout) = (request.get_position(), request.get_timeout());
         let find_owner = || self.cluster.find_hash_owner(group, hash).and_then(|(_, owner)| owner);
         let create_error = || CallError::not_applied(ErrorCode::NoOwner, "the partition has no owner");
         let owner = find_owner().ok_or_else(create_error)?;
@@ -164,7 +194,8 @@ impl Node {
         };
         let reply = tokio::select! {
             biased;
-            reply = self.context.network.request(&owner, Service::Scan, Lane::Bulk, payload, timeout) => reply,
+            reply = self.context.network.request(&owner, Service::Scan, Lane::Bulk, payload, MAX_REQUEST_DURATION) => reply,
+            () = pending.wait_until_lost(timeout) => Err(RequestError::NoReply),
             () = wait_for_other_owner => return Err(create_error()),
         };
         let reply = reply.map_err(|error| convert_request_error(ErrorCode::NoOwner, &owner, error))?;
@@ -178,11 +209,7 @@ impl Node {
             .runtime
             .as_ref()
             .ok_or_else(|| CallError::not_applied(ErrorCode::NotOwner, "the node is no host"))?;
-        let timeout = request.get_reply_timeout();
-        let reply = runtime.answer_scan(self.get_scan_workspace().await?, request);
-        tokio::time::timeout(timeout, reply).await.unwrap_or_else(|_| {
-            Err(CallError::not_applied(ErrorCode::DeadlineExceeded, "the owner did not finish in time"))
-        })
+        runtime.answer_scan(self.get_scan_workspace().await?, request).await
     }
 
     fn handle_scan_message(
@@ -208,6 +235,11 @@ impl Node {
                     .lock()
                     .get(&(sender.clone(), id))
                     .inspect(|token| token.cancel());
+            }
+            (Ok(ScanMessage::ConfirmRunning { id }), Some(responder))
+                if self.queries.running_requests.lock().contains_key(&(sender.clone(), id)) =>
+            {
+                responder(Bytes::new());
             }
             _ => {}
         }

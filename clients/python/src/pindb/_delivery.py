@@ -165,7 +165,7 @@ class _Delivery:
             self._start_next_attempt()
             self._look_for_successor(route, is_scheduled=False)
             # With a short timeout, the request ends before its first timer.
-            self._test_other_path(route)
+            self._test_path_if_due(route, self._start_time, is_call_slow=False)
         self._schedule_timer()
 
     def handle_change(self) -> None:
@@ -268,7 +268,7 @@ class _Delivery:
                 return True
         if self._state != "sending" or time.monotonic() >= self._send_deadline:
             return False
-        return self._bypass_stalled_attempts(route) if are_all_stalled else self._test_other_path(route)
+        return are_all_stalled and self._bypass_stalled_attempts(route)
 
     def _bypass_stalled_attempts(self, route: Route) -> bool:
         """Move an unsent request to a usable node, or send a copy there. Return whether there is one."""
@@ -281,24 +281,13 @@ class _Delivery:
             self._start_attempt(node, route)
         return True
 
-    def _test_other_path(self, route: Route) -> bool:
-        """Send the request to its silent owner through another node, if due. Return whether it was sent."""
-        if not (
-            (owner := _find_silent_owner(self._request, route))
-            and all(
-                _is_on_silent_owner(other, route) or _is_stalled(other, route) for other in self._attempts
-            )
-            and owner.try_start_path_test(self._request.path)
-            and (
-                node := self._transport.routes.find_usable_node(
-                    route, [other.node for other in self._attempts]
-                )
-            )
+    def _test_path_if_due(self, route: Route, now: float, *, is_call_slow: bool) -> None:
+        if (
+            (owner := None if self._request.max_staleness_ms else route.owner)
+            and owner.path.is_test_due(now, is_call_slow=is_call_slow)
+            and (owner.is_usable or owner.is_silent)
         ):
-            return False
-        owner.retry_budget.borrow_token()
-        self._start_attempt(node, route).path_test = owner, time.monotonic()
-        return True
+            self._transport.discovery.test_path(owner, route.standby, self._request.target)
 
     def _start_attempt(self, node: Node, route: Route) -> Attempt:
         # A copy is cancelled if an earlier attempt is answered, which it could not be in a batch.
@@ -347,9 +336,6 @@ class _Delivery:
         self.finish(result)
         if attempt.refund_token:
             attempt.refund_token(is_answered=True)
-        if attempt.path_test:
-            owner, start_time = attempt.path_test
-            owner.finish_path_test(start_time)
 
     def _read_reply(self, node: Node, reply: Reply) -> bytes | PindbError:
         # Any node may answer a stale read, so its reply says nothing about the owner.
@@ -395,8 +381,7 @@ class _Delivery:
                 self._lookup_time = now + max(_MIN_LOOKUP_INTERVAL_SECONDS, (now - self._start_time) / 4)
                 route = self._find_route()
                 self._look_for_successor(route, is_scheduled=True)
-                if route.owner:
-                    self._transport.discovery.check_liveness(route.owner, self._request.target)
+                self._test_path_if_due(route, now, is_call_slow=True)
             if now >= self._copy_time:
                 self._copy_overdue_attempt(now)
             self._follow_route()

@@ -55,8 +55,6 @@ class Attempt:
         # Whether attempt_timeout_seconds has passed, after which the request no longer relies on a response.
         self.is_overdue = False
         self.allows_batch = True
-        # The silent owner that this attempt tries to reach through its node, and since when.
-        self.path_test: tuple[Node, float] | None = None
         # Refunds the token that the attempt has spent, which is due at refund_time unless the attempt fails.
         self.refund_token: Callable[..., None] | None = None
         self.refund_time = math.inf
@@ -127,9 +125,11 @@ class Exchange:
             status, b"", headers.get("pindb-owner-url"), headers.get("retry-after", ""), is_refusal
         )
         self.link.allows_batch &= not is_refusal
+        self._record_response()
 
     def handle_data(self, chunk: bytes) -> None:
         self.activity_time = time.monotonic()
+        self._record_response()
         # An incomplete last line is never used, since a proxy may have cut the response off.
         *lines, rest = chunk.split(b"\n") if self._has_lines else [chunk]
         if lines:
@@ -159,6 +159,11 @@ class Exchange:
     def handle_failure(self, cause: Exception, *, is_sent: bool) -> None:
         for attempt in self._end():
             attempt.complete(create_connection_error(self._node.url, cause, is_sent=is_sent))
+
+    def _record_response(self) -> None:
+        """A 5xx status may come from a proxy that cannot reach the node."""
+        if self._reply.status < 500:
+            self._node.path.record_response()
 
     def _end(self) -> list[Attempt]:
         """Return the attempts that have no result. The reference cycles end here."""

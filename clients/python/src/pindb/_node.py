@@ -10,6 +10,7 @@ from ._exchange import Attempt, Exchange
 from ._link import Link
 from ._network import Network
 from ._outbox import Outbox
+from ._path_monitor import PathMonitor
 from ._retry_budget import RetryBudget
 
 _MIN_RECONNECT_INTERVAL_SECONDS = 0.1
@@ -20,11 +21,6 @@ _PROBE_INTERVAL_SECONDS = 0.1
 _MIN_CONNECTION_AGE_SECONDS = 1
 # An older request does not count against max_concurrent_attempts, so that slow calls cannot block all others.
 _MAX_RECENT_AGE_SECONDS = 1
-# How long after an owner has become silent one request tries another path. A dead owner is replaced by then.
-_FIRST_PATH_TEST_DELAY_SECONDS = 0.75
-_PATH_TEST_INTERVAL_SECONDS = 1
-# The timeout of a liveness check, and the minimum interval between two.
-LIVENESS_TIMEOUT_SECONDS = 1
 
 
 class Node:
@@ -38,15 +34,9 @@ class Node:
         self.failure_time = -math.inf
         # For the requests whose owner is this node, whichever node they are sent to.
         self.retry_budget = RetryBudget()
-        # When the first path test is due. It is present while the failure is only silence.
-        self._path_test_time: float | None = None
-        # When each method's next path test is due. A long call must not delay other methods' tests.
-        self._method_test_times: dict[str, float] = {}
-        self._next_liveness_check_time = -math.inf
-        # Whether pings were answered, as by a proxy, while the latest liveness check timed out.
-        self._answers_only_pings = False
-        # When the latest period of silence began.
-        self._silence_start_time = -math.inf
+        self.path = PathMonitor(self, network)
+        # Whether the failure is only silence, so that the node may just be slow.
+        self._is_silent = False
         self._network = network
         self._outbox = Outbox()
         # The links that are opening, or accept requests. There are several only if streams have run out.
@@ -63,52 +53,26 @@ class Node:
 
     @property
     def is_usable(self) -> bool:
-        return self.failure is None and (self.is_configured or self._network.direct_access != "failing")
+        return self.failure is None and self._has_path
 
     @property
     def is_silent(self) -> bool:
         """Whether the node is unusable only because it has not answered, as may be due to overload."""
-        return self._path_test_time is not None and (
-            self.is_configured or self._network.direct_access != "failing"
-        )
+        return self._is_silent and self._has_path
+
+    @property
+    def _has_path(self) -> bool:
+        return not self.path.failed_probe and (self.is_configured or self._network.direct_access != "failing")
 
     def is_monitored(self, link: Link) -> bool:
         """Whether pings on ``link`` would detect the node's silence."""
-        return link in self._links and link.is_multiplexed and not self._answers_only_pings
-
-    def try_start_liveness_check(self, now: float) -> bool:
-        """Return whether a request may now check that the node, and not only a proxy, answers the pings."""
-        has_pings = any(link.is_multiplexed for link in self._links)
-        if self.failure or not has_pings or now < self._next_liveness_check_time:
-            return False
-        self._next_liveness_check_time = now + LIVENESS_TIMEOUT_SECONDS
-        return True
-
-    def finish_liveness_check(self, start_time: float, *, has_timed_out: bool) -> None:
-        """A timeout does not count if the node has become silent since ``start_time``, as under overload."""
-        self._answers_only_pings = has_timed_out and self._silence_start_time < start_time
-
-    def try_start_path_test(self, path: str) -> bool:
-        """Return whether one request for ``path`` may now go to this silent node through another one."""
-        now, method = time.monotonic(), path.rpartition("/")[2]
-        if self._path_test_time is None or now < self._method_test_times.get(method, self._path_test_time):
-            return False
-        self._method_test_times[method] = now + _PATH_TEST_INTERVAL_SECONDS
-        return True
-
-    def finish_path_test(self, start_time: float) -> None:
-        """Record an answer. If the node has been silent since ``start_time``, the direct path has failed."""
-        if self._silence_start_time <= start_time:
-            self._record_path_failure()
-
-    def _record_path_failure(self) -> None:
-        if self._path_test_time is not None:
-            self._network.notify_change()
-        self._path_test_time = None
+        return link in self._links and link.is_multiplexed
 
     def reconnect_if_due(self) -> None:
-        """Start a connection to an unusable node, unless the last one failed too recently."""
+        """Connect to an unusable node, or probe its failed path, unless the last try is too recent."""
         now = time.monotonic()
+        if self.failure is None:
+            self.path.repeat_probe_if_due(now)
         if self._links or now < self.failure_time + self._reconnect_interval_seconds:
             return
         if not self.is_configured and self._network.direct_access == "failing":
@@ -136,6 +100,7 @@ class Node:
 
     def send_attempt(self, attempt: Attempt) -> None:
         """Send ``attempt`` with the others of this event loop iteration, once the node is connected."""
+        self.path.record_request()
         self._outbox.add_attempt(attempt)
         self._schedule_flush()
 
@@ -156,17 +121,17 @@ class Node:
             self._network.notify_change()
         if not self.is_configured:
             self._network.direct_access = "available"
+        # A proxy is never silent, so only the end of a failure shows that the node itself is there.
+        if self.failure:
+            self.path.record_response()
         link.connection, self.failure, self._reconnect_interval_seconds = connection, None, 0
-        self._path_test_time = None
+        self._is_silent = False
         self._schedule_flush()
 
     def record_silence(self, link: Link) -> None:
         if link not in self._links:
             return
-        if self.failure is None:
-            self._silence_start_time = time.monotonic()
-            self._method_test_times.clear()
-            self._path_test_time = self._silence_start_time + _FIRST_PATH_TEST_DELAY_SECONDS
+        self._is_silent |= self.failure is None
         self._record_failure(TimeoutError("the server does not respond"))
 
     def _record_failure(self, cause: Exception) -> None:
@@ -184,8 +149,9 @@ class Node:
             cause = cause or ConnectionError("the connection closed before its first request")
         if cause:
             self._record_failure(cause)
-            if not isinstance(cause, HandshakeTimeoutError):
-                self._record_path_failure()
+            if self._is_silent and not isinstance(cause, HandshakeTimeoutError):
+                self._is_silent = False
+                self._network.notify_change()
         # After a failure no link sends, so only a new handshake could end it.
         for closed_link in list(self._links) if self.failure else [link]:
             self._links.remove(closed_link)

@@ -76,7 +76,7 @@ class _QueryState:
         self._fields |= {"class": query.class_name, "prefix": query.prefix, "reduce": query.reduce}
         self._columns: list[str] = []
         self._line_parts: list[bytes] = []
-        # It is false after the query's own error, and after rows without a cursor, which would be repeated.
+        # It is false after a statement's timeout, and after rows without a cursor. Both would be repeated.
         self._can_resume = True
         self._max_entity_count = 0
         self._retry_deadline = math.inf
@@ -106,9 +106,11 @@ class _QueryState:
 
     def _read_line(self, text: bytes) -> QueryPage:
         line = decode_json(text.decode())
-        self._can_resume &= "error" not in line and (not line["rows"] or "cursor" in line)
         if "error" in line:
-            raise decode_error(line["error"]["status"], "", text)
+            error = decode_error(line["error"]["status"], "", text)
+            self._can_resume &= error.kind != "timeout"
+            raise error
+        self._can_resume &= not line["rows"] or "cursor" in line
         if line["entity_count"] > self._max_entity_count:
             self._max_entity_count, self._retry_deadline = line["entity_count"], math.inf
         self._columns, self._fields["cursor"] = line.get("columns", self._columns), line.get("cursor")

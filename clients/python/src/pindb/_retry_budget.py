@@ -46,10 +46,6 @@ class RetryBudget:
         self._token_count += _PARTIAL_REFUND if failure_time >= take_time else _FULL_REFUND
         self._start_waiters()
 
-    def borrow_token(self) -> None:
-        """Take a token ahead of the waiters, even if that leaves a debt."""
-        self._token_count = min(self._token_count, _MAX_TOKENS) - 1
-
     def try_take_free_token(self) -> bool:
         """Take a token only if no retry waits for one."""
         return not self._waiters and self._try_take_token()

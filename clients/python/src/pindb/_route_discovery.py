@@ -12,7 +12,7 @@ from urllib.parse import quote
 from ._errors import PindbError
 from ._exchange import Attempt, Reply
 from ._network import Network
-from ._node import LIVENESS_TIMEOUT_SECONDS, Node
+from ._node import Node
 from ._requests import CLUSTER_TARGET, READ_ONLY, Request, RequestOptions, Target
 from ._routes import Route, Routes, RouteTable, normalize_url
 
@@ -26,11 +26,9 @@ _DECODING_ERRORS = (AttributeError, LookupError, TypeError, ValueError)
 CompletionHandler = Callable[[bytes | PindbError], None]
 
 
-def _create_lookup(target: Target, former_owner: Node | None = None) -> Request[Any]:
+def _create_lookup(target: Target, query: str = "") -> Request[Any]:
     # With the cluster as its target, the lookup does not wait behind the entity's backlog.
-    suffix = target.path.removeprefix(f"{CLUSTER_TARGET.path}/") + "/location"
-    if former_owner:
-        suffix += f"?former_owner={quote(former_owner.url, safe='')}"
+    suffix = target.path.removeprefix(f"{CLUSTER_TARGET.path}/") + f"/location{query}"
     return Request(CLUSTER_TARGET, suffix, None, READ_ONLY, dict)
 
 
@@ -83,24 +81,28 @@ class RouteDiscovery:
             if node := node or self._routes.find_usable_node(route, [route.owner]):
                 self._start_lookup(table, route, target, node, silent_owner)
 
-    def check_liveness(self, owner: Node, target: Target) -> None:
-        """Ask ``owner`` for the location of ``target``, if a check is due. Any response passes it."""
-        start_time = time.monotonic()
-        if not owner.try_start_liveness_check(start_time):
-            return
+    def test_path(self, owner: Node, standby: Node | None, target: Target) -> None:
+        """Look ``target`` up on ``owner``, and if that does not respond, on another node that probes it."""
 
-        def finish_check(*, has_timed_out: bool) -> None:
-            timer.cancel()
-            attempt.cancel()
-            owner.finish_liveness_check(start_time, has_timed_out=has_timed_out)
+        def ask_other_node(confirm_owner: Callable[[], None]) -> None:
+            def handle_result(_attempt: Attempt, result: Reply | PindbError) -> None:
+                if isinstance(result, Reply) and result.status == 200:
+                    with suppress(*_DECODING_ERRORS):
+                        if normalize_url(json.loads(result.body)["url"]) == owner.url:
+                            confirm_owner()
 
-        deadline = start_time + LIVENESS_TIMEOUT_SECONDS
-        attempt = Attempt(
-            owner, _create_lookup(target), deadline, lambda *_: finish_check(has_timed_out=False)
-        )
-        timer = self._network.loop.call_later(
-            LIVENESS_TIMEOUT_SECONDS, partial(finish_check, has_timed_out=True)
-        )
+            # The standby may be as unreachable as the owner.
+            prefers_standby = standby and standby.is_usable and random.random() < 0.75
+            if node := standby if prefers_standby else self._routes.find_random_node([owner]):
+                self._send_lookup(node, _create_lookup(target, "?probe_owner=true"), handle_result)
+
+        owner.path.start_test(_create_lookup(target), ask_other_node)
+
+    def _send_lookup(
+        self, node: Node, request: Request[Any], handle_result: Callable[[Attempt, Reply | PindbError], None]
+    ) -> None:
+        attempt = Attempt(node, request, time.monotonic() + _LOOKUP_TIMEOUT_SECONDS, handle_result)
+        self._network.loop.call_later(_LOOKUP_TIMEOUT_SECONDS, attempt.cancel)
 
     def _finish_load(self, table: RouteTable, result: bytes | PindbError) -> None:
         if isinstance(result, bytes):
@@ -132,10 +134,9 @@ class RouteDiscovery:
                     self._apply_location(table, route, json.loads(result.body))
 
         start_time = time.monotonic()
-        route.next_lookup_time = deadline = start_time + _LOOKUP_TIMEOUT_SECONDS
-        route.lookup_node = node
-        attempt = Attempt(node, _create_lookup(target, former_owner), deadline, handle_result)
-        self._network.loop.call_later(_LOOKUP_TIMEOUT_SECONDS, attempt.cancel)
+        route.next_lookup_time, route.lookup_node = start_time + _LOOKUP_TIMEOUT_SECONDS, node
+        query = f"?former_owner={quote(former_owner.url, safe='')}" if former_owner else ""
+        self._send_lookup(node, _create_lookup(target, query), handle_result)
 
     def _apply_location(self, table: RouteTable, previous_route: Route, location: Any) -> None:
         _, first_hash, last_hash = location["partition"].rsplit("-", 2)

@@ -12,6 +12,7 @@ use crate::scripted_node::{Reply, connect, create_client, reserve_closed_port, s
 async fn only_repeatable_calls_to_a_silent_owner_are_copied_to_the_standby() {
     let (owner, standby) = tokio::join!(start_node(&[Reply::Success]), start_node(&[Reply::Success]));
     owner.set_route(&owner.url, &standby.url);
+    standby.set_route(&owner.url, &standby.url);
     let (entity, options) = (connect(&owner.url), Idempotency::None.into());
     entity.call::<u32>("connect", ()).await.unwrap();
     owner.is_paused.send_replace(true);

@@ -45,13 +45,19 @@ impl ScriptedNode {
         self.requests.lock().len()
     }
 
-    /// Serves a table with one partition.
+    /// Serves a table with one partition, whose owner answers this node's probes.
     pub fn set_route(&self, owner_url: &str, standby_url: &str) {
         *self.routes.lock() = Some(json!({"urls": [owner_url, standby_url], "partitions": [["0", 0, 1]]}));
     }
 
     /// Like a node of an earlier release, it takes no batches.
     async fn respond(&self, request: Parts, body: Bytes) -> Response {
+        if let Some(routes) =
+            self.routes.lock().as_ref().filter(|_| request.uri.query() == Some("probe_owner=true"))
+        {
+            return Json(json!({"owner": "a", "url": routes["urls"][0], "epoch": 1, "relays": []}))
+                .into_response();
+        }
         if request.method.is_safe() || request.uri.path() == "/v1/batch" {
             let routes = self.routes.lock().clone().filter(|_| request.uri.path() == "/v1/routes");
             return routes.map(Json).ok_or(StatusCode::NOT_FOUND).into_response();

@@ -10,7 +10,7 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::Body;
 use axum::extract::{Request, State};
-use axum::http::{Extensions, HeaderName, HeaderValue, header};
+use axum::http::{Extensions, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use bytes::Bytes;
@@ -28,7 +28,7 @@ use self::parser::{BatchCall, parse_calls};
 use super::error::{ApiError, ApiResult};
 use super::execution::{PreparedRequest, is_logged};
 use super::extractors::{Caller, ClientId, EntityTarget};
-use super::headers::{CallHeader, CallHeaders, limit_timeout_ms};
+use super::headers::{CallHeader, CallHeaders, UNBUFFERED_HEADERS, limit_timeout_ms};
 use super::request_body::RequestBody;
 use super::startup_wait::{StartupDelay, create_startup_error};
 use crate::Scope;
@@ -41,7 +41,6 @@ use crate::request_log::{RequestIdentity, RequestTimings};
 mod parser;
 
 pub(crate) const BATCH_PATH: &str = "/v1/batch";
-const ACCEL_BUFFERING: HeaderName = HeaderName::from_static("x-accel-buffering");
 /// A frame starts with this much capacity for each waiting call, which a typical line fits.
 const LINE_BYTES: usize = 128;
 const MAX_INITIAL_FRAME_BYTES: usize = 4 << 10;
@@ -124,8 +123,7 @@ pub(crate) fn call_batch(batch: Batch, mut body: impl ClientBody) -> BoxFuture<'
             let unpaced_body = UnpacedBody { allows_line_parts: answers.batch.allows_line_parts };
             let mut response =
                 Response::new(Body::new(AnswerStream { first_frame: Some(first_frame), ..answers }));
-            // Without it, nginx holds the answers back until its buffer is full.
-            response.headers_mut().insert(ACCEL_BUFFERING, const { HeaderValue::from_static("no") });
+            response.headers_mut().extend(UNBUFFERED_HEADERS);
             response.extensions_mut().insert(unpaced_body);
             response
         };

@@ -105,12 +105,15 @@ async fn erase_results(State(node): State<Arc<Node>>, target: EntityTarget) -> A
 struct LocationParameters {
     /// The response waits until the owner has another URL, or until the deadline.
     former_owner: Option<String>,
+    /// The request fails unless the owner answers this node.
+    #[serde(default)]
+    probe_owner: bool,
 }
 
 async fn get_location(
     State(node): State<Arc<Node>>,
     target: EntityTarget,
-    QueryParameters(LocationParameters { former_owner }): QueryParameters<LocationParameters>,
+    QueryParameters(LocationParameters { former_owner, probe_owner }): QueryParameters<LocationParameters>,
 ) -> ApiResult<Json<Value>> {
     node.deployments.check_class(target.key.class())?;
     let deadline = node.router.compute_deadline(target.timeout_ms);
@@ -123,6 +126,9 @@ async fn get_location(
         && node.router.refresh_route(&target.key, &route, Instant::now()..deadline).await.is_ok()
     {
         route = node.router.wait_for_route(&target.key, deadline).await?;
+    }
+    if probe_owner {
+        Box::pin(node.router.confirm_owner_responds(&target.key, &route, deadline)).await?;
     }
     let (relays, owner, url, epoch) = match route {
         Route::Local { epoch } => {

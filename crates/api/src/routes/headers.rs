@@ -3,12 +3,17 @@
 use std::num::NonZeroU64;
 use std::str::FromStr;
 
-use axum::http::{HeaderMap, HeaderValue};
+use axum::http::{HeaderMap, HeaderName, HeaderValue, header};
 use pindb_runtime::ErrorCode;
 
 use super::error::{ApiError, ApiResult};
 
 const MAX_TIMEOUT_MS: u64 = 3_600_000;
+/// For a streamed response. Without them, nginx and a proxy that compresses hold its lines back until a buffer is full.
+pub(super) const UNBUFFERED_HEADERS: [(HeaderName, HeaderValue); 2] = [
+    (HeaderName::from_static("x-accel-buffering"), HeaderValue::from_static("no")),
+    (header::CACHE_CONTROL, HeaderValue::from_static("no-transform")),
+];
 
 macro_rules! define_call_headers {
     ($($variant:ident = $name:literal,)*) => {

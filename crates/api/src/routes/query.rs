@@ -2,12 +2,13 @@
 
 use std::convert::Infallible;
 use std::io::Write;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::{HeaderMap, HeaderName, header};
+use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use axum::routing::post;
 use axum::{Extension, Router};
@@ -25,6 +26,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::entity_listing::restrict_names;
 use super::error::{ApiError, ApiResult};
 use super::extractors::{Caller, parse_timeout_ms};
+use super::headers::UNBUFFERED_HEADERS;
 use super::opaque_token::{decode_token, encode_token};
 use super::request_body::{JsonBody, RequestBody};
 use crate::Scope;
@@ -121,6 +123,17 @@ impl LineSender {
         Instant::now() >= self.next_progress_time
     }
 
+    /// Awaits `work`, and sends lines without rows or a cursor meanwhile.
+    async fn await_with_progress<T>(&mut self, scan: &Scan, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            match timeout_at(self.next_progress_time, &mut work).await {
+                Ok(output) => return output,
+                Err(_) => self.send_line(ScanPage::default(), scan, None).await,
+            }
+        }
+    }
+
     /// The lines have no cursor, since the table `results` is only on this node.
     async fn send_reduced_rows(
         &mut self,
@@ -130,7 +143,7 @@ impl LineSender {
         loop {
             if let Ok(result) = timeout_at(self.next_progress_time, scan.read_page()).await {
                 let Some(page) = result? else { break };
-                reduction = reduction.add_page(page).await?;
+                reduction = self.await_with_progress(scan, reduction.add_page(page)).await?;
             }
             if self.is_progress_due() {
                 self.send_line(ScanPage::default(), scan, None).await;
@@ -239,10 +252,6 @@ pub(super) async fn stream_scan(
     });
     let lines = futures::stream::iter(first_line)
         .chain(other_lines.map(|line| line.unwrap_or_else(format_error_line)));
-    // Without the second header, nginx holds the lines back until its buffer is full.
-    let headers = [
-        (header::CONTENT_TYPE, "application/x-ndjson"),
-        (HeaderName::from_static("x-accel-buffering"), "no"),
-    ];
-    Ok((headers, Body::from_stream(lines.map(Ok::<_, Infallible>))).into_response())
+    let content_type = [(header::CONTENT_TYPE, "application/x-ndjson")];
+    Ok((UNBUFFERED_HEADERS, content_type, Body::from_stream(lines.map(Ok::<_, Infallible>))).into_response())
 }

@@ -1,6 +1,7 @@
 //! What a scan asks of an owner.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pindb_protocol::PlacementGroup;
@@ -52,10 +53,21 @@ impl ScanRequest {
         (self.range.group, self.range.first_hash)
     }
 
-    /// The time after which its sender no longer waits. A statement can start late in it, and then take a whole timeout.
-    pub fn get_reply_timeout(&self) -> std::time::Duration {
-        2 * self.plan.timeout
+    /// See [`ScanPlan::timeout`].
+    pub fn get_timeout(&self) -> Duration {
+        self.plan.timeout
     }
+}
+
+/// Limits one phase of a request's work. A phase excludes the waits for permits, whose length depends on other requests.
+/// A statement can start late in it, and then take a whole `timeout`.
+pub(super) async fn limit_phase<T>(
+    timeout: Duration,
+    phase: impl Future<Output = Result<T, CallError>>,
+) -> Result<T, CallError> {
+    tokio::time::timeout(2 * timeout, phase).await.unwrap_or_else(|_| {
+        Err(CallError::not_applied(ErrorCode::DeadlineExceeded, "the owner did not finish in time"))
+    })
 }
 
 impl Runtime {
@@ -77,19 +89,23 @@ impl Runtime {
     ) -> Result<ScanReply, CallError> {
         let partition =
             self.find_partition((range.group, range.first_hash)).ok_or_else(CallError::not_owner)?;
+        let timeout = plan.timeout;
         let run_step = async {
             let _permit = workspace.acquire_request_permit().await;
             match step {
-                ScanStep::ListNames => partition.list_names(plan, range).await,
+                ScanStep::ListNames => limit_phase(timeout, partition.list_names(plan, range)).await,
                 ScanStep::ReadEntities(names) => partition.read_entities(workspace, plan, names).await,
-                ScanStep::DescribeColumns => partition.describe_columns(workspace, plan).await,
+                ScanStep::DescribeColumns => {
+                    limit_phase(timeout, partition.describe_columns(workspace, plan)).await
+                }
             }
         };
         let confirm_ownership = async {
             let create_error = || CallError::not_applied(ErrorCode::NoQuorum, "the owner has no quorum");
             confirm_log(partition.owned.log.clone()).await.ok_or_else(create_error)
         };
-        let (_, result) = futures::try_join!(confirm_ownership, async { Ok(run_step.await) })?;
+        let (_, result) =
+            futures::try_join!(limit_phase(timeout, confirm_ownership), async { Ok(run_step.await) })?;
         // A closed partition has an empty table, so its entities seemed to be as the archive has them.
         if partition.is_closed() { Err(CallError::not_owner()) } else { result }
     }

@@ -43,7 +43,7 @@ impl ScanPlan {
 pub trait ScanRouter: Send + Sync + 'static {
     fn find_partition(&self, group: PlacementGroup, hash: u64) -> Option<PartitionId>;
 
-    /// Makes one attempt, which ends within [`ScanRequest::get_reply_timeout`].
+    /// Makes one attempt, which lasts for as long as the owner is working on the request or has it queued.
     fn send_request(&self, request: ScanRequest) -> BoxFuture<'static, Result<ScanReply, CallError>>;
 }
 
@@ -78,10 +78,10 @@ impl RangeReader {
         EntityKey::new(&self.plan.class, name).expect("an owner lists only valid names")
     }
 
-    /// Repeats a request until it succeeds or its timeout has passed. A read that fails is repeated for its first name
+    /// Repeats a request until it succeeds or has failed for its timeout. A read that fails is repeated for its first name
     /// alone, so that the error is that entity's.
     async fn send_with_retries(&self, range: ScanRange, mut step: ScanStep) -> Result<ScanReply, CallError> {
-        let deadline = Instant::now() + self.plan.timeout;
+        let mut deadline = None;
         loop {
             let request = ScanRequest { plan: self.plan.clone(), range: range.clone(), step: step.clone() };
             let error = match self.router.send_request(request).await {
@@ -96,7 +96,8 @@ impl RangeReader {
                 }
                 Err(error) => error,
             };
-            if !is_transient(&error) || Instant::now() >= deadline {
+            let now = Instant::now();
+            if !is_transient(&error) || now >= *deadline.get_or_insert(now + self.plan.timeout) {
                 let code = if error.code == ErrorCode::NotOwner { ErrorCode::NoOwner } else { error.code };
                 return Err(CallError::not_applied(code, error.message));
             }

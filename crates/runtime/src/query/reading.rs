@@ -12,6 +12,7 @@ use pindb_storage::{Database, Snapshot};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
+use super::messages::limit_phase;
 use super::workspace::Pacer;
 use super::{ScanPlan, ScanReply, ScanWorkspace};
 use crate::error::SqlResult;
@@ -206,10 +207,14 @@ impl Partition {
         let keys = names.iter().map_while(|name| {
             EntityKey::new(&plan.class, name).ok().filter(|key| self.owned.partition.contains(key))
         });
-        let (sources, confirmations) = self.select_sources(keys.collect(), plan.timeout).await;
-        let archived_keys = sources.iter().filter(|(_, source)| matches!(source, EntitySource::Archive));
-        let archived_keys = archived_keys.map(|(key, _)| key.clone()).collect();
-        let archived = self.owned.source.restore_in_background(archived_keys).await?;
+        let keys = keys.collect();
+        let (sources, confirmations, archived) = limit_phase(plan.timeout, async {
+            let (sources, confirmations) = self.select_sources(keys, plan.timeout).await;
+            let archived_keys = sources.iter().filter(|(_, source)| matches!(source, EntitySource::Archive));
+            let archived_keys = archived_keys.map(|(key, _)| key.clone()).collect();
+            Ok((sources, confirmations, self.owned.source.restore_in_background(archived_keys).await?))
+        })
+        .await?;
         let permit = workspace.thread_permits.clone().acquire_owned().await;
         let (partition, timeout) = (self.clone(), plan.timeout);
         let read_all = move |pacer: &Arc<Pacer>| {
@@ -217,10 +222,14 @@ impl Partition {
             let reader = EntityReader { partition: &partition, plan: &plan, pacer, rows: Vec::new() };
             reader.read_entities(sources, archived)
         };
-        let reply = workspace.run_paced(timeout, read_all).await;
-        let confirmations = Vec::from_iter(confirmations.into_iter().take(reply.name_count + 1).flatten());
-        try_join_all(confirmations).await.map_err(|_| CallError::not_owner())?;
-        Ok(reply)
+        limit_phase(timeout, async {
+            let reply = workspace.run_paced(timeout, read_all).await;
+            let confirmations =
+                Vec::from_iter(confirmations.into_iter().take(reply.name_count + 1).flatten());
+            try_join_all(confirmations).await.map_err(|_| CallError::not_owner())?;
+            Ok(reply)
+        })
+        .await
     }
 
     pub(super) async fn describe_columns(

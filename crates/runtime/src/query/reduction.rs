@@ -14,6 +14,8 @@ use crate::{CallError, ErrorCode, SqlStatement};
 const MAX_TABLE_BYTES: u64 = 1 << 30;
 const TARGET_PAGE_BYTES: usize = 256 << 10;
 const MAX_ROW_BYTES: usize = 32 << 20;
+/// The insertion of a page is no statement of the query, and `MAX_TABLE_BYTES` bounds its work.
+const INSERT_TIMEOUT: Duration = Duration::from_hours(24);
 
 /// The table is in a transaction that never commits.
 pub struct Reduction {
@@ -51,8 +53,27 @@ impl Reduction {
             },
         )?;
         self.insert_sql = format!("INSERT INTO results VALUES ({})", vec!["?"; names.len()].join(", "));
-        self.columns = self.statement.read_columns(&self.session).map_err(name_statement)?;
+        self.columns = loop {
+            match self.statement.read_columns(&self.session) {
+                // A scan without entities cannot tell the columns of a table that no migration creates.
+                Err(error) if columns.len() == 1 && self.try_add_missing_column(&error) => {}
+                result => break result.map_err(name_statement)?,
+            }
+        };
         Ok(())
+    }
+
+    /// Returns whether `results` has gained the column whose absence `error` reports.
+    fn try_add_missing_column(&self, error: &CallError) -> bool {
+        let Some(text) = error.message.strip_prefix("no such column: ") else { return false };
+        let text =
+            text.split_once(&format!(" in {}", self.statement.sql.trim())).map_or(text, |(text, _)| text);
+        let name = match text.strip_prefix('"').and_then(|text| text.rsplit_once("\" - ")) {
+            Some((quoted_name, _)) => quoted_name,
+            None => text.split_once('.').map_or(text, |(_, unqualified_name)| unqualified_name),
+        };
+        let sql = format!("ALTER TABLE results ADD COLUMN {}", quote_identifier(name));
+        self.session.execute_batch(&sql).is_ok()
     }
 
     fn insert_rows(&self, rows: &[u8], pacer: &Arc<Pacer>) -> Result<(), CallError> {
@@ -78,12 +99,15 @@ impl Reduction {
         if page.columns.is_none() && page.rows.is_empty() {
             return Ok(self);
         }
-        let (workspace, timeout) = (self.workspace.clone(), self.timeout);
+        let workspace = self.workspace.clone();
         let insert_page = move |pacer: &Arc<Pacer>| {
             page.columns.map(|columns| self.create_table(&columns)).transpose()?;
-            self.insert_rows(&page.rows, pacer).map(|()| self)
+            if !page.rows.is_empty() {
+                self.insert_rows(&page.rows, pacer)?;
+            }
+            Ok(self)
         };
-        workspace.run_paced(timeout, insert_page).await
+        workspace.run_paced(INSERT_TIMEOUT, insert_page).await
     }
 
     /// Passes the result to `send_page`, which may block, until that fails. Dropping the future stops the statement.

@@ -254,6 +254,40 @@ async fn a_query_without_entities_may_name_a_table_that_no_migration_creates() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_reduction_without_entities_may_name_the_columns_of_such_a_table() {
+    let host = start_simulated_host(HostConfig::default());
+    let router = TestRouter::new(&host);
+    let reduce_rows = async |sql: &str, reduce: &str| {
+        let mut scan = router.start_scan(sql, None);
+        let mut reduction = Reduction::new(router.workspace.clone(), reduce.into(), Duration::from_secs(60))?;
+        while let Some(page) = scan.read_page().await? {
+            reduction = reduction.add_page(page).await?;
+        }
+        let (sender, receiver) = std::sync::mpsc::channel();
+        reduction.run_statement(move |page| sender.send(page).map_err(|_| unreachable!())).await?;
+        Ok(Value::from_iter(receiver.iter().flat_map(|page| parse_rows(&page))))
+    };
+    for (reduce, expected) in [
+        ("SELECT sum(a), count(entity_name), max(b) FROM results", json!([[null, 0, null]])),
+        (
+            " SELECT count(r.a), count(\"b in c\"), count([d e]), count(\"f.g\") FROM results AS r; ",
+            json!([[0, 0, 0, 0]]),
+        ),
+        ("SELECT a, count(*) FROM results WHERE results.b GROUP BY a ORDER BY c", json!([])),
+    ] {
+        assert_eq!(reduce_rows("SELECT * FROM notes", reduce).await.unwrap(), expected, "{reduce}");
+    }
+    assert_refused(
+        reduce_rows("SELECT * FROM notes", "SELECT other.a FROM results").await,
+        ErrorCode::SqlError,
+    );
+    assert_refused(
+        reduce_rows("SELECT value FROM counter", "SELECT a FROM results").await,
+        ErrorCode::SqlError,
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_entity_that_cannot_be_read_is_named() {
     let (mut host, router) = start_counters().await;
     host.run_sql("Counter", "n1", "CREATE TABLE notes AS SELECT 1 AS a").await.unwrap();

@@ -1,14 +1,11 @@
 """Behind a proxy, a client's call must not wait for an unrelated slow call that the client has put into the same batch.
 
 Trigger: Plain use without a fault. One client makes two calls in one event loop iteration, to different entities, of which
-    one takes 4 s. The proxy is (a) two nginx in series with default settings, as with an edge and an ingress, or (b) HAProxy
-    over HTTP/1.1 with `compression algo gzip`.
-Got: The write, which takes 5 ms and has a timeout of 2 s, is applied but fails with `timeout` and `unknown`. With a longer
-    timeout it returns together with the slow call. It succeeds through the same proxies if it is sent 50 ms later, outside
-    the batch, as every call was in 0.4.0.
-Cause: crates/api/src/routes/batch.rs, `call_batch`, relies on `X-Accel-Buffering: no`, which the first nginx removes and
-    HAProxy ignores, and sets no `Cache-Control: no-transform`. `Outbox.take_attempts` in all three clients batches whatever
-    waits, also for a URL that no route has named. Verified with the Python client, and read in the others.
+    one takes 4 s. The proxy is two nginx in series, of which the outer one has buffers of 128 KiB.
+Got: The write, which takes 5 ms and has a timeout of 2 s, is applied but fails with `timeout` and `unknown`. It succeeds
+    if it is sent 50 ms later, outside the batch, or if the outer nginx has its default buffers.
+Cause: The inner nginx removes `X-Accel-Buffering: no`, and the padding of crates/api/src/http_server/line_padding.rs does
+    not fill the outer one's buffer.
 """
 
 # run: serial
@@ -19,7 +16,7 @@ import time
 from pindb import AsyncClient, PindbError, RequestOptions
 
 from harness import Verdict, require_condition, run_case, start_cluster
-from proxy_harness import get_node_port, start_haproxy, start_nginx
+from proxy_harness import get_node_port, start_nginx
 
 SOURCE = """
 export class Ledger extends Entity {
@@ -55,14 +52,10 @@ async def run_variants(cluster, ports, gap_s):
 
 def check_case():
     with start_cluster(SOURCE) as cluster:
-        node_port = get_node_port(cluster)
-        nginx_port = start_nginx(cluster, node_port)
-        ports = {
-            "two nginx": start_nginx(cluster, nginx_port),
-            "HAProxy with compression": start_haproxy(cluster, node_port, "option disable-h2-upgrade", "compression algo gzip"),
-        }
+        inner_port = start_nginx(cluster, get_node_port(cluster))
+        ports = {"large buffers": start_nginx(cluster, inner_port, "proxy_buffer_size 128k;", "proxy_buffers 4 128k;")}
         controls = asyncio.run(run_variants(cluster, ports, gap_s=0.05))
-        controls |= asyncio.run(run_variants(cluster, {"batch through one nginx": nginx_port}, gap_s=0))
+        controls |= asyncio.run(run_variants(cluster, {"default buffers": start_nginx(cluster, inner_port)}, gap_s=0))
         require_condition(set(controls.values()) == {"ok"}, f"a control failed: {controls}")
         results = asyncio.run(run_variants(cluster, ports, gap_s=0))
     return Verdict(set(results.values()) == {"ok"}, f"write in a batch with a 4 s read of another entity: {results}")
