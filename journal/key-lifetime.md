@@ -39,7 +39,7 @@ Let *t* be a key's time, and *r* the cluster time of its row.
 No step trusts the client's clock. A wrong one causes refusals, never a second run. Both refusals carry `cluster_time_ms`, from which a client corrects its later keys. If it knows that
 no attempt ran, it repeats the request at once with a new key. The outcome of `key_expired` is `unknown`, unless the request asked for that of itself alone.
 
-The argument assumes that cluster time does not go back, and that *L* is not raised after a key store has expired: its keys are within the longer one until that has passed.
+The argument assumes that cluster time does not go back. The last section covers a raised *L*.
 Nodes of 0.4.0 remove rows without a watermark, so the guarantee covers keys from after the upgrade.
 
 `no_timed_key_runs_twice_in_a_random_history` checks the argument with wrong clocks, deletions, restores and failovers. Its first seed fails if step 4 omits the 10 s.
@@ -56,10 +56,14 @@ A client knows that no attempt ran only if no proxy can have repeated one. Behin
 
 ## A raised lifetime after a key store has expired
 
-This stays open. A cleared store leaves nothing of its name, so the bound must be stored above the name.
+A cleared store leaves nothing of its name, so the bound must be stored above the name.
 
-| Option | Obstacle |
+| Option | Verdict |
 |---|---|
-| The partition manifest has its owner's lifetime, and a claim with a longer one records now minus the shorter as a floor | It is exact and needs no further request. But manifests travel in peer messages whose encoding has no optional fields, so it changes the handover's protocol. Not built. |
+| **The partition manifest has its owner's lifetime, and a claim with a longer one records now minus the shorter as a floor** | It is exact, needs no further request, and splits and copies carry it. |
 | One record for the cluster, which a starting node raises | In a rolling restart, the other nodes go on clearing stores after it was written. |
 | Keep every store for a fixed minimum, and refuse older unknown keys | A short lifetime no longer erases results, and a long one refuses keys that it promises to accept. |
+
+An unknown timed key before the floor gets `key_expired`, as it did just before the claim. The earlier objection was that manifests travel in peer messages without optional fields. But only standbys get
+them, and a successor reads the stored manifest, so the field is left out of messages. 0.5.0 ignores it in the JSON, and drops it when it changes the manifest, which rightly makes the lifetime unknown.
+It is therefore written before protocol version 5 too: otherwise no owner that claimed during the upgrade would have recorded its lifetime. The lifetime of an owner of 0.5.0 cannot be known.

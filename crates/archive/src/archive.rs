@@ -14,6 +14,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::ArchiveConfig;
 use crate::copy::fence::WriteFence;
 use crate::disk_cache::{DiskCache, DownloadPacer};
+use crate::dormant::InheritedLayers;
 use crate::error::{ArchiveError, Result};
 use crate::replicated_store::DamageReports;
 use crate::store::hedging::{HedgeCredit, LatencyEstimate, RetryBudget};
@@ -80,6 +81,7 @@ pub(crate) struct SharedState {
     cluster_version_source: OnceLock<Box<dyn Fn() -> ProtocolVersion + Send + Sync>>,
     pub logs: LogRegistry,
     pub read_cache: ReadCache,
+    pub inherited_layers: InheritedLayers,
     /// Only three buckets have them.
     pub damage_reports: OnceLock<DamageReports>,
     /// Only a host has one.
@@ -143,6 +145,7 @@ impl Archive {
             write_fence: Default::default(),
             cluster_version_source: OnceLock::new(),
             logs: LogRegistry::default(),
+            inherited_layers: InheritedLayers::default(),
             read_cache: ReadCache::default(),
             damage_reports: OnceLock::new(),
             disk_cache: OnceLock::new(),

@@ -245,6 +245,14 @@ impl PartitionSource for PartitionArchive {
             && self.reader.is_entity_on_disk(key, max_content_bytes)
     }
 
+    fn is_active(&self, key: &EntityKey) -> bool {
+        self.reader.state.read().entities.contains_key(key)
+    }
+
+    fn get_key_floor_ms(&self) -> u64 {
+        self.reader.get_view().manifest.body.key_expiry.floor_ms
+    }
+
     fn estimate_restore_bytes(&self, key: &EntityKey) -> u64 {
         self.reader.estimate_restore_bytes(key)
     }

@@ -92,7 +92,8 @@ pub trait PartitionSource: Send + Sync + 'static {
     /// Visits only those of them that are key stores with pages, or have staged pages.
     fn visit_cleanup_candidates(&self, visitor: &mut dyn FnMut(&EntityKey, &EntityMetadata));
 
-    /// Yields the entities from `start` on in key order, without key stores. It can include deleted names.
+    /// Yields the entities from `start` on in key order, without key stores. It can include deleted names, and names of
+    /// other partitions with the default metadata, which only show how far the scan has come.
     fn stream_key_range(&self, start: Bound<EntityKey>) -> EntityBatches;
 
     /// Yields the entities whose due time is in `times_ms`, the active ones without a read. An error does not end the
@@ -105,6 +106,12 @@ pub trait PartitionSource: Send + Sync + 'static {
 
     /// Whether a restore of the entity would read only the local disk, and decompress at most `max_content_bytes`.
     fn is_entity_on_disk(&self, key: &EntityKey, max_content_bytes: u64) -> bool;
+
+    /// Whether `visit_active_entities` would visit `key`. Unlike `is_dormant`, it does not depend on pins.
+    fn is_active(&self, key: &EntityKey) -> bool;
+
+    /// [`crate::KeyExpiry::floor_ms`] as of this owner's claim.
+    fn get_key_floor_ms(&self) -> u64;
 
     /// The memory that `restore_entity` takes at its peak. It reads nothing.
     fn estimate_restore_bytes(&self, key: &EntityKey) -> u64 {
@@ -226,6 +233,11 @@ pub trait PartitionHost: Send + Sync + 'static {
     fn discard_partitions(&self, log_id: LogId);
 
     fn get_partition_loads(&self) -> Vec<PartitionLoad>;
+
+    /// How long the host keeps idempotency keys. `None` if it has none.
+    fn get_key_lifetime_seconds(&self) -> Option<u64> {
+        None
+    }
 
     /// Tells the host, every few seconds, that a failover may give it `entity_count` more entities at any moment.
     fn prepare_for_takeover(&self, _entity_count: usize) -> BoxFuture<'static, ()> {

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BatchIndex, Epoch, LogId, NodeId, PartitionId, SegmentReference};
+use crate::{BatchIndex, Epoch, KeyExpiry, KeyLifetime, LogId, NodeId, PartitionId, SegmentReference};
 
 /// About this many restore points cover the retention window.
 const RESTORE_POINTS_PER_WINDOW: u64 = 16;
@@ -21,6 +21,14 @@ pub struct PartitionManifest {
     pub checkpoint_count: u64,
     /// The number of changes ever recorded that add a layer of kind `Compaction`, or change the dormant layers.
     pub compaction_count: u64,
+    /// Version 0.5.0 ignores it, and drops it with its next change.
+    #[serde(
+        default,
+        skip_serializing_if = "KeyExpiry::is_unrecorded",
+        serialize_with = "KeyExpiry::serialize_if_stored",
+        deserialize_with = "KeyExpiry::deserialize_if_stored"
+    )]
+    pub key_expiry: KeyExpiry,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -165,6 +173,8 @@ pub enum PartitionChange {
         log_id: LogId,
         /// A lower bound on the batches that will hold records of the new epoch.
         first_batch: BatchIndex,
+        /// `None` if the new epoch will serve no request.
+        key_lifetime: Option<KeyLifetime>,
     },
     /// Gives the partition up. Every record of `epoch` is in a recorded segment, at or before `last_batch`.
     Release { epoch: Epoch, last_batch: BatchIndex },
@@ -215,6 +225,7 @@ impl PartitionManifest {
             restore_points: vec![RestorePoint::default()],
             checkpoint_count: 0,
             compaction_count: 0,
+            key_expiry: KeyExpiry::default(),
         }
     }
 
@@ -361,7 +372,14 @@ impl PartitionChange {
     pub fn apply(&self, current: &PartitionManifest) -> Result<PartitionManifest, PartitionRejection> {
         let mut manifest = current.clone();
         match self {
-            &Self::Claim { previous_epoch, previous_log_end, ref node_id, log_id, first_batch } => {
+            &Self::Claim {
+                previous_epoch,
+                previous_log_end,
+                ref node_id,
+                log_id,
+                first_batch,
+                key_lifetime,
+            } => {
                 let epoch = previous_epoch.next();
                 let ownership = Ownership::Owned { node_id: node_id.clone(), log_id };
                 if manifest.epoch == epoch && manifest.ownership == ownership {
@@ -381,6 +399,9 @@ impl PartitionChange {
                 });
                 manifest.epoch = epoch;
                 manifest.ownership = ownership;
+                if let Some(key_lifetime) = key_lifetime {
+                    manifest.key_expiry.record_claim(key_lifetime);
+                }
             }
             &Self::Release { epoch, last_batch } => {
                 manifest.check_epoch(epoch)?;
@@ -453,6 +474,7 @@ mod tests {
             node_id: "host".into(),
             log_id: LogId(log_id),
             first_batch: BatchIndex(1),
+            key_lifetime: None,
         }
     }
 
@@ -523,6 +545,31 @@ mod tests {
                 [LogRange { last_batch: Some(BatchIndex(5)), ..owned.log_ranges[0] }]
             );
         }
+    }
+
+    #[test]
+    fn a_raised_key_lifetime_leaves_a_floor_that_claims_and_splits_keep() {
+        let claim = |manifest: &PartitionManifest, seconds, claim_time_ms| {
+            let mut change = create_claim(manifest.epoch.0, Some(7), manifest.epoch.0 + 1);
+            if let PartitionChange::Claim { key_lifetime, .. } = &mut change {
+                *key_lifetime = Some(KeyLifetime { seconds, claim_time_ms });
+            }
+            apply_twice(&change, manifest)
+        };
+        let first = claim(&PartitionManifest::new(PARTITION), 60, 100_000);
+        assert_eq!((first.key_expiry.floor_ms, claim(&first, 60, 200_000).key_expiry.floor_ms), (0, 0));
+        let Ownership::Split { children } = apply_twice(&create_split(&[15]), &first).ownership else {
+            panic!("the parent is no tombstone")
+        };
+        let raised = claim(&children[1], 1000, 200_000);
+        let raised_again = claim(&claim(&raised, 500, 300_000), 2000, 600_000);
+        assert_eq!((raised.key_expiry.floor_ms, raised_again.key_expiry.floor_ms), (140_000, 140_000));
+
+        // A peer of version 0.5.0 decodes the same message.
+        let unrecorded = PartitionManifest { key_expiry: KeyExpiry::default(), ..raised.clone() };
+        let message = postcard::to_vec(&(&raised, 7_u8)).unwrap();
+        assert_eq!(message, postcard::to_vec(&(&unrecorded, 7_u8)).unwrap());
+        assert_eq!(postcard::from_bytes::<(PartitionManifest, u8)>(&message).unwrap(), (unrecorded, 7));
     }
 
     #[test]

@@ -138,6 +138,7 @@ mod tests {
             node_id: "host".into(),
             log_id: log.log_id,
             first_batch: BatchIndex(1),
+            key_lifetime: None,
         };
         let mut leaf = claim.apply(&PartitionManifest::new(partition)).unwrap();
         leaf.checkpoint.replay_start = LogPosition { epoch: Epoch(1), batch: BatchIndex(start_batch) };

@@ -29,6 +29,9 @@ const MAX_VISITS_PER_PASS: usize = 32_768;
 const MAX_SMALL_DATABASE_BYTES: u64 = 128 << 10;
 /// The most that the restore of a dropped small database may decompress, other entities in its blocks included.
 const MAX_RESTORE_CONTENT_BYTES: u64 = 384 << 10;
+/// An active entity that the disk cache cannot restore is spilled instead of dropped, and keeps about 1.5 KiB of memory. This many
+/// for each MiB of `host.cache_mib` take a third of that.
+const MAX_UNRESTORABLE_ENTITIES_PER_MIB: u64 = 224;
 
 struct ClockEntry {
     slot: Weak<Slot>,
@@ -41,6 +44,8 @@ struct EvictionClock {
     entries: VecDeque<ClockEntry>,
     /// The part of `Storage::get_small_database_bytes` that the disk cache could not restore at the latest visits.
     unrestorable_bytes: u64,
+    /// The number of entries that have a part of it.
+    unrestorable_count: u64,
 }
 
 /// What remains of a slot after a visit.
@@ -62,8 +67,8 @@ enum VisitReason {
     Admission,
     /// There is no pressure. The visit only finds a deletion or a slot without a database.
     Inspection,
-    /// Small databases exceed their share of the memory.
-    MemoryPressure,
+    /// Small databases exceed their share of the memory. Without `may_spill`, too many unrestorable ones are cached.
+    MemoryPressure { may_spill: bool },
     /// The spill files are nearly full or a write was refused, so databases of any size are dropped.
     SpillPressure,
 }
@@ -100,12 +105,13 @@ impl EvictionClock {
             }
         }
         let limit_bytes = (host.config.get_cache_mib() << 20) / 100 * host.config.small_database_percent;
+        let max_unrestorable_count = host.config.get_cache_mib() * MAX_UNRESTORABLE_ENTITIES_PER_MIB;
         let initial_count = self.entries.len();
         for visit_count in 0..max_visit_count {
             let reason = if host.storage.get_excess_bytes() > 0 {
                 VisitReason::SpillPressure
             } else if host.storage.get_small_database_bytes() > limit_bytes + self.unrestorable_bytes {
-                VisitReason::MemoryPressure
+                VisitReason::MemoryPressure { may_spill: self.unrestorable_count < max_unrestorable_count }
             } else if visit_count < min_visit_count {
                 VisitReason::Inspection
             } else {
@@ -113,6 +119,7 @@ impl EvictionClock {
             };
             let entry = self.entries.pop_front().expect("a pass visits each entry at most once");
             self.unrestorable_bytes -= entry.unrestorable_bytes;
+            self.unrestorable_count -= u64::from(entry.unrestorable_bytes > 0);
             self.visit_and_append(entry.slot, reason);
         }
         initial_count - self.entries.len()
@@ -126,6 +133,7 @@ impl EvictionClock {
             Visit::Cached { unrestorable_bytes } => unrestorable_bytes,
         };
         self.unrestorable_bytes += unrestorable_bytes;
+        self.unrestorable_count += u64::from(unrestorable_bytes > 0);
         self.entries.push_back(ClockEntry { slot, unrestorable_bytes });
         visit
     }
@@ -172,25 +180,29 @@ impl EntityState {
                 .is_some_and(|metadata| slot.get_host().is_within_min_key_lifetime(metadata.commit_time_ms));
         let is_victim = match reason {
             VisitReason::SpillPressure if has_recent_keys => !self.is_recently_used,
-            _ if has_recent_keys => reason == VisitReason::MemoryPressure && !self.is_recently_used,
+            _ if has_recent_keys => {
+                matches!(reason, VisitReason::MemoryPressure { .. }) && !self.is_recently_used
+            }
             _ if self.instance.is_none() && !stored.exists() => true,
             VisitReason::SpillPressure => {
                 !self.is_recently_used
                     || stored.database.get_cached_bytes() > (slot.get_host().config.get_spill_mib() << 20) / 4
             }
-            VisitReason::MemoryPressure
+            VisitReason::MemoryPressure { may_spill }
                 if (is_small || key_store.is_some())
                     && !self.is_recently_used
                     && self.instance.is_none()
                     && self.can_drop_database(slot) =>
             {
-                let is_on_disk =
-                    slot.partition.owned.source.is_entity_on_disk(&slot.key, MAX_RESTORE_CONTENT_BYTES);
-                if !is_on_disk {
+                let source = &slot.partition.owned.source;
+                // The disk cache is not for dormant entities, so waiting for it would keep each one that was read.
+                let is_dropped = source.is_entity_on_disk(&slot.key, MAX_RESTORE_CONTENT_BYTES)
+                    || is_small && !(may_spill && source.is_active(&slot.key));
+                if !is_dropped {
                     unrestorable_bytes = stored.database.get_small_database_bytes()
                         + slot.keys.lock().get_small_database_bytes();
                 }
-                is_on_disk
+                is_dropped
             }
             _ => false,
         };

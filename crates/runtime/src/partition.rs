@@ -55,6 +55,8 @@ pub(crate) struct Partition {
     pub unstaged_checksums: Mutex<BTreeSet<u64>>,
     /// At least the sequence of every commit that has cleared one of the partition's key stores, in any epoch.
     pub key_store_base_sequence: AtomicU64,
+    /// See [`pindb_protocol::KeyExpiry::floor_ms`].
+    pub key_floor_ms: u64,
     /// Cancelled when the partition closes.
     pub tasks: TaskScope,
     pub drain: Arc<Drain>,
@@ -74,6 +76,7 @@ impl Partition {
         Arc::new(Self {
             tasks: host.tasks.child(),
             key_store_base_sequence: AtomicU64::new(compute_key_store_base_sequence(owned.epoch).0),
+            key_floor_ms: owned.source.get_key_floor_ms(),
             host,
             owned,
             is_snapshot: false,

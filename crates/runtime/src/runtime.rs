@@ -377,6 +377,10 @@ impl PartitionHost for Runtime {
         self.list_open_partitions().iter().map(|partition| partition.load.lock().clone()).collect()
     }
 
+    fn get_key_lifetime_seconds(&self) -> Option<u64> {
+        Some(self.host.config.idempotency_lifetime_seconds)
+    }
+
     fn prepare_for_takeover(&self, entity_count: usize) -> BoxFuture<'static, ()> {
         activation::prefault_cache(self.host.clone(), entity_count).boxed()
     }

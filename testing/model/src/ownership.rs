@@ -151,6 +151,7 @@ impl OwnershipModel {
                     node_id: NodeId::default(),
                     log_id: own_log,
                     first_batch: last_batch.next(),
+                    key_lifetime: None,
                 })?;
             }
             (HostAction::Serve, Activity::Idle) if owner_log == Some(own_log) => {

@@ -8,7 +8,7 @@ use axum::http::HeaderMap;
 use axum::routing::get;
 use axum::{Json, Router};
 use pindb_protocol::{EntityKey, NodeId, PartitionId, PlacementGroup};
-use pindb_runtime::{CallError, EntityListing, ErrorCode, ListQuery, UnfinishedWork};
+use pindb_runtime::{CallError, EntityListing, ErrorCode, ListQuery, ListedCommit, UnfinishedWork};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
@@ -72,17 +72,34 @@ async fn list_entities(
     // Migrating a class needs its list.
     permissions.require_scope(Scope::Deploy).or_else(|_| permissions.require_scope(Scope::SqlRead))?;
     let (entities, next_cursor) = read_page(&node, &permissions, parameters, &headers, None).await?;
-    Ok(Json(json!({ "entities": Vec::from_iter(entities.into_values()), "next_cursor": next_cursor })))
+    let descriptions = entities.iter().map(|(key, commit)| describe_entity(key, commit));
+    Ok(Json(json!({ "entities": descriptions.collect::<Result<Vec<_>, _>>()?, "next_cursor": next_cursor })))
 }
 
-/// Returns the description of each entity of one page, and the cursor of the next page.
+fn describe_entity(key: &EntityKey, commit: &ListedCommit) -> Result<Value, CallError> {
+    if commit.has_unknown_alarm() {
+        let message = format!(
+            "only the database of {key} has its alarm time, and it could not be read in time; retry, or inspect that entity"
+        );
+        return Err(CallError::not_applied(ErrorCode::Unavailable, message));
+    }
+    Ok(json!({
+        "class": key.class(),
+        "name": key.name(),
+        "sequence": commit.sequence,
+        "commit_time_ms": commit.commit_time_ms,
+        "alarm_time_ms": commit.alarm_time_ms,
+    }))
+}
+
+/// Returns the latest commit of each entity of one page, and the cursor of the next page.
 pub(super) async fn read_page(
     node: &Node,
     permissions: &Permissions,
     parameters: ListParameters,
     headers: &HeaderMap,
     work: Option<UnfinishedWork>,
-) -> ApiResult<(BTreeMap<EntityKey, Value>, Option<String>)> {
+) -> ApiResult<(BTreeMap<EntityKey, ListedCommit>, Option<String>)> {
     let (class, name_prefix) = restrict_names(permissions, parameters.class, parameters.prefix)?;
     let limit = check_limit(parameters.limit.unwrap_or(DEFAULT_LIMIT), MAX_LIMIT)?;
     let after = parameters.cursor.map(|cursor| opaque_token::decode_token("cursor", &cursor)).transpose()?;
@@ -122,7 +139,7 @@ async fn collect_round(
     node: &Node,
     query: &ListQuery,
     groups: &[PlacementGroup],
-    entities: &mut BTreeMap<EntityKey, Value>,
+    entities: &mut BTreeMap<EntityKey, ListedCommit>,
 ) -> ApiResult<Option<EntityKey>> {
     let is_complete = |listings: &BTreeMap<NodeId, EntityListing>| {
         let partitions = listings.values().flat_map(|listing| listing.partitions.iter().copied()).collect();
@@ -150,16 +167,7 @@ async fn collect_round(
     let end_key =
         listings.values().filter_map(|listing| Some(listing.entities.get(query.limit - 1)?.0.clone())).min();
     let found = listings.into_values().flat_map(|listing| listing.entities);
-    for (key, commit) in found.filter(|(key, _)| end_key.as_ref().is_none_or(|end_key| key <= end_key)) {
-        let description = json!({
-            "class": key.class(),
-            "name": key.name(),
-            "sequence": commit.sequence,
-            "commit_time_ms": commit.commit_time_ms,
-            "alarm_time_ms": commit.alarm_time_ms,
-        });
-        entities.insert(key, description);
-    }
+    entities.extend(found.filter(|(key, _)| end_key.as_ref().is_none_or(|end_key| key <= end_key)));
     Ok(end_key)
 }
 
@@ -173,4 +181,26 @@ fn covers_group(partitions: &BTreeSet<PartitionId>, group: PlacementGroup) -> bo
         next_hash = next_hash.max(end_hash);
     }
     false
+}
+
+#[cfg(test)]
+mod tests {
+    use pindb_protocol::EntityMetadata;
+
+    use super::*;
+
+    #[test]
+    fn an_alarm_time_that_could_not_be_read_fails_the_page() {
+        let key = EntityKey::new("Flight", "a").unwrap();
+        let describe_durable_call = |known_alarm| {
+            let mut metadata = EntityMetadata::default();
+            metadata.set_due_time(Some(0), known_alarm);
+            describe_entity(&key, &metadata.into()).map(|description| description["alarm_time_ms"].clone())
+        };
+        assert_eq!(describe_durable_call(Some(Some(7))).unwrap(), json!(7));
+        assert_eq!(describe_durable_call(Some(None)).unwrap(), Value::Null);
+        let error = describe_durable_call(None).unwrap_err();
+        assert_eq!(error.code, ErrorCode::Unavailable);
+        assert!(error.to_string().contains("Flight/a"), "{error}");
+    }
 }

@@ -62,11 +62,13 @@ impl NameScan {
             while self.dormant_entities.is_empty() && !self.is_cursor_finished {
                 let pieces = cursor.read_batch().await?;
                 self.is_cursor_finished = pieces.is_none();
-                for Piece { key, metadata, .. } in pieces.into_iter().flatten() {
-                    if self.is_ahead(&key) && self.reader.partition.contains(&key) {
-                        self.dormant_entities.insert(key, metadata);
-                    }
-                }
+                let mut pieces = pieces.unwrap_or_default();
+                pieces.retain(|piece| self.is_ahead(&piece.key));
+                // In a layer from before a split, the partition's next name can be far ahead. The caller may not need it.
+                let position = pieces.last().map(|piece| (piece.key.clone(), EntityMetadata::default()));
+                pieces.retain(|piece| self.reader.partition.contains(&piece.key));
+                let entities = pieces.into_iter().map(|piece| (piece.key, piece.metadata));
+                self.dormant_entities.extend(position.into_iter().chain(entities));
             }
             let (reader, start) = (self.reader.clone(), self.start.clone());
             let list_active =

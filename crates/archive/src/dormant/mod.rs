@@ -10,13 +10,13 @@ mod metadata;
 pub mod pins;
 mod sequences;
 
-use std::collections::BTreeSet;
-use std::sync::Arc;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Weak};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use pindb_protocol::partition_manifest::{Checkpoint, LayerKind, LayerReference};
+use pindb_protocol::partition_manifest::{Checkpoint, LayerId, LayerKind, LayerReference, PartitionManifest};
 use pindb_protocol::{EntityKey, Mutation};
 use tokio::sync::OnceCell;
 
@@ -57,7 +57,28 @@ pub(crate) struct LoadedLayer {
     parts: Vec<(Region, Arc<CachedPart>)>,
 }
 
+/// The layers from before a split that this node's partitions use.
+#[derive(Default)]
+pub(crate) struct InheritedLayers(Mutex<BTreeMap<LayerId, Weak<DormantLayer>>>);
+
+impl InheritedLayers {
+    fn get_or_create_layer(&self, archive: &Archive, reference: LayerReference) -> Arc<DormantLayer> {
+        let mut layers = self.0.lock();
+        layers.get(&reference.id).and_then(Weak::upgrade).unwrap_or_else(|| {
+            let layer = DormantLayer::new(archive, reference);
+            layers.retain(|_, layer| layer.strong_count() > 0);
+            layers.insert(reference.id, Arc::downgrade(&layer));
+            layer
+        })
+    }
+}
+
 impl DormantLayer {
+    fn new(archive: &Archive, reference: LayerReference) -> Arc<Self> {
+        let index_part = archive.get_layer_index_part(&reference);
+        Arc::new(Self { reference, index_part, loaded: OnceCell::new(), damage: Mutex::default() })
+    }
+
     pub async fn load(self: &Arc<Self>, archive: &Archive) -> Result<&Arc<LoadedLayer>> {
         let check_damage = || self.poll_damage(archive).map_or(Ok(()), Err);
         check_damage()?;
@@ -167,16 +188,27 @@ impl DormantLayers {
 
     /// The layers of `checkpoint`, with the indexes that `self` has of them.
     pub fn create_successor(&self, archive: &Archive, checkpoint: &Checkpoint) -> Self {
+        self.reuse_layers(checkpoint, |reference| DormantLayer::new(archive, reference))
+    }
+
+    /// Like [`Self::create_successor`], but the partitions that have inherited a layer share its index.
+    pub fn follow_manifest(&self, archive: &Archive, manifest: &PartitionManifest) -> Self {
+        self.reuse_layers(&manifest.checkpoint, |reference| {
+            match reference.id.partition == manifest.partition {
+                true => DormantLayer::new(archive, reference),
+                false => archive.shared.inherited_layers.get_or_create_layer(archive, reference),
+            }
+        })
+    }
+
+    fn reuse_layers(
+        &self,
+        checkpoint: &Checkpoint,
+        open_layer: impl Fn(LayerReference) -> Arc<DormantLayer>,
+    ) -> Self {
         let layers = checkpoint.dormant_layers.iter().map(|&reference| {
-            self.iterate_layers().find(|known| known.reference == reference).cloned().unwrap_or_else(|| {
-                let index_part = archive.get_layer_index_part(&reference);
-                Arc::new(DormantLayer {
-                    reference,
-                    index_part,
-                    loaded: OnceCell::new(),
-                    damage: Mutex::default(),
-                })
-            })
+            let known_layer = self.iterate_layers().find(|known| known.reference == reference);
+            known_layer.cloned().unwrap_or_else(|| open_layer(reference))
         });
         Self(layers.collect())
     }

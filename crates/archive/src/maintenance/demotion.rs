@@ -81,20 +81,20 @@ impl DemotionCandidates {
                 && (is_small_database(metadata) || !state.pins.is_pinned(key))
                 && (key.is_key_store() || !has_pending_work(metadata))
         };
-        let (mut selected, mut databases): (Vec<_>, Vec<_>) = (state.entities.iter().filter(can_demote))
+        let (mut selected, databases): (Vec<_>, Vec<_>) = (state.entities.iter().filter(can_demote))
             .partition(|(key, entity)| key.is_key_store() || entity.metadata.page_count == 0);
         let now_ms = archive.get_wall_time_ms();
         let idle_time_ms = now_ms.saturating_sub(config.dormant_after_seconds.saturating_mul(1000));
         let excess_count = state.database_count.saturating_sub(config.max_active_entities as usize);
-        if excess_count == 0 {
-            databases.retain(|(key, entity)| {
-                entity.get_use_time_ms() < idle_time_ms && !state.pins.is_pinned(key)
-            });
-        } else {
+        let (mut idle_databases, mut databases): (Vec<_>, Vec<_>) = (databases.into_iter())
+            .partition(|(key, entity)| entity.get_use_time_ms() < idle_time_ms && !state.pins.is_pinned(key));
+        let excess_count = excess_count.saturating_sub(idle_databases.len());
+        if excess_count > 0 {
             databases
                 .sort_by_cached_key(|(key, entity)| (state.pins.is_pinned(key), entity.get_use_time_ms()));
-            databases.truncate(excess_count);
         }
+        databases.truncate(excess_count);
+        selected.append(&mut idle_databases);
         selected.append(&mut databases);
         if selected.len() < config.min_demoted_names as usize {
             return Self(Vec::new());

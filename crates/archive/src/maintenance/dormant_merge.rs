@@ -1,11 +1,12 @@
-//! Merges dormant layers of one kind: small ones to bound their number, and all of them to remove replaced snapshots.
+//! Merges dormant layers of one kind: small ones to bound their number, inherited ones after a split, and all of them to
+//! remove replaced snapshots.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use pindb_protocol::partition_manifest::{LayerId, LayerKind, PartitionChange};
-use pindb_protocol::{EntityKey, Sequence};
+use pindb_protocol::{EntityKey, PartitionId, Sequence};
 
 use super::compaction::{MIN_MERGED_LAYERS, compute_erasure_age_seconds};
 use super::dormant_output::{DormantOutput, get_max_name_count};
@@ -18,6 +19,9 @@ use crate::restore::reader::{PartitionReader, ReaderState};
 
 /// Nearly all keys that pass a filter are in its layer, so a few lookups usually decide.
 const KEYS_PER_CHECK: usize = 8;
+/// A partition rewrites at once an inherited layer whose hash range is this many times as large as its own. That bounds the
+/// other partitions' names in its indexes and scans, and a pin does not rewrite the larger part of the partition.
+const MIN_FOREIGN_FACTOR: u128 = 4;
 const KINDS: [LayerKind; 3] = [LayerKind::Dormant, LayerKind::DormantKeys, LayerKind::Deleted];
 
 /// Whether one of `layers`, whose indexes must be loaded, has a snapshot of one of `keys`. A filter alone would often say
@@ -86,9 +90,14 @@ impl MergePlanner {
             }
             let damaged_layer =
                 layers.iter().find(|layer| layer.needs_rewrite.swap(false, Ordering::Relaxed)).cloned();
+            let is_mostly_foreign = |layer: &Arc<LoadedLayer>| {
+                count_hashes(layer.reference.id.partition)
+                    >= MIN_FOREIGN_FACTOR * count_hashes(reader.partition)
+            };
             match damaged_layer {
                 _ if is_old && has_garbage => {}
                 Some(layer) => layers = vec![layer],
+                None if layers.iter().any(is_mostly_foreign) => layers.retain(is_mostly_foreign),
                 None => retain_outweighed_layers(&mut layers),
             }
             if !layers.is_empty() {
@@ -97,6 +106,10 @@ impl MergePlanner {
         }
         Ok(None)
     }
+}
+
+fn count_hashes(partition: PartitionId) -> u128 {
+    u128::from(partition.last_hash - partition.first_hash) + 1
 }
 
 /// Keeps the most layers of which none has more names than the others together. Each merge of a name therefore doubles the

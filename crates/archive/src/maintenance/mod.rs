@@ -5,6 +5,7 @@ pub mod compaction;
 pub mod demotion;
 mod dormant_merge;
 mod dormant_output;
+mod due_snapshots;
 pub mod garbage_collection;
 pub mod layer_writer;
 pub mod schedule;

@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::checkpoint::{compute_replay_bytes, has_checkpoint_backlog, is_checkpoint_due, write_checkpoint};
 use super::compaction::{compact_layers, plan_compaction};
 use super::dormant_merge::{MergePlanner, merge_dormant_layers};
+use super::due_snapshots::cache_due_snapshots;
 use super::garbage_collection::collect_garbage;
 use super::layer_writer::MaintenanceResult;
 use crate::Archive;
@@ -59,6 +60,7 @@ pub(crate) async fn maintain_partition(reader: Arc<PartitionReader>, log: Arc<Kn
         () = run_checkpoints(&reader) => {}
         () = run_compactions(&reader) => {}
         Some(()) = fill_disk_cache(&reader) => {}
+        Some(()) = cache_due_snapshots(&reader) => {}
         () = run_garbage_collections(&reader), if reader.archive.config().garbage_collection_interval_seconds > 0 => {}
     }
 }

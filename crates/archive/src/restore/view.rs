@@ -99,7 +99,7 @@ impl View {
         manifest: Versioned<PartitionManifest>,
         source: LogSource<'_>,
     ) -> Result<(Self, ViewUpdates)> {
-        let dormant = self.dormant.create_successor(archive, &manifest.body.checkpoint);
+        let dormant = self.dormant.follow_manifest(archive, &manifest.body);
         if !matches!(source, LogSource::ObjectStore) {
             dormant.start_loading(archive, &self.dormant);
         }

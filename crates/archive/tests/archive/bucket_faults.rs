@@ -121,6 +121,7 @@ async fn a_process_with_one_bucket_cannot_create_a_group_after_a_conversion() {
         node_id: "host".into(),
         log_id: LogId(1),
         first_batch: BatchIndex(1),
+        key_lifetime: None,
     };
     let claimed = claim.apply(&PartitionManifest::new(ROOT_PARTITION)).unwrap();
     let created = archive.create_partition_manifest(claimed).await.unwrap();

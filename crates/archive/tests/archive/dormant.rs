@@ -10,7 +10,7 @@ use pindb_archive::{
     ArchiveConfig, CatchUpMode, LocalCacheDisk, PartitionArchive, PartitionStandby, RestoreTarget,
 };
 use pindb_protocol::partition_manifest::{LayerKind, LayerReference};
-use pindb_protocol::{PartitionSource, ProtocolVersion, RestoreError, RestoredPages};
+use pindb_protocol::{PartitionId, PartitionSource, ProtocolVersion, RestoreError, RestoredPages};
 
 use crate::faulty_store::FaultyStore;
 use crate::host::{
@@ -152,6 +152,106 @@ async fn an_entity_stays_active_while_it_is_pinned_or_recently_used() {
     assert_eq!(fixture.count_active_names(), 2);
     sleep_seconds(100).await;
     assert_eq!(fixture.count_active_names(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn idle_entities_become_dormant_whatever_the_excess_of_active_ones() {
+    for max_active_entities in [100, 39, 20] {
+        let config = ArchiveConfig {
+            dormant_after_seconds: 100,
+            max_active_entities,
+            min_demoted_names: 25,
+            ..create_config(10_000)
+        };
+        let mut fixture = Fixture::new(config).await;
+        fixture.write_entities(0..40, 2).await;
+        assert_eq!(fixture.count_active_names(), 40);
+        sleep_seconds(100).await;
+        assert_eq!(fixture.count_active_names(), 0, "max_active_entities = {max_active_entities}");
+    }
+}
+
+/// Splits the partition of the lowest hashes in half `count` times. The owner then does no maintenance.
+async fn split_repeatedly(fixture: &mut Fixture, count: u32) {
+    for index in 0..count {
+        let partition = PartitionId { last_hash: u64::MAX >> index, ..ROOT_PARTITION };
+        for child in fixture.host.release_partition(&mut fixture.model, partition, true).await {
+            fixture.host.claim_partition(child.partition, child.epoch, None).await;
+            fixture.host.partitions[&child.partition].1.stop();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn partitions_share_an_inherited_index_and_a_listing_reads_its_names_on_demand() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    fixture.write_entities(0..300, 2).await;
+    split_repeatedly(&mut fixture, 16).await;
+    sleep_seconds(30).await;
+    let partition = PartitionId { last_hash: u64::MAX >> 16, ..ROOT_PARTITION };
+    let mut batches = fixture.host.partitions[&partition].1.stream_key_range(Bound::Unbounded);
+    let (batch, read_count) = fixture.count_reads(batches.try_next()).await;
+    assert!(matches!(&batch.unwrap().unwrap()[..], [(_, metadata)] if !metadata.exists()));
+    assert_eq!(read_count, 1);
+
+    let (manifest, archive) = (fixture.host.partitions[&partition].1.get_manifest(), &fixture.host.archive);
+    let source = archive.open_partition(&manifest, &[]).await.unwrap();
+    source.stop();
+    assert!(!source.is_dormant(&create_key(1000)), "the index must be loaded already");
+    fixture.host.assert_contents(&fixture.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partition_rewrites_an_inherited_layer_of_which_it_has_at_most_a_quarter() {
+    let mut fixture = Fixture::new(create_config(10_000)).await;
+    fixture.write_entities(0..300, 2).await;
+    split_repeatedly(&mut fixture, 4).await;
+    fixture.host = fixture.cluster.fail_over(fixture.host).await;
+    sleep_seconds(30).await;
+    for (partition, (_, source)) in &fixture.host.partitions {
+        let layers = source.get_manifest().checkpoint.dormant_layers;
+        let expected = if partition.last_hash == u64::MAX { ROOT_PARTITION } else { *partition };
+        assert_eq!(Vec::from_iter(layers.iter().map(|layer| layer.id.partition)), [expected]);
+    }
+    fixture.host.assert_contents(&fixture.model).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_entity_is_restored_without_the_object_store_from_half_an_hour_before_its_alarm() {
+    let mut fixture =
+        Fixture::new(ArchiveConfig { garbage_collection_interval_seconds: 0, ..create_config(100_000) })
+            .await;
+    let directory = tempfile::tempdir().unwrap();
+    fixture.host.archive.attach_disk_cache(LocalCacheDisk::open(directory.path()).unwrap()).unwrap();
+    fixture.host.release_partition(&mut fixture.model, ROOT_PARTITION, false).await;
+    fixture.host.claim_partition(ROOT_PARTITION, pindb_protocol::Epoch(1), None).await;
+    let count_entities_on_disk = |fixture: &Fixture, indexes: Range<usize>| {
+        indexes.filter(|&index| fixture.get_source().is_entity_on_disk(&create_key(index), u64::MAX)).count()
+    };
+    fixture.model.alarm_delay_ms = 5_400_000;
+    for index in 0..40 {
+        fixture.host.append_commit(&mut fixture.model, &create_key(index).to_key_store(), 2);
+    }
+    fixture.write_entities(0..40, 2).await;
+    assert_eq!((fixture.count_active_names(), count_entities_on_disk(&fixture, 0..40)), (0, 0));
+    sleep_seconds(3500).await;
+    // These alarms are near when their entities become dormant.
+    fixture.model.alarm_delay_ms = 1_800_000;
+    fixture.write_entities(40..80, 2).await;
+    assert_eq!(fixture.count_active_names(), 0);
+
+    let source = fixture.get_source();
+    source.stop();
+    fixture.store.state.lock().is_silent = true;
+    let due_entities =
+        fixture.model.entities.iter().filter(|(_, entity)| entity.history[0].alarm_time_ms.is_some());
+    let due_keys = Vec::from_iter(due_entities.map(|(key, _)| key));
+    assert!(due_keys.len() > 20);
+    for key in due_keys {
+        let _pin = source.pin_entity(key);
+        fixture.model.assert_current(&source.restore_entity(key).await.unwrap()).await;
+        source.restore_entity(&key.to_key_store()).await.unwrap();
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -181,6 +181,7 @@ impl Host {
             node_id: "host".into(),
             log_id,
             first_batch,
+            key_lifetime: None,
         };
         let manifest = self.archive.change_partition_manifest(partition, claim).await.unwrap();
         let source = self.archive.open_partition(&manifest, &[]).await.unwrap();

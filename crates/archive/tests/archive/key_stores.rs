@@ -98,6 +98,7 @@ async fn a_standby_forgets_a_key_store_whose_clearing_it_has_missed() {
         node_id: "host".into(),
         log_id: successor.log_id,
         first_batch: BatchIndex(1),
+        key_lifetime: None,
     };
     let manifest = successor.archive.change_partition_manifest(ROOT_PARTITION, claim).await.unwrap();
     let source = successor.archive.open_partition_with_standby(&manifest, &[], Some(&standby)).await.unwrap();

@@ -30,6 +30,7 @@ fn create_claim(known: &PartitionManifest, log_id: LogId) -> PartitionChange {
         node_id: "successor".into(),
         log_id,
         first_batch: BatchIndex(1),
+        key_lifetime: None,
     }
 }
 

@@ -40,6 +40,8 @@ pub struct Model {
     pub entities: BTreeMap<EntityKey, ModelEntity>,
     /// Whether new pages are filled with random bytes, so that they cannot be compressed.
     pub has_full_pages: bool,
+    /// Half of the commits set an alarm this long after their time.
+    pub alarm_delay_ms: u64,
     /// Whether some records hold several commits.
     pub has_ranges: bool,
     /// Whether no commit needs a purge, so that each entity can become dormant.
@@ -53,6 +55,7 @@ impl Model {
             random: StdRng::seed_from_u64(seed),
             entities: BTreeMap::new(),
             has_full_pages: false,
+            alarm_delay_ms: 1000,
             has_ranges: false,
             is_purged: false,
             has_events: false,
@@ -89,7 +92,7 @@ impl Model {
             sequence: entity.history.last().copied().unwrap_or_default().sequence.next(),
             page_count: page_count as u32,
             checksum: compute_image_checksum(pages.as_flattened()),
-            alarm_time_ms: self.random.random_bool(0.5).then_some(commit_time_ms + 1000),
+            alarm_time_ms: self.random.random_bool(0.5).then_some(commit_time_ms + self.alarm_delay_ms),
             commit_time_ms,
             ..EntityMetadata::default()
         };

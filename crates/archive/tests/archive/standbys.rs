@@ -131,6 +131,7 @@ impl Fixture {
             node_id: "host".into(),
             log_id: self.successor.log_id,
             first_batch: BatchIndex(1),
+            key_lifetime: None,
         };
         let manifest = archive.change_partition_manifest(ROOT_PARTITION, claim).await.unwrap();
         *self.store.state.lock() = StoreState::default();

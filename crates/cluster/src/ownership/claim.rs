@@ -8,7 +8,9 @@ use futures::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use pindb_archive::{ArchiveError, UpdateError};
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
-use pindb_protocol::{BatchIndex, CommitLog, Epoch, LogId, LogManifest, NodeId, PartitionId, PlacementGroup};
+use pindb_protocol::{
+    BatchIndex, CommitLog, Epoch, KeyLifetime, LogId, LogManifest, NodeId, PartitionId, PlacementGroup,
+};
 use tokio::sync::OnceCell;
 
 use super::owned_log::{OwnedLog, ServedPartition};
@@ -284,6 +286,10 @@ impl ClaimBatch {
             node_id: self.cluster.membership.node_id().clone(),
             log_id: self.owned.log_id(),
             first_batch: self.cluster.archive.get_archived_index(self.owned.log_id()).next(),
+            key_lifetime: self.owned.host.get_key_lifetime_seconds().map(|seconds| KeyLifetime {
+                seconds,
+                claim_time_ms: self.cluster.membership.context.environment.get_wall_time_ms(),
+            }),
         }
     }
 
@@ -328,6 +334,7 @@ impl ClaimBatch {
                     node_id: log.writer.node_id.clone(),
                     log_id: log.log_id,
                     first_batch,
+                    key_lifetime: None,
                 },
             };
             match cluster.archive.record_claim(&manifest, claim).await {

@@ -113,6 +113,7 @@ impl TestEntity {
             node_id: log.writer.node_id.clone(),
             log_id: log.log_id,
             first_batch: BatchIndex(1),
+            key_lifetime: None,
         };
         let manifest = claim.apply(&PartitionManifest::new(PARTITION)).unwrap();
         let source = cluster

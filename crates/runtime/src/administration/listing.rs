@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
 use pindb_protocol::format_1::{find_possible_marker_index, is_marker_of_all_pages};
 use pindb_protocol::{
     CommitFlags, CommitLog, EntityKey, EntityMetadata, LogId, PartitionId, RestoreError, Sequence,
@@ -39,8 +40,7 @@ async fn read_alarm_time_ms(partitions: &[Arc<Partition>], key: &EntityKey) -> O
 
 /// Reads the alarms that only the databases know.
 async fn resolve_alarm_times(partitions: &[Arc<Partition>], listing: &mut EntityListing) {
-    let marked =
-        listing.entities.iter_mut().filter(|(_, commit)| commit.alarm_time_ms == Some(RESUME_MARKER));
+    let marked = listing.entities.iter_mut().filter(|(_, commit)| commit.has_unknown_alarm());
     let reads = Vec::from_iter(marked.map(async |(key, commit)| {
         commit.alarm_time_ms = read_alarm_time_ms(partitions, key).await.unwrap_or(commit.alarm_time_ms);
     }));
@@ -120,6 +120,12 @@ pub struct ListedCommit {
     pub commit_time_ms: u64,
 }
 
+impl ListedCommit {
+    pub fn has_unknown_alarm(&self) -> bool {
+        self.alarm_time_ms == Some(RESUME_MARKER)
+    }
+}
+
 impl From<EntityMetadata> for ListedCommit {
     fn from(metadata: EntityMetadata) -> Self {
         let EntityMetadata { sequence, page_count, checksum, commit_time_ms, .. } = metadata;
@@ -147,11 +153,16 @@ pub(crate) async fn confirm_log(log: Arc<dyn CommitLog>) -> Option<LogId> {
     matches!(tokio::time::timeout(QUORUM_TIMEOUT, receiver).await, Ok(Ok(Ok(())))).then(|| log.log_id())
 }
 
-/// Returns the partition's first matching entities, or `None` if it has moved.
-async fn scan_partition(
-    partition: &Arc<Partition>,
+/// The first matching entities that the scans of a host's partitions have found so far.
+type FoundEntities<'a> = BTreeMap<EntityKey, (EntityMetadata, &'a Arc<Partition>)>;
+
+/// Adds the partition's entities to `found`, until no later one can be among its first `query.limit`. Returns `false` if the
+/// partition has moved. After an error the added entities must stay, since the other scans may have ended because of them.
+async fn scan_partition<'a>(
+    partition: &'a Arc<Partition>,
     query: &ListQuery,
-) -> Result<Option<BTreeMap<EntityKey, EntityMetadata>>, RestoreError> {
+    found: &Mutex<FoundEntities<'a>>,
+) -> Result<bool, RestoreError> {
     // The table is read first, because an entity leaves it only once the archive has its latest commit.
     let (scanned_partition, scanned_query) = (partition.clone(), query.clone());
     let list_cached = move || {
@@ -164,43 +175,60 @@ async fn scan_partition(
     let mut cached = partition.host.tasks.run_blocking(list_cached).await;
     // A partition that has moved is closed, although its log still has a quorum.
     if partition.is_closed() {
-        return Ok(None);
+        return Ok(false);
     }
-    let (source, mut entities) = (&partition.owned.source, BTreeMap::new());
+    let source = &partition.owned.source;
     let mut batches = match query.work {
         None => source.stream_key_range(query.get_start_key().map_or(Bound::Unbounded, Bound::Included)),
         // Both kinds of work are due at the earliest times. These batches have no order.
         Some(_) => source.stream_due_entities(RESUME_MARKER..EntityMetadata::BACKLOG_TIME_MS.get() + 1),
     };
     while let Some(batch) = batches.try_next().await? {
+        let mut found = found.lock();
         for (key, archived) in &batch {
             let newer = cached.remove(key).filter(|confirmed| confirmed.sequence > archived.sequence);
-            add_entity(&mut entities, query, key, newer.unwrap_or(*archived));
+            add_entity(&mut found, query, key, newer.unwrap_or(*archived), partition);
         }
         let Some((last_key, _)) = batch.last().filter(|_| query.work.is_none()) else { continue };
-        if entities.len() >= query.limit || query.is_past_end(last_key) {
+        if is_page_filled_before(&found, query, last_key) || query.is_past_end(last_key) {
             break;
         }
         if let Some(next_key) = query.skip_mismatches(last_key) {
             batches = source.stream_key_range(Bound::Included(next_key));
         }
     }
-    let query = query.clone();
-    let add_cached = move || {
-        cached.into_iter().for_each(|(key, metadata)| add_entity(&mut entities, &query, &key, metadata));
+    let cached_query = query.clone();
+    let select_cached = move || {
+        let mut entities = BTreeMap::new();
+        cached
+            .into_iter()
+            .for_each(|(key, metadata)| add_entity(&mut entities, &cached_query, &key, metadata, ()));
         entities
     };
-    Ok(Some(partition.host.tasks.run_blocking(add_cached).await))
+    for (key, (metadata, ())) in partition.host.tasks.run_blocking(select_cached).await {
+        add_entity(&mut found.lock(), query, &key, metadata, partition);
+    }
+    Ok(true)
 }
 
-fn add_entity(
-    entities: &mut BTreeMap<EntityKey, EntityMetadata>,
+/// Whether `entities` has `query.limit` keys, none of which follows `key`.
+fn is_page_filled_before<T>(entities: &BTreeMap<EntityKey, T>, query: &ListQuery, key: &EntityKey) -> bool {
+    entities.len() >= query.limit && entities.last_key_value().is_none_or(|(last_key, _)| last_key <= key)
+}
+
+fn add_entity<T>(
+    entities: &mut BTreeMap<EntityKey, (EntityMetadata, T)>,
     query: &ListQuery,
     key: &EntityKey,
     metadata: EntityMetadata,
+    origin: T,
 ) {
-    if query.matches(key) && metadata.exists() && query.work.is_none_or(|work| work.matches(&metadata)) {
-        entities.insert(key.clone(), metadata);
+    if !is_page_filled_before(entities, query, key)
+        && query.matches(key)
+        && metadata.exists()
+        && query.work.is_none_or(|work| work.matches(&metadata))
+    {
+        entities.insert(key.clone(), (metadata, origin));
         if entities.len() > query.limit {
             entities.pop_last();
         }
@@ -225,19 +253,16 @@ async fn has_only_unmarked_staged_pages(
 
 /// Returns the entities among the first `query.limit` names, and how many of those names have no database.
 async fn scan_names(owned_partitions: &[Arc<Partition>], query: &ListQuery) -> (EntityListing, usize) {
-    let scans = Vec::from_iter(owned_partitions.iter().map(|partition| scan_partition(partition, query)));
-    let (mut names, mut listing) = (BTreeMap::new(), EntityListing::default());
+    let (found, mut listing) = (Mutex::default(), EntityListing::default());
+    let scans =
+        Vec::from_iter(owned_partitions.iter().map(|partition| scan_partition(partition, query, &found)));
     for (partition, result) in owned_partitions.iter().zip(join_all(scans).await) {
         match result {
-            Ok(None) => {}
-            Ok(Some(found)) => {
-                names.extend(found.into_iter().map(|(key, metadata)| (key, (metadata, partition))));
-                listing.partitions.push(partition.owned.partition);
-            }
+            Ok(is_owned) => listing.partitions.extend(is_owned.then_some(partition.owned.partition)),
             Err(error) => listing.omit_partition(partition, &error),
         }
     }
-    let names = Vec::from_iter(names.into_iter().take(query.limit));
+    let names = Vec::from_iter(found.into_inner());
     let checks = Vec::from_iter(
         (names.iter().filter(|(_, (metadata, _))| find_possible_marker_index(metadata).is_some())).map(
             async |(key, (metadata, partition))| {

@@ -19,7 +19,7 @@ pub use import::ImportOptions;
 pub(crate) use inspect::RunningTurn;
 pub use inspect::{EntityDescription, SchemaObject};
 pub(crate) use listing::confirm_log;
-pub use listing::{EntityListing, ListQuery, UnfinishedWork};
+pub use listing::{EntityListing, ListQuery, ListedCommit, UnfinishedWork};
 pub(crate) use replacement::Replacement;
 use serde_json::json;
 pub(crate) use staged_pages::{spawn_archived_page_cleanups, spawn_page_cleanup};

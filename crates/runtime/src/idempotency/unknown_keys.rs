@@ -20,6 +20,8 @@ pub(super) const MAX_KEY_LEAD_MS: u64 = 10_000;
 pub(super) struct MissingKeys {
     loss_time_ms: Option<u64>,
     watermark_ms: Option<u64>,
+    /// The partition's, which covers the key stores that have expired under a shorter lifetime.
+    floor_ms: Option<u64>,
 }
 
 impl MissingKeys {
@@ -49,6 +51,7 @@ impl MissingKeys {
         let missing_keys = Self {
             loss_time_ms: read_time_ms(&Fingerprint::LOST_KEYS)?,
             watermark_ms: read_time_ms(&Fingerprint::EXPIRY_WATERMARK)?,
+            floor_ms: Some(slot.partition.key_floor_ms).filter(|time_ms| *time_ms < max_time_ms),
         };
         Ok(*slot.keys.lock().missing_keys.insert(missing_keys))
     }
@@ -79,6 +82,7 @@ impl MissingKeys {
         let watermark_ms = self
             .watermark_ms
             .map_or(0, |time_ms| (time_ms / 1000 + 1) * 1000 + MAX_KEY_LEAD_MS)
+            .max(self.floor_ms.unwrap_or(0))
             .max(now_ms.saturating_sub(host.config.idempotency_lifetime_seconds.saturating_mul(1000)));
         if key_time_ms < watermark_ms {
             let message = format!(

@@ -115,6 +115,14 @@ impl PartitionSource for Detached {
         false
     }
 
+    fn is_active(&self, _: &EntityKey) -> bool {
+        false
+    }
+
+    fn get_key_floor_ms(&self) -> u64 {
+        0
+    }
+
     fn restore_entity(&self, _: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {
         refuse_restore()
     }

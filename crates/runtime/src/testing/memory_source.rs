@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Range};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -12,8 +13,8 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use pindb_protocol::page_delta::{apply_deltas, verify_image};
 use pindb_protocol::{
-    EntityBatches, EntityFilter, EntityKey, EntityMetadata, EntityPin, LogRecord, PAGE_BYTES, PageSource,
-    PartitionSource, RestoreError, RestoredEntity, RestoredPages, Sequence,
+    EntityBatches, EntityFilter, EntityKey, EntityMetadata, EntityPin, KeyExpiry, KeyLifetime, LogRecord,
+    PAGE_BYTES, PageSource, PartitionSource, RestoreError, RestoredEntity, RestoredPages, Sequence,
 };
 
 #[derive(Default)]
@@ -28,7 +29,9 @@ struct SourceState {
     /// For each pinned entity, whether its metadata was loaded.
     pins: BTreeMap<EntityKey, Weak<Mutex<bool>>>,
     error: Option<RestoreError>,
+    key_expiry: KeyExpiry,
     restore_count: usize,
+    listed_batch_count: Arc<AtomicUsize>,
     has_disk_cache: bool,
     prefetch_delay: Duration,
     retention: Option<Duration>,
@@ -116,6 +119,11 @@ impl MemorySource {
         *metadata = record.metadata;
     }
 
+    /// Does what a claim does to the partition manifest.
+    pub fn record_claim(&self, lifetime: KeyLifetime) {
+        self.0.lock().key_expiry.record_claim(lifetime);
+    }
+
     /// Does what a full compaction of the real archive does.
     pub fn forget_cleared_key_stores(&self) {
         self.0.lock().entities.retain(|key, (metadata, _)| !metadata.clears_key_store(key));
@@ -171,6 +179,11 @@ impl MemorySource {
         self.0.lock().deleted_entities.clear();
     }
 
+    /// The number of batches that were taken from `stream_key_range`.
+    pub fn get_listed_batch_count(&self) -> usize {
+        self.0.lock().listed_batch_count.load(Ordering::Relaxed)
+    }
+
     /// The number of single entities that were requested.
     pub fn get_restore_count(&self) -> usize {
         self.0.lock().restore_count
@@ -212,10 +225,12 @@ impl PartitionSource for MemorySource {
     }
 
     fn stream_key_range(&self, start: Bound<EntityKey>) -> EntityBatches {
-        let keys = (start, Bound::Unbounded);
-        self.0
-            .lock()
+        let (keys, state) = ((start, Bound::Unbounded), self.0.lock());
+        let batch_count = state.listed_batch_count.clone();
+        state
             .stream_entities(|key, _| !key.is_key_store() && std::ops::RangeBounds::contains(&keys, key))
+            .inspect(move |_| _ = batch_count.fetch_add(1, Ordering::Relaxed))
+            .boxed()
     }
 
     fn stream_due_entities(&self, times_ms: Range<u64>) -> EntityBatches {
@@ -236,6 +251,15 @@ impl PartitionSource for MemorySource {
 
     fn is_entity_on_disk(&self, _: &EntityKey, _: u64) -> bool {
         self.0.lock().has_disk_cache
+    }
+
+    fn is_active(&self, key: &EntityKey) -> bool {
+        let state = self.0.lock();
+        state.entities.contains_key(key) && !state.dormant_keys.contains(key)
+    }
+
+    fn get_key_floor_ms(&self) -> u64 {
+        self.0.lock().key_expiry.floor_ms
     }
 
     fn restore_entity(&self, key: &EntityKey) -> BoxFuture<'static, Result<RestoredEntity, RestoreError>> {

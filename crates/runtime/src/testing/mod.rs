@@ -118,6 +118,10 @@ impl TestHost {
 
     fn open_partition(&mut self) {
         self.epoch = self.epoch.next();
+        self.source.record_claim(pindb_protocol::KeyLifetime {
+            seconds: self.runtime.host.config.idempotency_lifetime_seconds,
+            claim_time_ms: self.runtime.host.environment.get_wall_time_ms(),
+        });
         let (log, source) = (self.log.clone(), self.source.clone());
         self.runtime.open_partition(OwnedPartition {
             partition: TEST_PARTITION,
@@ -153,6 +157,15 @@ impl TestHost {
         self.archive_log();
         self.log = (self.start_log)();
         self.open_partition();
+    }
+
+    /// Like [`Self::fail_over`], but the partition comes from `previous_host`, which may have other settings.
+    pub fn take_partition_from(&mut self, previous_host: Self) {
+        previous_host.log.seal();
+        previous_host.runtime.discard_partitions(previous_host.log.log_id());
+        previous_host.archive_log();
+        (self.source, self.epoch) = (previous_host.source.clone(), previous_host.epoch);
+        self.fail_over();
     }
 
     /// Runs `request` and parses its response.

@@ -1,12 +1,14 @@
 //! Entities whose metadata the archive has to read.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use pindb_protocol::page_delta::{DeltaBuilder, compute_image_checksum};
 use pindb_protocol::{
-    EntityMetadata, LogRecord, MARKER_MAGIC, MetadataFormat, PAGE_BYTES, PartitionSource, RestoreError,
-    Sequence,
+    EntityMetadata, Epoch, LogRecord, MARKER_MAGIC, MetadataFormat, OwnedPartition, PAGE_BYTES,
+    PartitionHost, PartitionId, PartitionSource, RestoreError, Sequence,
 };
+use rand::prelude::*;
 
 use crate::fixtures::*;
 
@@ -180,4 +182,108 @@ async fn unreadable_alarms_do_not_keep_the_later_ones_out_of_the_queue() {
     host.source.set_error(None);
     tokio::time::sleep(Duration::from_secs(20)).await;
     assert_eq!(host.count_queued_alarms(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn dormant_entities_that_are_only_read_stay_within_the_cache() {
+    const ENTITY_COUNT: usize = 500;
+    let config = HostConfig {
+        cache_mib: 16,
+        small_database_percent: 1,
+        max_cached_instances: 0,
+        ..Default::default()
+    };
+    let mut host = start_simulated_host(config);
+    for index in 0..ENTITY_COUNT {
+        host.call_method("Counter", &index.to_string(), "add", json!([index + 1])).await.unwrap();
+    }
+    demote_entities(&mut host).await;
+    for index in 0..ENTITY_COUNT {
+        assert_eq!(get_value(&host, "Counter", &index.to_string()).await, index + 1);
+    }
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    // Each takes at least 1.5 KiB of the 164 KiB.
+    assert!((1..110).contains(&host.count_cached_entities()), "{}", host.count_cached_entities());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_alarm_runs_within_one_retry_delay_after_an_outage_of_the_object_store() {
+    for (error, is_backed_off) in [
+        (RestoreError::Unavailable("injected".into()), false),
+        (RestoreError::Corrupt("injected".into()), true),
+    ] {
+        let mut host = start_simulated_host(HostConfig::default());
+        call_counter(&host, "setAlarm", json!([HOUR_MS / 4])).await.unwrap();
+        demote_entities(&mut host).await;
+        host.source.set_error(Some(error));
+        let advance_time = async |start_seconds: i64, end_seconds: i64| {
+            for seconds in start_seconds..end_seconds {
+                host.environment.set_wall_clock_offset_ms(HOUR_MS / 4 + seconds * 1000);
+                tokio::time::sleep(Duration::from_secs(6)).await;
+            }
+        };
+        advance_time(0, 80).await;
+        host.source.set_error(None);
+        advance_time(80, 84).await;
+        assert_eq!(get_value(&host, "Counter", "a").await, if is_backed_off { 0 } else { 100 });
+    }
+}
+
+/// Divides the host's entities among partitions that start at `first_hashes`, and returns the archive of each.
+fn split_partition(host: &TestHost, first_hashes: &[u64]) -> Vec<Arc<MemorySource>> {
+    let records = host.log.take_confirmed_records();
+    let last_hashes = first_hashes[1..].iter().map(|hash| hash - 1).chain([u64::MAX]);
+    let open_partition = |(&first_hash, last_hash)| {
+        let partition = PartitionId { first_hash, last_hash, ..TEST_PARTITION };
+        let source = Arc::new(MemorySource::default());
+        records
+            .iter()
+            .filter(|record| partition.contains(&record.key))
+            .for_each(|record| source.apply_record(record));
+        source.demote_entities();
+        let (epoch, log) = (Epoch(2), host.log.clone());
+        host.runtime.open_partition(OwnedPartition { partition, epoch, log, source: source.clone() });
+        source
+    };
+    first_hashes.iter().zip(last_hashes).map(open_partition).collect()
+}
+
+/// Each partition's scan ends with the page, so it neither omits a name nor reads a partition's own first `limit` names.
+#[tokio::test(start_paused = true)]
+async fn a_listing_of_random_partitions_is_complete_and_reads_little_beyond_its_page() {
+    const PARTITION_COUNT: usize = 20;
+    for seed in 0..4 {
+        let (host, mut random) = (start_simulated_host(HostConfig::default()), StdRng::seed_from_u64(seed));
+        let mut keys = Vec::from_iter((0..400).map(|index| create_key(&format!("{index:03}"))));
+        for key in &keys {
+            host.call_method("Counter", key.name(), "add", json!([1])).await.unwrap();
+        }
+        for key in Vec::from_iter(keys.extract_if(.., |_| random.random_bool(0.2))) {
+            host.runtime.execute(Request::new(key, Operation::Delete)).await.unwrap();
+        }
+        let mut first_hashes = Vec::from_iter((1..PARTITION_COUNT).map(|_| random.random()).chain([0]));
+        first_hashes.sort_unstable();
+        let sources = split_partition(&host, &first_hashes);
+        // Only the hosts' tables have these.
+        for key in (0..10).map(|index| create_key(&format!("{:03}x", index * 37))) {
+            host.call_method("Counter", key.name(), "add", json!([1])).await.unwrap();
+            keys.push(key);
+        }
+        keys.sort();
+        let count_batches = || sources.iter().map(|source| source.get_listed_batch_count()).sum::<usize>();
+        for _ in 0..30 {
+            let (start_index, limit) = (random.random_range(0..keys.len()), random.random_range(1..40));
+            let query = ListQuery { after: Some(keys[start_index].clone()), limit, ..Default::default() };
+            let initial_count = count_batches();
+            let listing = host.runtime.list_entities(query).await;
+            assert_eq!(listing.partitions.len(), PARTITION_COUNT);
+            let expected = keys[start_index + 1..].iter().take(limit);
+            assert!(listing.entities.iter().map(|entity| &entity.0).eq(expected), "seed {seed}");
+            let batch_count = count_batches() - initial_count;
+            assert!(
+                batch_count <= 2 * PARTITION_COUNT + 2 * limit,
+                "{batch_count} batches for {limit} names"
+            );
+        }
+    }
 }

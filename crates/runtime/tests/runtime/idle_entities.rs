@@ -35,3 +35,16 @@ async fn a_small_idle_entity_is_dropped_once_the_disk_cache_has_its_latest_commi
     host.archive_log();
     wait_until(async || host.count_cached_entities() == 1).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_entities_that_a_disk_cache_lacks_are_bounded_by_the_page_cache() {
+    let config =
+        HostConfig { cache_mib: 2, small_database_percent: 0, max_cached_instances: 0, ..Default::default() };
+    let host = start_simulated_host(config);
+    for index in 0..1000 {
+        host.call_method("Counter", &index.to_string(), "add", json!([1])).await.unwrap();
+    }
+    host.archive_log();
+    tokio::time::sleep(10 * EVICTION_DURATION).await;
+    assert!((400..=448).contains(&host.count_cached_entities()), "{}", host.count_cached_entities());
+}

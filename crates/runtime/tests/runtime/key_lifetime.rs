@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use pindb_executor::Environment;
-use pindb_protocol::{Epoch, OwnedPartition, PartitionHost, PartitionSource};
+use pindb_protocol::PartitionSource;
+use rand::prelude::*;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::fixtures::*;
@@ -37,7 +38,7 @@ async fn a_new_key_is_admitted_from_its_lifetime_ago_until_ten_seconds_ahead() {
 
 /// Lets a timed key expire through `expire_key` under a lifetime of a minute, and repeats it under the default lifetime.
 async fn retry_after_raising_lifetime(is_write: bool, expire_key: impl AsyncFnOnce(&TestHost)) {
-    let mut host = start_simulated_host(HostConfig {
+    let host = start_simulated_host(HostConfig {
         idempotency_lifetime_seconds: 60,
         idempotency_min_lifetime_seconds: 60,
         ..Default::default()
@@ -47,16 +48,9 @@ async fn retry_after_raising_lifetime(is_write: bool, expire_key: impl AsyncFnOn
     host.archive_log();
     host.environment.set_wall_clock_offset_ms(2 * MINUTE_MS);
     expire_key(&host).await;
-    host.fail_over();
-    let next_host = start_simulated_host(HostConfig::default());
+    let mut next_host = start_simulated_host(HostConfig::default());
     next_host.environment.set_wall_clock_offset_ms(2 * MINUTE_MS);
-    next_host.runtime.discard_all_partitions();
-    next_host.runtime.open_partition(OwnedPartition {
-        partition: TEST_PARTITION,
-        epoch: Epoch(3),
-        log: next_host.log.clone(),
-        source: host.source.clone(),
-    });
+    next_host.take_partition_from(host);
     let result = next_host.runtime.execute(request).await;
     assert_eq!(result.err().map(|error| error.code), Some(ErrorCode::KeyExpired), "the retry must not run");
 }
@@ -76,13 +70,66 @@ async fn a_timed_key_stays_expired_after_the_lifetime_is_raised() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the retry must not run")]
 async fn a_timed_key_of_a_cleared_key_store_stays_expired_after_the_lifetime_is_raised() {
     retry_after_raising_lifetime(false, async |host| {
         host.source.demote_entities();
         tokio::time::sleep(Duration::from_secs(120)).await;
     })
     .await;
+}
+
+/// Sends keyed reads of a name without a database, and their retries, to owners with random lifetimes. Returns the first
+/// violation.
+async fn check_random_lifetimes(seed: u64) -> Result<(), String> {
+    let mut random = StdRng::seed_from_u64(seed);
+    let start_owner = |lifetime_seconds, offset_ms| {
+        let host = start_simulated_host(HostConfig {
+            idempotency_lifetime_seconds: lifetime_seconds,
+            idempotency_min_lifetime_seconds: lifetime_seconds,
+            ..Default::default()
+        });
+        host.environment.set_wall_clock_offset_ms(offset_ms);
+        host
+    };
+    let (mut host, mut offset_ms, mut answered_requests) = (start_owner(60, 0), 0, Vec::new());
+    for id in 0..60 {
+        match random.random_range(0..3) {
+            0 => {
+                let previous_host = host;
+                host = start_owner(*[60, 300, 3000].choose(&mut random).unwrap(), offset_ms);
+                host.take_partition_from(previous_host);
+            }
+            1 => {
+                offset_ms += random.random_range(0..10 * MINUTE_MS);
+                host.environment.set_wall_clock_offset_ms(offset_ms);
+                host.archive_log();
+                tokio::time::sleep(Duration::from_secs(20)).await;
+                host.archive_log();
+                host.source.forget_cleared_key_stores();
+            }
+            _ => {
+                let request = create_timed_request(&host, random.random_range(-5000..9000), id, false);
+                let response = host.runtime.execute(request.clone()).await;
+                answered_requests
+                    .push((request, response.map_err(|error| format!("refused: {error}"))?.body));
+            }
+        }
+        for (request, expected) in &answered_requests {
+            match host.runtime.execute(request.clone()).await {
+                Ok(response) if response.body == *expected => {}
+                Err(error) if error.code == ErrorCode::KeyExpired => {}
+                result => return Err(format!("repeated: step {id} gets {result:?}")),
+            }
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_timed_key_runs_twice_among_owners_with_random_lifetimes() {
+    for seed in 0..8 {
+        assert_eq!(check_random_lifetimes(seed).await, Ok(()), "seed {seed}");
+    }
 }
 
 /// Runs random requests from clients with wrong clocks, between deletions, restores, erasures, failovers and jumps of time.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use pindb_protocol::PartitionSource;
+use rand::prelude::*;
 use tokio::time::{Instant, sleep};
 
 use crate::fixtures::*;
@@ -114,4 +115,50 @@ async fn restores_from_the_disk_do_not_wait_for_a_stalled_object_store() {
     host.source.enable_disk_cache();
     host.source.set_restore_delay(RESTORE_DELAY);
     host.runtime.execute(create_read(12, 1000)).await.unwrap();
+}
+
+/// Sends random bursts of calls that expire, beside a backlog of alarms. After each burst, a call with time for three restores
+/// must succeed, and in the end every alarm must have run once. Returns the first violation.
+async fn check_random_backlogs(seed: u64) -> Result<(), String> {
+    const ENTITY_COUNT: usize = 1200;
+    const DELAY_MS: u64 = 2000;
+    let mut random = StdRng::seed_from_u64(seed);
+    let has_alarm = |index: usize| index.is_multiple_of(2);
+    let create_request = |name: &str| match has_alarm(name.parse().unwrap()) {
+        true => create_call_request("Counter", name, "setAlarm", &json!([600_000])),
+        false => create_write(name),
+    };
+    let host = start_dormant_entities(ENTITY_COUNT, create_request).await;
+    host.source.set_restore_delay(Duration::from_millis(DELAY_MS));
+    host.environment.set_wall_clock_offset_ms(700_000);
+    sleep(Duration::from_millis(random.random_range(10_000..14_000))).await;
+    for burst_index in 0..3 {
+        let calls = (0..random.random_range(0..400)).map(|_| {
+            let index = 2 * random.random_range(0..ENTITY_COUNT / 2) + 1;
+            host.runtime.execute(create_read(index, random.random_range(100..DELAY_MS)))
+        });
+        join_all(Vec::from_iter(calls)).await;
+        // The entities with the latest alarms are still in the queue.
+        for index in [ENTITY_COUNT - 1, ENTITY_COUNT - 2].map(|index| index - 2 * random.random_range(0..20))
+        {
+            if let Err(error) = host.runtime.execute(create_read(index, 3 * DELAY_MS)).await {
+                return Err(format!("latency: entity {index} gets {error} after burst {burst_index}"));
+            }
+        }
+    }
+    sleep(Duration::from_secs(100)).await;
+    for index in 0..ENTITY_COUNT {
+        let value = get_value(&host, "Counter", &index.to_string()).await;
+        if value != if has_alarm(index) { 100 } else { 1 } {
+            return Err(format!("state: entity {index} has {value}"));
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_random_backlog_of_restores_delays_a_later_call_or_loses_an_alarm() {
+    for seed in 0..3 {
+        assert_eq!(check_random_backlogs(seed).await, Ok(()), "seed {seed}");
+    }
 }

@@ -104,6 +104,14 @@ impl PartitionSource for CompleteSource {
         self.0.is_entity_on_disk(key, max_content_bytes)
     }
 
+    fn is_active(&self, key: &EntityKey) -> bool {
+        self.0.is_active(key)
+    }
+
+    fn get_key_floor_ms(&self) -> u64 {
+        self.0.get_key_floor_ms()
+    }
+
     fn get_retention(&self) -> Duration {
         self.0.get_retention()
     }

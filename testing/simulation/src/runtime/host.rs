@@ -241,6 +241,10 @@ impl PartitionHost for RuntimeHost {
         self.get_runtime().inspect(|runtime| runtime.discard_partitions(log_id));
     }
 
+    fn get_key_lifetime_seconds(&self) -> Option<u64> {
+        self.get_runtime()?.get_key_lifetime_seconds()
+    }
+
     fn get_partition_loads(&self) -> Vec<PartitionLoad> {
         self.get_runtime().map(|runtime| runtime.get_partition_loads()).unwrap_or_default()
     }
