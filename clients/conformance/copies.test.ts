@@ -100,6 +100,33 @@ testScenario(
   },
 );
 
+testScenario(
+  "short calls find the successor of a silent owner whose standby is isolated",
+  HTTP2,
+  async (fixture) => {
+    const [owner, standby, successor] = [
+      await fixture.startNode(succeed),
+      await fixture.startNode(ignoreCall),
+      await fixture.startNode(succeed),
+    ];
+    for (const node of [owner, successor]) node.setRoute(owner, standby);
+    const driver = fixture.startDriver(owner, { urls: [owner.url, successor.url] });
+    await waitUntil(
+      "the owner gets a call",
+      async () => (await driver.runOperation()) && owner.calls.length > 0,
+    );
+    successor.calls.length = 0;
+    standby.setLocation(owner);
+    successor.setLocation(successor);
+    owner.pause();
+    // The table's reload names the former owner too.
+    await waitUntil("the successor gets a call", async () => {
+      await driver.runOperation({ timeout_ms: 400 }).catch(() => {});
+      return successor.calls.length > 0;
+    });
+  },
+);
+
 testScenario("an owner that answers pings gets no copy of a slow call", HTTP2, async (fixture) => {
   const [owner, standby, driver] = await startRoute(fixture, { attempt_timeout_ms: 100 });
   standby.handleCall = ignoreCall;

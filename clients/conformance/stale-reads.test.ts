@@ -10,6 +10,7 @@ import {
   failWith,
   type Handler,
   HTTP2,
+  ignoreCall,
   succeed,
   testScenario,
 } from "./scripted-node.ts";
@@ -97,5 +98,22 @@ testScenario(
     nodes[replicaIndex].handleCall = failWith(503);
     await waitForRoute({ ...STALE_READ, name: "MF101" }, (replicaIndex + 1) % 3);
     assert.ok(nodes[3].calls.every((call) => call.max_staleness_ms === undefined));
+  },
+);
+
+testScenario(
+  "a stale read leaves a host that answers only pings",
+  HTTP2,
+  async ({ startNode, startDriver }) => {
+    const [host, owner] = [await startNode(succeed), await startNode(succeed)];
+    const partitions = [["0000000000000000", 1, null]];
+    host.routeTable = owner.routeTable = { urls: [host.url, owner.url], partitions, site_hosts: [0] };
+    const driver = startDriver(host, { urls: [host.url, owner.url] });
+    await waitUntil(
+      "the host gets a read",
+      async () => (await driver.runOperation(STALE_READ)) && host.calls.length > 0,
+    );
+    host.handleCall = ignoreCall;
+    assert.equal(await driver.runOperation({ ...STALE_READ, timeout_ms: 15_000 }), 7);
   },
 );

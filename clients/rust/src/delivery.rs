@@ -85,6 +85,7 @@ impl Client {
         {
             Box::pin(self.wait_for_table(&entity.key, timeout)).await;
         }
+        let max_attempt_timeout = if request.staleness.is_some() { timeout / 3 } else { Duration::MAX };
         let mut delivery = Delivery {
             shared,
             request,
@@ -95,7 +96,11 @@ impl Client {
             retry_wait: None,
             may_have_proxy_copy: false,
             last_failure: None,
-            attempt_timeout: shared.config.attempt_timeout.max(Duration::from_millis(1)),
+            attempt_timeout: shared
+                .config
+                .attempt_timeout
+                .min(max_attempt_timeout)
+                .max(Duration::from_millis(1)),
             copy_time: start_time,
             lookup_time: start_time + FIRST_LOOKUP_AGE,
         };
@@ -210,7 +215,8 @@ impl<'a> Delivery<'a> {
         let Some(entity) = self.routed_entity else { return };
         let silent_owner = self.find_silent_owner(self.find_route(&self.shared.routes.read())).cloned();
         if is_scheduled || silent_owner.is_some() {
-            let prefers_standby = self.start_time.elapsed() < MAX_STANDBY_LOOKUP_AGE;
+            let prefers_standby = self.start_time.elapsed() < MAX_STANDBY_LOOKUP_AGE
+                && silent_owner.as_ref().is_none_or(|owner| !owner.path.is_overdue());
             entity.look_for_successor(prefers_standby, silent_owner.as_deref());
         }
     }
@@ -490,8 +496,11 @@ impl<'a> Delivery<'a> {
         let route = self.find_route(&routes);
         let Some(attempt) = self.attempts.last_mut() else { return };
         let Some(link_id) = attempt.reply.get_progress().map(|progress| progress.link_id) else { return };
-        // The owner has the request, so a copy would only add to its load.
-        if (attempt.is_on_owner(route) && attempt.node.is_usable() && attempt.node.is_monitored(link_id))
+        // The owner has the request, so a copy would only add to its load. A stale read's host is no owner, and may be isolated.
+        if (attempt.needs_owner
+            && attempt.is_on_owner(route)
+            && attempt.node.is_usable()
+            && attempt.node.is_monitored(link_id))
             || attempt.is_on_silent_owner(route)
         {
             return;

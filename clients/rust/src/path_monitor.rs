@@ -42,6 +42,11 @@ impl PathMonitor {
         (start_us > 0).then(|| self.creation_time + Duration::from_micros(start_us))
     }
 
+    /// Whether a request has been unanswered for so long that a dead owner has been replaced.
+    pub fn is_overdue(&self) -> bool {
+        self.get_wait_start_time().is_some_and(|time| time.elapsed() >= 2 * RESPONSE_TIMEOUT)
+    }
+
     pub fn record_request(&self) {
         if self.wait_start_us.load(Relaxed) == 0 {
             self.wait_start_us.store(1 + self.creation_time.elapsed().as_micros() as u64, Relaxed);

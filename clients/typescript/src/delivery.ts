@@ -110,7 +110,10 @@ export class Delivery {
     this.#reject = reject;
     this.#sendDeadline = request.startTime + 0.9 * this.#timeoutMs;
     this.#lookupTime = request.startTime + FIRST_LOOKUP_AGE_MS;
-    this.#attemptTimeoutMs = transport.attemptTimeoutMs;
+    this.#attemptTimeoutMs = Math.min(
+      transport.attemptTimeoutMs,
+      request.staleness ? this.#timeoutMs / 3 : Infinity,
+    );
   }
 
   start(): void {
@@ -168,7 +171,9 @@ export class Delivery {
   #lookForSuccessor(isScheduled: boolean): void {
     const silentOwner = findSilentOwner(this.#request, this.#findRoute());
     if (!this.#table || !(isScheduled || silentOwner)) return;
-    const prefersStandby = performance.now() - this.#request.startTime < MAX_STANDBY_LOOKUP_AGE_MS;
+    const now = performance.now();
+    const prefersStandby =
+      now - this.#request.startTime < MAX_STANDBY_LOOKUP_AGE_MS && !silentOwner?.path.isOverdue(now);
     this.#transport.discovery.lookForSuccessor(
       this.#table,
       this.#request.target,
@@ -384,9 +389,13 @@ export class Delivery {
     if (now < this.#copyTime) return;
     this.#scheduleCopy(now);
     const [route, { node, exchange }] = [this.#findRoute(), attempt];
-    // The owner has the request, so a copy would only add to its load.
+    // The owner has the request, so a copy would only add to its load. A stale read's host is no owner, and may be isolated.
     const isOnLiveOwner =
-      node === route?.owner && node.isUsable && exchange && node.isMonitored(exchange.link);
+      !this.#request.staleness &&
+      node === route?.owner &&
+      node.isUsable &&
+      exchange &&
+      node.isMonitored(exchange.link);
     if (!exchange || isOnLiveOwner || isOnSilentOwner(attempt, route)) return;
     // The probe would hold back every call to the only usable URL, although that may be a load balancer.
     if (this.#transport.routes.findUsableNode(undefined, (node) => node === attempt.node))

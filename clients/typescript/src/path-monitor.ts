@@ -28,6 +28,11 @@ export class PathMonitor {
     return this.#failedProbe !== undefined;
   }
 
+  /** Whether a request has been unanswered for so long that a dead owner has been replaced. */
+  isOverdue(now: number): boolean {
+    return now - this.#waitStartTime >= 2 * RESPONSE_TIMEOUT_MS;
+  }
+
   recordRequest(): void {
     if (this.#waitStartTime === Infinity) this.#waitStartTime = performance.now();
   }

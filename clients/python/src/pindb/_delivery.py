@@ -143,6 +143,8 @@ class _Delivery:
         # The attempts that still run, oldest first. Only the last can be unsent.
         self._attempts: list[Attempt] = []
         self._attempt_timeout_seconds = config.attempt_timeout_seconds
+        if request.max_staleness_ms:
+            self._attempt_timeout_seconds = min(config.attempt_timeout_seconds, self._timeout_seconds / 3)
         self._backoff_seconds = _INITIAL_BACKOFF_SECONDS
         # The budget at which the request waits in the state "awaiting_token".
         self._awaited_budget = transport.retry_budget
@@ -229,7 +231,9 @@ class _Delivery:
         """Start a lookup if ``is_scheduled``, or if the owner is silent."""
         silent_owner = _find_silent_owner(self._request, route)
         if self._table and (is_scheduled or silent_owner):
-            prefers_standby = time.monotonic() - self._start_time < _MAX_STANDBY_LOOKUP_AGE_SECONDS
+            now = time.monotonic()
+            is_overdue = silent_owner is not None and silent_owner.path.is_overdue(now)
+            prefers_standby = now - self._start_time < _MAX_STANDBY_LOOKUP_AGE_SECONDS and not is_overdue
             self._transport.discovery.look_for_successor(
                 self._table, self._request.target, silent_owner, prefers_standby=prefers_standby
             )
@@ -424,9 +428,10 @@ class _Delivery:
         attempt, route = self._attempts[-1], self._find_route()
         if not attempt.exchange or _is_on_silent_owner(attempt, route):
             return
-        # The owner has the request, so a copy would only add to its load.
+        # The owner has the request, so a copy would only add to its load. A stale read's host is no owner.
         if (
             attempt.node is route.owner
+            and not self._request.max_staleness_ms
             and attempt.node.is_usable
             and attempt.node.is_monitored(attempt.exchange.link)
         ):

@@ -31,6 +31,10 @@ class PathMonitor:
         self._node = node
         self._network = network
 
+    def is_overdue(self, now: float) -> bool:
+        """Whether a request has been unanswered for so long that a dead owner has been replaced."""
+        return now - self._wait_start_time >= 2 * _RESPONSE_TIMEOUT_SECONDS
+
     def record_request(self) -> None:
         if self._wait_start_time == math.inf:
             self._wait_start_time = time.monotonic()
