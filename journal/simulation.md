@@ -114,3 +114,9 @@ The same seeds passed in processes of 25. A first run of `--stale-reads` in one 
 
 `each_rule_has_a_mutation_that_random_seeds_catch` aborted at such a limit twice, the second time with the decoders cleared and 33 GB resident. By then it had caught R1 to R6, and no seed below 1,000 had caught `R2SkipMirror` or
 `R2SkipAcknowledgedEnd`. With `PINDB_MUTATIONS` and processes of 10 seeds, seeds below 200 caught each of the other ten rules.
+
+valgrind later showed that every node's `Cluster` outlives its seed, with its logs and archive: the services refer to each other, which is harmless in a node, where they last as long as the process. So the binary now
+gives each seed a process, instead of teaching each service to end. Tests that call `run_seed` still leak, and stay below a few hundred seeds.
+
+No random fault could catch the two R2 mutations, because both guard against the same damage on every relay that has a commit, and random faults damage at most two. `--relay-files` has that fault, with random settings and
+times. Of its first 40 seeds, 9 lose a commit under `R2SkipMirror` and 17 under `R2SkipAcknowledgedEnd`. With independent outcomes for each unsynced sector, none did under the first: one relay's record of its end sufficed.

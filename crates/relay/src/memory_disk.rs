@@ -109,6 +109,19 @@ impl MemoryDisk {
         self.corrupt_sector(generate_random, |sector| sector[SECTOR_BYTES - 1] != 0);
     }
 
+    /// In each file whose name starts with `prefix`, reverts the last `sector_count` sectors that differ from `earlier`.
+    pub fn revert_last_sectors(&self, prefix: &str, earlier: &Self, sector_count: usize) {
+        let (mut state, earlier) = (self.state.lock(), earlier.state.lock());
+        for (name, file) in state.files.iter_mut().filter(|(name, _)| name.starts_with(prefix)) {
+            let get_earlier_sector = |index: &u64| earlier.files.get(name)?.sectors.get(index);
+            let changes =
+                file.sectors.iter().filter(|(index, sector)| get_earlier_sector(index) != Some(sector));
+            for index in Vec::from_iter(changes.rev().take(sector_count).map(|(index, _)| *index)) {
+                file.replace_sector(index, get_earlier_sector(&index).cloned());
+            }
+        }
+    }
+
     fn corrupt_sector(
         &self,
         mut generate_random: impl FnMut() -> u64,

@@ -20,6 +20,7 @@ mod network;
 mod object_store;
 mod page_array_host;
 mod process;
+mod relay_file_faults;
 mod run;
 mod runtime;
 mod settings;
@@ -39,7 +40,7 @@ pub use object_store::StoreFaults;
 pub use process::Process;
 pub use run::{
     Report, run_bucket_seed, run_deletion_seed, run_dormancy_seed, run_manifest_damage_seed,
-    run_message_seed, run_runtime_seed, run_scenario, run_seed, run_stale_read_seed,
+    run_message_seed, run_relay_file_seed, run_runtime_seed, run_scenario, run_seed, run_stale_read_seed,
 };
 pub use runtime::{Catalog, RuntimeSettings};
 pub use settings::Settings;

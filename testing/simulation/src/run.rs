@@ -14,6 +14,7 @@ use crate::checkers::Violation;
 use crate::faults::inject_random_faults;
 use crate::manifest_faults::inject_manifest_damage;
 use crate::metric_recorder::MetricRecorder;
+use crate::relay_file_faults::damage_relay_files;
 use crate::runtime::{MessageClients, inject_runtime_faults, run_deletion_clients, run_stale_read_clients};
 use crate::settings::choose;
 use crate::upgrade::upgrade_nodes;
@@ -67,6 +68,13 @@ pub fn run_manifest_damage_seed(seed: u64) -> Report {
     let mut random = fastrand::Rng::with_seed(!seed);
     let settings = Settings { has_manifest_damage: true, ..Settings::generate(&mut random) };
     run_random_faults(seed, settings, random)
+}
+
+/// Runs a cluster with random settings, whose relays' data files all lose their latest sectors at once.
+pub fn run_relay_file_seed(seed: u64) -> Report {
+    let mut random = fastrand::Rng::with_seed(!seed);
+    let settings = Settings::generate(&mut random);
+    run_scenario(seed, settings, async |world| damage_relay_files(world, random).await)
 }
 
 /// Like [`run_runtime_seed`], while further clients delete entities, under the lowest limit of unarchived bytes.

@@ -198,14 +198,31 @@ fn a_version_that_rises_before_the_last_upgrade_is_caught_by_a_random_seed() {
 #[ignore = "takes several minutes"]
 fn each_rule_has_a_mutation_that_random_seeds_catch() {
     const SEED_COUNT: u64 = 1000;
+    const BATCH_SIZE: usize = 10;
+    // The binary gives each seed a process, which frees its memory.
     let find_failing_seed = |mutation| {
-        Mutation::set_active(Some(mutation));
-        let run = match mutation {
-            Mutation::R6AnswerWithoutLease => run_runtime_seed,
-            Mutation::L3IgnoreQuorumAge => |seed, _| pindb_simulation::run_stale_read_seed(seed),
-            _ => run_seed,
+        let option = match mutation {
+            Mutation::R2SkipMirror | Mutation::R2SkipAcknowledgedEnd => Some("--relay-files"),
+            Mutation::R6AnswerWithoutLease => Some("--runtime"),
+            Mutation::L3IgnoreQuorumAge => Some("--stale-reads"),
+            _ => None,
         };
-        (0..SEED_COUNT).find(|&seed| run(seed, false).violation.is_some())
+        (0..SEED_COUNT).step_by(BATCH_SIZE).find_map(|first_seed| {
+            let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_pindb-simulation"));
+            command.args([
+                format!("--seed={first_seed}"),
+                format!("--count={BATCH_SIZE}"),
+                "--threads=1".into(),
+            ]);
+            let output =
+                command.args(option).env("PINDB_MUTATIONS", format!("{mutation:?}")).output().unwrap();
+            String::from_utf8_lossy(&output.stdout)
+                .strip_prefix("seed ")?
+                .split(' ')
+                .next()?
+                .parse::<u64>()
+                .ok()
+        })
     };
     let mut caught_rules = std::collections::BTreeSet::new();
     for cases in CASES.chunks(8) {
@@ -230,5 +247,14 @@ fn each_broken_rule_of_dormant_layers_is_caught_by_a_random_seed() {
         Mutation::set_active(Some(mutation));
         let mut violations = (0..60).filter_map(|seed| run_dormancy_seed(seed, has_runtime).violation);
         assert!(violations.any(|violation| violation.contains(expected)), "no seed catches {mutation:?}");
+    }
+}
+
+#[test]
+fn unprotected_data_files_lose_a_commit_in_a_random_seed() {
+    for mutation in [Mutation::R2SkipMirror, Mutation::R2SkipAcknowledgedEnd] {
+        Mutation::set_active(Some(mutation));
+        let mut violations = (0..40).filter_map(|seed| pindb_simulation::run_relay_file_seed(seed).violation);
+        assert!(violations.any(|violation| violation.contains("P1: ")), "no seed catches {mutation:?}");
     }
 }

@@ -60,3 +60,14 @@ fn seed_replays_exactly() {
     assert_eq!(reports, (100..115).map(|seed| run_seed(seed, false)).collect::<Vec<_>>());
     assert_ne!(reports[0].trace_digest, reports[1].trace_digest);
 }
+
+#[test]
+fn damage_to_the_data_files_of_all_relays_is_repaired_or_detected() {
+    let mut detection_count = 0;
+    for seed in 0..20 {
+        let report = pindb_simulation::run_relay_file_seed(seed);
+        assert_eq!(report.violation, None, "replay with `pindb-simulation --seed {seed} --relay-files`");
+        detection_count += report.counters.get("detected_file_damage").unwrap_or(&0);
+    }
+    assert!((1..20).contains(&detection_count), "{detection_count} of 20 seeds blocked a recovery");
+}
