@@ -6,5 +6,4 @@
 - **Fix:** An entity whose database lacks pages needs a permit for each slice, of which there are three quarters of `host.max_threads`. Without one, its jobs are deferred as during a restore: they keep their order, expire without running, and do not count as queue delay. A large commit that waits for the log's throughput takes such a permit too, or is refused. A blocked turn also holds its isolate, so an instance with a permit is not placed in the last free one, and waits behind all others.
 - **Rejected:** Failing the page fault past the limit needs no prediction. But it refuses calls that the host can serve in time, and ends instances in the middle of a call.
 - **Cost:** 384 entities instead of 512 can wait for pages at once. Past that, a partly cached database waits even if its next turn would need no other page.
-- **Remains:** A cached instance returns to its own isolate even if that is the last free one, because it would lose its fields elsewhere.
 - **Test:** `turns_that_wait_for_pages_leave_threads_for_cached_entities` and `turns_that_wait_for_pages_leave_an_isolate_to_cached_entities`.

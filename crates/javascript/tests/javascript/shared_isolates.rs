@@ -179,7 +179,35 @@ async fn abortable_promise_of_an_aborted_instance_is_rejected_for_other_entities
 #[tokio::test]
 async fn turns_that_wait_for_pages_leave_an_isolate_to_cached_entities() {
     let config = JavaScriptConfig { max_total_heap_mib: 128, ..Default::default() };
-    let mut host = start_host_with_config("appendOne() { this.append(1); }", 10_000, config);
+    let host = start_host_with_config("appendOne() { this.append(1); }", 10_000, config);
+    call_cached_entities_during_page_faults(host, "readLog", 5).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn instances_that_wait_for_pages_do_not_return_to_the_last_free_isolate() {
+    check_last_free_isolate("readLog").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_that_wait_for_pages_after_an_await_do_not_take_the_last_free_isolate() {
+    check_last_free_isolate("readLater").await;
+}
+
+async fn check_last_free_isolate(method: &str) {
+    let members = "appendOne() { this.append(1); }
+        async readLater() { await new Promise((resolve) => setTimeout(resolve, 100)); return this.readLog(); }";
+    let source = format_main_module(&PRELUDE.replace("8 << 20", "24 << 20"), &format!("{WAITER} {members}"));
+    // Two isolates fit.
+    let config = JavaScriptConfig { max_heap_mib: 32, max_total_heap_mib: 76, ..Default::default() };
+    let host_config = HostConfig { worker_threads: 2, ..Default::default() };
+    let host =
+        TestHost::start_with_config(load_files(&[("index.js", &source)], &config).unwrap(), host_config);
+    call_cached_entities_during_page_faults(host, method, 1).await;
+}
+
+/// Calls `method`, which reads the log, of every entity while the object store stalls. Once `fault_count` turns wait for
+/// pages, other entities must be served.
+async fn call_cached_entities_during_page_faults(mut host: TestHost, method: &str, fault_count: usize) {
     assert!(call_all_entities(&host, "appendOne").await.iter().all(Result::is_ok));
     host.source.enable_pages_on_demand();
     host.source.set_prefetch_delay(Duration::from_secs(3600));
@@ -195,7 +223,7 @@ async fn turns_that_wait_for_pages_leave_an_isolate_to_cached_entities() {
         Ok(())
     });
     let call_cached_entity = async {
-        for _ in 0..5 {
+        for _ in 0..fault_count {
             read_receiver.recv().await;
         }
         for index in 0..ENTITY_COUNT {
@@ -203,6 +231,6 @@ async fn turns_that_wait_for_pages_leave_an_isolate_to_cached_entities() {
         }
         drop(outage);
     };
-    let results = tokio::join!(call_all_entities(&host, "readLog"), call_cached_entity).0;
+    let results = tokio::join!(call_all_entities(&host, method), call_cached_entity).0;
     assert_eq!(results, vec![Ok(json!([1])); ENTITY_COUNT]);
 }
