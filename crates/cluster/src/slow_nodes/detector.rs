@@ -15,7 +15,7 @@ use super::{SlowNode, Symptom};
 /// A slow node's latency is at least this multiple of its peers'.
 const SLOWNESS_FACTOR: u32 = 4;
 /// No relay is slow on the evidence of fewer other relays, and no disk on that of fewer observers.
-const MIN_WITNESS_COUNT: usize = 2;
+pub(super) const MIN_WITNESS_COUNT: usize = 2;
 /// One in this many of a site's hosts may be on probation, and at least one.
 const SITE_HOSTS_PER_PROBATION: usize = 4;
 /// The same for all peers. In small sites, the limit of each site would leave no host to take the partitions.

@@ -6,13 +6,13 @@ use std::time::Duration;
 use futures::future::join_all;
 use tokio::sync::Notify;
 
-use super::detector::{Comparison, PeerReport};
+use super::detector::{Comparison, MIN_WITNESS_COUNT, PeerReport};
 use super::{SlowNode, SlowNodeList, Symptom};
 use crate::Cluster;
 use crate::fact::Fact;
 use crate::messages::{GetHostReport, Ping, send_request};
 use crate::ownership::owned_log::OwnedLog;
-use crate::ownership::release::was_object_store_usable;
+use crate::ownership::release::{is_object_store_usable, was_object_store_usable};
 use crate::placement::candidates::list_nearby_hosts;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
@@ -24,6 +24,8 @@ const SITE_PING_INTERVAL: Duration = Duration::from_millis(800);
 /// In an overload of the whole cluster every host has late heartbeats, and none hands over.
 const MIN_EARLY_PROBE_INTERVAL: Duration = Duration::from_secs(30);
 const MAX_PINGED_HOST_COUNT: usize = 3;
+/// A move delays every call by four requests to the object store, and a slow disk only those that need the disk.
+const MAX_STORE_LATENCY_FOR_DISK: Duration = Duration::from_millis(500);
 
 impl Cluster {
     /// The nodes that any running host has on probation, ordered by id.
@@ -162,8 +164,14 @@ async fn compare_with_peers(cluster: &Cluster, observed: &Notify, compared: &Not
         observed.notified().await;
         let is_disk_report =
             |slow: &&SlowNode| slow.symptom == Symptom::Disk && slow.node == *membership.node_id();
-        let disk_reports =
+        let mut disk_reports =
             Vec::from_iter(membership.read_directory().iter_slow_nodes().filter(is_disk_report).cloned());
+        if disk_reports.len() >= MIN_WITNESS_COUNT
+            && !cluster.is_on_probation()
+            && !is_store_fast(cluster).await
+        {
+            disk_reports.clear();
+        }
         if !cluster.slow_node_detector.lock().begin_comparison(&disk_reports) {
             delay = CHECK_INTERVAL;
             continue;
@@ -177,6 +185,12 @@ async fn compare_with_peers(cluster: &Cluster, observed: &Notify, compared: &Not
             delay = MAX_COMPARISON_DELAY.min(2 * delay);
         }
     }
+}
+
+async fn is_store_fast(cluster: &Cluster) -> bool {
+    let Some(owned) = cluster.get_owned_log() else { return false };
+    tokio::time::timeout(MAX_STORE_LATENCY_FOR_DISK, is_object_store_usable(cluster, &owned)).await
+        == Ok(true)
 }
 
 async fn fetch_peer_reports(cluster: &Cluster) -> Vec<PeerReport> {

@@ -93,6 +93,21 @@ fn host_with_a_slow_disk_hands_its_partitions_over() {
 }
 
 #[test]
+fn host_with_a_slow_disk_keeps_its_partitions_while_the_store_is_slow() {
+    run_scenario(9, 3, async |fleet| {
+        wait_for_stable_ensembles().await;
+        fleet.set_store_latency(Duration::from_secs(3));
+        let expected = fleet.count_opened_partitions();
+        fleet.set_sync_delay(4, DELAY);
+        sleep(Duration::from_secs(40)).await;
+        assert!(is_named(fleet, 4, Symptom::Disk));
+        assert_eq!(fleet.count_opened_partitions(), expected);
+        fleet.set_store_latency(Duration::from_millis(40));
+        assert_within(fleet, 10, "the hand-over", |fleet| is_relieved(fleet, 4)).await;
+    });
+}
+
+#[test]
 fn probation_of_a_repaired_disk_ends_if_its_observers_stop_writing() {
     run_scenario(9, 3, async |fleet| {
         wait_for_stable_ensembles().await;
