@@ -5,6 +5,7 @@ use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Weak};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use pindb_archive::{CacheDisk, CacheFile, DiskAccess};
 
@@ -19,17 +20,37 @@ pub struct MemoryCacheDisk {
     /// Every file that was created for an entity's prepared pages. Such a file is open, but has no name.
     page_files: Mutex<Vec<Weak<FileContent>>>,
     is_full: Arc<AtomicBool>,
+    is_stalled: Arc<AtomicBool>,
 }
 
 struct MemoryFile {
     content: Arc<FileContent>,
     is_disk_full: Arc<AtomicBool>,
+    is_disk_stalled: Arc<AtomicBool>,
+}
+
+fn check_stall(is_stalled: &AtomicBool) -> io::Result<()> {
+    if is_stalled.load(Relaxed) { Err(io::ErrorKind::TimedOut.into()) } else { Ok(()) }
 }
 
 impl MemoryCacheDisk {
     /// On a full disk, a write fails after half of its bytes.
     pub fn set_full(&self, is_full: bool) {
         self.is_full.store(is_full, Relaxed);
+    }
+
+    /// On a stalled disk, every operation on a file times out.
+    pub fn set_stalled(&self, is_stalled: bool) {
+        self.is_stalled.store(is_stalled, Relaxed);
+    }
+
+    fn open_file(&self, name: &str) -> io::Result<MemoryFile> {
+        let content = self.files.lock().get(name).ok_or(io::ErrorKind::NotFound)?.clone();
+        Ok(MemoryFile {
+            content,
+            is_disk_full: self.is_full.clone(),
+            is_disk_stalled: self.is_stalled.clone(),
+        })
     }
 
     /// The cache syncs nothing, so each file stays as it is, is truncated, or gets a wrong byte.
@@ -76,33 +97,46 @@ impl CacheDisk for MemoryCacheDisk {
         Ok(self.files.lock().iter().map(|(name, file)| (name.clone(), file.lock().len() as u64)).collect())
     }
 
-    fn open_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>> {
-        let content = self.files.lock().get(name).ok_or(io::ErrorKind::NotFound)?.clone();
-        Ok(Box::new(MemoryFile { content, is_disk_full: self.is_full.clone() }))
+    fn read_file(&self, name: &str, buffer: &mut [u8], offset: u64, access: DiskAccess) -> io::Result<()> {
+        self.open_file(name)?.read_bytes(buffer, offset, access)
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>> {
+        check_stall(&self.is_stalled)?;
         let content = Arc::downgrade(self.files.lock().entry(name.into()).or_default());
         self.page_files.lock().extend(name.starts_with("temporary.").then_some(content));
-        self.open_file(name)
+        Ok(Box::new(self.open_file(name)?))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
+        check_stall(&self.is_stalled)?;
         Ok(self.files.lock().remove(name).map(drop).ok_or(io::ErrorKind::NotFound)?)
     }
 
     fn get_free_bytes(&self) -> io::Result<u64> {
         Ok(if self.is_full.load(Relaxed) { 0 } else { u64::MAX })
     }
+
+    fn is_stalled(&self) -> bool {
+        self.is_stalled.load(Relaxed)
+    }
 }
 
 impl CacheFile for MemoryFile {
     fn read_bytes(&self, buffer: &mut [u8], offset: u64, _: DiskAccess) -> io::Result<()> {
+        check_stall(&self.is_disk_stalled)?;
         let (content, start) = (self.content.lock(), offset as usize);
         buffer.copy_from_slice(content.get(start..start + buffer.len()).ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
 
+    fn write_slices(&self, slices: Vec<(u64, Bytes)>) -> io::Result<()> {
+        check_stall(&self.is_disk_stalled)?;
+        slices.iter().try_for_each(|(offset, bytes)| self.write_bytes(bytes, *offset))
+    }
+}
+
+impl MemoryFile {
     fn write_bytes(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let is_disk_full = self.is_disk_full.load(Relaxed);
         let bytes = if is_disk_full { &bytes[..bytes.len() / 2] } else { bytes };

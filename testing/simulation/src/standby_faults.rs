@@ -15,6 +15,7 @@ pub enum StandbyFault {
     Wiped,
     Corrupt,
     Full,
+    Stalled,
     /// The standby loses power.
     Dead,
 }
@@ -39,6 +40,7 @@ impl World {
             StandbyFault::Wiped => self.get_cache_disk(standby).wipe_files(),
             StandbyFault::Corrupt => self.get_cache_disk(standby).corrupt_files(),
             StandbyFault::Full => self.get_cache_disk(standby).set_full(true),
+            StandbyFault::Stalled => self.get_cache_disk(standby).set_stalled(true),
             StandbyFault::Dead => self.cut_power(standby),
         }
     }
@@ -48,6 +50,7 @@ impl World {
             StandbyFault::Stale => _ = self.network_faults.lock().blocked_links.remove(&(owner, standby)),
             StandbyFault::Wiped | StandbyFault::Corrupt => {}
             StandbyFault::Full => self.get_cache_disk(standby).set_full(false),
+            StandbyFault::Stalled => self.get_cache_disk(standby).set_stalled(false),
             StandbyFault::Dead => self.start_if_stopped(standby),
         }
     }

@@ -46,7 +46,12 @@ pub(crate) fn plan_downloads(blocks: impl Iterator<Item = BlockAddress>) -> Vec<
 }
 
 pub(crate) fn convert_disk_error(error: io::Error) -> ArchiveError {
-    ArchiveError::Invalid(format!("the disk cache, bounded by archive.disk_cache_mib, failed: {error}"))
+    match error.kind() {
+        io::ErrorKind::TimedOut => ArchiveError::Unavailable(format!("the disk cache is stalled: {error}")),
+        _ => ArchiveError::Invalid(format!(
+            "the disk cache, bounded by archive.disk_cache_mib, failed: {error}"
+        )),
+    }
 }
 
 impl Archive {

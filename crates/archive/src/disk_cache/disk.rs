@@ -1,28 +1,41 @@
-//! The file system operations of the disk cache, injected so that a simulation can corrupt, fill and wipe it.
+//! The file system operations of the disk cache, injected so that a simulation can corrupt, fill, stall and wipe it.
 
-use std::fs::File;
-use std::io::{self, IoSliceMut};
-use std::os::unix::fs::FileExt;
-use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::io;
+use std::time::Duration;
 
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use bytes::Bytes;
 
 /// One directory of files. Calls may block. Nothing is synced, so a file can hold any bytes after a power loss.
+///
+/// A change that fails with `TimedOut` may still take effect, but not after a later change.
 pub trait CacheDisk: Send + Sync + 'static {
     /// Returns each file's name and size in bytes.
     fn list_files(&self) -> io::Result<Vec<(String, u64)>>;
 
-    fn open_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>>;
+    /// Fails if the file ends before `buffer` is full.
+    fn read_file(&self, name: &str, buffer: &mut [u8], offset: u64, access: DiskAccess) -> io::Result<()>;
 
-    /// Opens a file for writing too, and creates it unless it exists.
+    /// Opens a file for reading and writing, and creates it unless it exists.
     fn create_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>>;
+
+    /// Creates a file that disappears with its handle. `timeout` replaces the disk's for its reads and writes.
+    fn create_temporary_file(
+        &self,
+        name: &str,
+        _timeout: Option<Duration>,
+    ) -> io::Result<Box<dyn CacheFile>> {
+        let file = self.create_file(name)?;
+        self.remove_file(name).map(|()| file)
+    }
 
     /// A handle that is open stays usable.
     fn remove_file(&self, name: &str) -> io::Result<()>;
 
     /// The space that the file system has left.
     fn get_free_bytes(&self) -> io::Result<u64>;
+
+    /// Whether an operation has timed out and is still running.
+    fn is_stalled(&self) -> bool;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -36,67 +49,6 @@ pub trait CacheFile: Send + Sync + 'static {
     /// Fails if the file ends before `buffer` is full.
     fn read_bytes(&self, buffer: &mut [u8], offset: u64, access: DiskAccess) -> io::Result<()>;
 
-    fn write_bytes(&self, content: &[u8], offset: u64) -> io::Result<()>;
-}
-
-pub struct LocalCacheDisk(PathBuf);
-
-impl LocalCacheDisk {
-    pub fn open(directory: &Path) -> io::Result<Arc<Self>> {
-        std::fs::create_dir_all(directory)?;
-        Ok(Arc::new(Self(directory.into())))
-    }
-}
-
-impl CacheDisk for LocalCacheDisk {
-    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
-        let mut files = Vec::new();
-        for entry in std::fs::read_dir(&self.0)? {
-            let entry = entry?;
-            // The file may have been deleted since it was listed.
-            files.extend(
-                entry.metadata().map(|metadata| (entry.file_name().to_string_lossy().into(), metadata.len())),
-            );
-        }
-        Ok(files)
-    }
-
-    fn open_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>> {
-        Ok(Box::new(File::open(self.0.join(name))?))
-    }
-
-    fn create_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>> {
-        // An operator may have deleted the directory to free space.
-        std::fs::create_dir_all(&self.0)?;
-        let path = self.0.join(name);
-        Ok(Box::new(File::options().read(true).write(true).create(true).truncate(false).open(path)?))
-    }
-
-    fn remove_file(&self, name: &str) -> io::Result<()> {
-        std::fs::remove_file(self.0.join(name))
-    }
-
-    fn get_free_bytes(&self) -> io::Result<u64> {
-        let usage = rustix::fs::statvfs(&self.0)?;
-        // A file system without a fixed size reports 0 for all block counts.
-        Ok(if usage.f_blocks == 0 { u64::MAX } else { usage.f_bavail * usage.f_frsize })
-    }
-}
-
-impl CacheFile for File {
-    fn read_bytes(&self, buffer: &mut [u8], offset: u64, access: DiskAccess) -> io::Result<()> {
-        if access == DiskAccess::NonBlocking {
-            match preadv2(self, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-                Ok(byte_count) if byte_count == buffer.len() => return Ok(()),
-                // This file system, such as tmpfs, cannot tell whether a read would block.
-                Err(Errno::OPNOTSUPP) => {}
-                _ => return Err(io::ErrorKind::WouldBlock.into()),
-            }
-        }
-        self.read_exact_at(buffer, offset)
-    }
-
-    fn write_bytes(&self, content: &[u8], offset: u64) -> io::Result<()> {
-        self.write_all_at(content, offset)
-    }
+    /// Writes each `(offset, content)`.
+    fn write_slices(&self, slices: Vec<(u64, Bytes)>) -> io::Result<()>;
 }

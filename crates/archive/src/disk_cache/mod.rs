@@ -10,11 +10,12 @@
 mod blocks;
 mod disk;
 mod indexes;
+mod local_disk;
 mod pacing;
 mod sweep_counts;
 mod write_through;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,7 +27,8 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 
 pub(crate) use self::blocks::{convert_disk_error, plan_downloads};
-pub use self::disk::{CacheDisk, CacheFile, DiskAccess, LocalCacheDisk};
+pub use self::disk::{CacheDisk, CacheFile, DiskAccess};
+pub use self::local_disk::LocalCacheDisk;
 pub(crate) use self::pacing::DownloadPacer;
 pub(crate) use self::write_through::PartContent;
 use crate::Archive;
@@ -87,6 +89,8 @@ pub(crate) struct DiskCache {
     used_bytes: AtomicU64,
     parts: Mutex<BTreeMap<u128, Arc<CachedPart>>>,
     temporary_file_count: AtomicU64,
+    /// The files whose deletion has timed out. Each sweep tries again.
+    undeleted_files: Mutex<BTreeSet<String>>,
     /// One permit for each byte that `copy_to_disk` has not written yet.
     pending_byte_permits: Arc<Semaphore>,
 }
@@ -105,6 +109,9 @@ impl Reservation {
     /// Raises the reservation to at least `size_bytes`, and deletes unused parts if necessary. This can block.
     pub fn grow_to(&mut self, size_bytes: u64) -> io::Result<()> {
         let (cache, added_bytes) = (&self.cache, size_bytes.saturating_sub(self.size_bytes));
+        if cache.is_stalled() {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         let try_reserve = || {
             let add = |used: u64| Some(used + added_bytes).filter(|&total| total <= cache.capacity_bytes);
             cache.get_free_disk_bytes() >= MIN_FREE_BYTES_TO_GROW + added_bytes
@@ -128,14 +135,16 @@ impl Reservation {
         slices: &[Bytes],
         duty_cycle: &mut DutyCycle,
     ) -> io::Result<()> {
-        let (disk, range) = (&self.cache.disk, offset..offset + self.size_bytes);
+        let (cache, range) = (&self.cache, offset..offset + self.size_bytes);
         let name = part.format_file_name(&range);
-        let file = disk.create_file(&name)?;
-        let write_slice = |position, slice: &Bytes| {
-            duty_cycle.pause_if_due();
-            file.write_bytes(slice, position).map(|()| position + slice.len() as u64)
+        cache.undeleted_files.lock().remove(&name);
+        let write_slices = |file: Box<dyn CacheFile>| {
+            slices.iter().try_fold(0, |position, slice| {
+                duty_cycle.pause_if_due();
+                file.write_slices(vec![(position, slice.clone())]).map(|()| position + slice.len() as u64)
+            })
         };
-        slices.iter().try_fold(0, write_slice).inspect_err(|_| _ = disk.remove_file(&name))?;
+        cache.disk.create_file(&name).and_then(write_slices).inspect_err(|_| cache.delete_file(name))?;
         let mut files = part.files.lock();
         if !files.contains(&range) {
             files.push(range);
@@ -161,12 +170,14 @@ impl DiskCache {
         self.disk.get_free_bytes().unwrap_or(u64::MAX)
     }
 
-    /// Creates a file without a name, which disappears with its handle. This can block.
-    pub fn create_temporary_file(&self) -> io::Result<Box<dyn CacheFile>> {
+    pub fn is_stalled(&self) -> bool {
+        self.disk.is_stalled()
+    }
+
+    /// See [`CacheDisk::create_temporary_file`]. This can block.
+    pub fn create_temporary_file(&self, timeout: Option<Duration>) -> io::Result<Box<dyn CacheFile>> {
         let name = format!("temporary.{}", self.temporary_file_count.fetch_add(1, Relaxed));
-        let file = self.disk.create_file(&name)?;
-        self.disk.remove_file(&name)?;
-        Ok(file)
+        self.disk.create_temporary_file(&name, timeout)
     }
 
     /// Returns the bytes `range` of `part` if one file has them and `is_intact` holds for them.
@@ -180,12 +191,15 @@ impl DiskCache {
         let file_range = part.find_file(range)?;
         let name = part.format_file_name(&file_range);
         let mut content = vec![0; range.end.checked_sub(range.start)? as usize];
-        let file = self.disk.open_file(&name);
-        match file.and_then(|file| file.read_bytes(&mut content, range.start - file_range.start, access)) {
+        match self.disk.read_file(&name, &mut content, range.start - file_range.start, access) {
             Ok(()) if is_intact(&content) || pindb_protocol::Mutation::S1TrustDiskCache.is_active() => {
                 return Some(content.into());
             }
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            // A deletion can block, so it is left to the blocking read that follows.
+            _ if access == DiskAccess::NonBlocking => {}
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => {
+                metrics::counter!("pindb_archive_disk_cache_failures_total").increment(1);
+            }
             result => {
                 let error = result.err().unwrap_or_else(|| io::Error::other("a checksum does not match"));
                 tracing::warn!(file = name, %error, "deleting an unreadable file from the disk cache");
@@ -196,11 +210,17 @@ impl DiskCache {
         None
     }
 
+    /// After any other error than a timeout, the file is found again at the next start.
+    fn delete_file(&self, name: String) {
+        if self.disk.remove_file(&name).is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+            self.undeleted_files.lock().insert(name);
+        }
+    }
+
     fn remove_files(&self, part: &CachedPart, is_selected: impl Fn(&Range<u64>) -> bool) {
         let files: Vec<_> = part.files.lock().extract_if(.., |file| is_selected(file)).collect();
         for file in files {
-            // A file that cannot be deleted is found again at the next start.
-            _ = self.disk.remove_file(&part.format_file_name(&file));
+            self.delete_file(part.format_file_name(&file));
             self.used_bytes.fetch_sub(file.end - file.start, Relaxed);
         }
     }
@@ -233,6 +253,8 @@ impl DiskCache {
     }
 
     fn sweep_parts(&self, sweep_number: u64) {
+        let undeleted_files = std::mem::take(&mut *self.undeleted_files.lock());
+        undeleted_files.into_iter().for_each(|name| self.delete_file(name));
         if sweep_number.is_multiple_of(SWEEPS_PER_LISTING) {
             self.forget_missing_files();
         }
@@ -268,6 +290,7 @@ impl Archive {
             used_bytes: AtomicU64::new(0),
             parts: Mutex::default(),
             temporary_file_count: AtomicU64::new(0),
+            undeleted_files: Mutex::default(),
             pending_byte_permits: Arc::new(Semaphore::new(write_through::MAX_PENDING_BYTES)),
         };
         let mut sweep_counts_bytes = None;

@@ -28,14 +28,14 @@ impl DiskCache {
         match self.disk.remove_file(FILE_NAME) {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
             _ if content.is_empty() => Ok(()),
-            _ => self.disk.create_file(FILE_NAME)?.write_bytes(&content, 0),
+            _ => self.disk.create_file(FILE_NAME)?.write_slices(vec![(0, content.into())]),
         }
     }
 
     /// Applies the file, which has `size_bytes` bytes, to the parts that the cache has.
     pub(super) fn load_sweep_counts(&self, size_bytes: u64) -> io::Result<()> {
         let mut content = vec![0; size_bytes.min(MAX_LOADED_BYTES) as usize];
-        self.disk.open_file(FILE_NAME)?.read_bytes(&mut content, 0, DiskAccess::Blocking)?;
+        self.disk.read_file(FILE_NAME, &mut content, 0, DiskAccess::Blocking)?;
         let parts = self.parts.lock();
         for mut entry in content.chunks_exact(ENTRY_BYTES) {
             if let Some(part) = parts.get(&entry.get_u128_le()) {

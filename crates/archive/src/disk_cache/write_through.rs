@@ -35,7 +35,8 @@ impl PartContent {
 impl DiskCache {
     /// An owner can keep its pages in the spill files instead, so it leaves the last quarter of the cache to standbys.
     pub fn has_space_for_owner(&self) -> bool {
-        self.used_bytes.load(Relaxed) < self.capacity_bytes / 4 * 3
+        !self.is_stalled()
+            && self.used_bytes.load(Relaxed) < self.capacity_bytes / 4 * 3
             && self.get_free_disk_bytes() >= MIN_FREE_BYTES_TO_GROW + STANDBY_RESERVE_BYTES
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use pindb_protocol::EntityKey;
@@ -18,6 +19,8 @@ use crate::format::block::CHUNK_PAGES;
 const MAX_MEMORY_BYTES: usize = 8 << 20;
 /// A chunk's deltas in the file are merged once they exceed this, which is four times the size of its pages.
 const MAX_STORED_CHUNK_BYTES: u64 = CHUNK_PAGES as u64 * (16 << 10);
+/// The file has the only copy of its deltas, so a timeout fails the restore.
+const FILE_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub(crate) struct HistoryDeltas {
     archive: Archive,
@@ -97,7 +100,7 @@ impl HistoryDeltas {
             file => file.insert(create_temporary_file(&self.archive).map_err(convert_file_error)?),
         };
         let range = self.file_size_bytes..self.file_size_bytes + deltas.len() as u64;
-        file.write_bytes(&deltas, range.start).map_err(convert_file_error)?;
+        file.write_slices(vec![(range.start, deltas)]).map_err(convert_file_error)?;
         self.file_size_bytes = range.end;
         self.stored_ranges.entry(chunk_index).or_default().push(range);
         Ok(())
@@ -107,7 +110,7 @@ impl HistoryDeltas {
 /// A command has no disk cache, and uses the system's directory for temporary files.
 fn create_temporary_file(archive: &Archive) -> io::Result<Box<dyn CacheFile>> {
     match archive.shared.disk_cache.get() {
-        Some(cache) => cache.create_temporary_file(),
+        Some(cache) => cache.create_temporary_file(Some(FILE_TIMEOUT)),
         None => Ok(Box::new(tempfile::tempfile()?)),
     }
 }

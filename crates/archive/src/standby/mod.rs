@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::{Mutex, RwLock};
-use pindb_protocol::partition_manifest::PartitionManifest;
+use pindb_protocol::partition_manifest::{LogPosition, PartitionManifest};
 use pindb_protocol::{EntityKey, LogManifest, Mutation, PartitionId, Sequence};
 
 use self::page_file::PageFile;
@@ -67,9 +67,27 @@ impl PartitionStandby {
         }
     }
 
-    /// Whether the standby has had all that first calls need at some point, and its disk has not failed since.
+    /// Takes the prepared pages of this partition's entities from `other`, if that follows a partition from which this
+    /// one was split. The disk cache lacks their layers.
+    pub fn inherit_prepared_entities(&self, other: &Self) {
+        let (child, parent) = (self.partition, other.partition);
+        if child.group == parent.group
+            && parent.first_hash <= child.first_hash
+            && child.last_hash <= parent.last_hash
+        {
+            let is_inherited = |key: &EntityKey, _: &mut _| child.contains(key);
+            let entities = Vec::from_iter(other.prepared_entities.lock().extract_if(.., is_inherited));
+            self.prepared_entities.lock().extend(entities);
+        }
+    }
+
+    /// Whether the standby has had all that first calls need at some point, and its disk has not failed since and is not stalled.
     pub fn is_seeded(&self) -> bool {
-        self.is_seeded.load(Relaxed)
+        self.is_seeded.load(Relaxed) && !self.is_disk_stalled()
+    }
+
+    fn is_disk_stalled(&self) -> bool {
+        self.archive.shared.disk_cache.get().is_some_and(|cache| cache.is_stalled())
     }
 
     /// The active entities that have a database.
@@ -87,9 +105,9 @@ impl PartitionStandby {
         self.prepared_entities.lock().values().filter(|(entity, _)| entity.is_seeded.load(Relaxed)).count()
     }
 
-    /// Whether the latest catch-up ended because the disk cache is full or failing.
+    /// Whether the latest catch-up ended because the disk cache is full or failing, or that is stalled.
     pub fn has_disk_failed(&self) -> bool {
-        self.has_disk_failed.load(Relaxed)
+        self.has_disk_failed.load(Relaxed) || self.is_disk_stalled()
     }
 
     /// Advances the standby to `manifest` and to `log`, the manifest of the owner's log. The object store must have
@@ -111,7 +129,7 @@ impl PartitionStandby {
         self.advance_index(archive, manifest, log).await?;
         let result = self.copy_data(archive, busy_keys, mode, should_stop).await;
         self.has_disk_failed.store(matches!(result, Err(ArchiveError::Invalid(_))), Relaxed);
-        if self.has_disk_failed() {
+        if self.has_disk_failed.load(Relaxed) {
             self.is_seeded.store(false, Relaxed);
         }
         result
@@ -229,8 +247,9 @@ impl PartitionStandby {
     }
 
     /// Downloads the segments with which a recovery is expected to close the owner's log. The index and the prepared
-    /// pages do not change, since the recovery may end the log earlier (S2).
-    pub async fn download_tail(&self, predicted_log: &LogManifest) -> Result<()> {
+    /// pages do not change, since the recovery may end the log earlier (S2). `replay_start` is that of the latest known
+    /// checkpoint, of which the index of a lagging standby knows nothing.
+    pub async fn download_tail(&self, predicted_log: &LogManifest, replay_start: LogPosition) -> Result<()> {
         let (archive, view) = (&self.archive, &self.index.read().view.clone());
         if Mutation::S2ApplyPredictedTail.is_active() {
             return self.advance_index(archive, &view.manifest.body, predicted_log).await;
@@ -239,7 +258,10 @@ impl PartitionStandby {
         let Some(range) = range.filter(|range| range.log_id == predicted_log.log_id) else { return Ok(()) };
         let (start_time, _guard) = (archive.get_monotonic_time(), archive.expedite_requests());
         let loaded_index = view.ranges[&range.epoch].log.archived_index;
-        let segments = predicted_log.segments.iter().filter(|segment| segment.last_batch > loaded_index);
+        let segments = predicted_log.segments.iter().filter(|segment| {
+            segment.last_batch > loaded_index
+                && LogPosition { epoch: range.epoch, batch: segment.last_batch } >= replay_start
+        });
         let downloads = segments.map(|segment| async move {
             let (runs, _) = Box::pin(archive.load_log_runs(&range, segment, &view.log_runs)).await?;
             download_log_runs(archive, &runs).await?;

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use pindb_protocol::PAGE_BYTES;
-use pindb_protocol::page_delta::{Page, PageChecksum, iterate_deltas};
+use pindb_protocol::page_delta::{DeltaBuilder, Page, PageChecksum, iterate_deltas};
 
 use crate::disk_cache::{CacheFile, DiskAccess, DiskCache, Reservation};
 use crate::format::block::CHUNK_PAGES;
@@ -39,7 +39,7 @@ fn verify_page(checksum: Option<PageChecksum>, page_index: u32, page: &Page) -> 
 impl PageFile {
     pub fn create(cache: &Arc<DiskCache>) -> io::Result<Self> {
         Ok(Self {
-            file: cache.create_temporary_file()?,
+            file: cache.create_temporary_file(None)?,
             reservation: Reservation::new(cache),
             checksums: Vec::new(),
             file_checksums: Vec::new(),
@@ -98,11 +98,13 @@ impl PageFile {
     }
 
     /// Writes the unwritten deltas of one chunk to the file, using the `CHUNK_PAGES` of `buffer`. Returns `false` if
-    /// there were none. After an error, the chunk's pages can fail their checksums.
+    /// there were none. After an error, the chunk is still unwritten.
     pub fn write_next_chunk(&mut self, buffer: &mut [Page]) -> io::Result<bool> {
         let page_count = self.get_page_count();
         self.reservation.grow_to(get_file_offset(page_count))?;
-        let Some((chunk_index, versions)) = self.unwritten_deltas.pop_first() else { return Ok(false) };
+        let Some((&chunk_index, versions)) = self.unwritten_deltas.first_key_value() else {
+            return Ok(false);
+        };
         let mut is_changed = [false; CHUNK_PAGES as usize];
         let deltas = versions.iter().flat_map(|deltas| iterate_deltas(deltas)).flatten();
         for delta in deltas.filter(|delta| delta.page_index < page_count) {
@@ -112,16 +114,29 @@ impl PageFile {
             }
             delta.apply_unverified(&mut buffer[index]).map_err(io::Error::other)?;
         }
-        let changed_indexes = Vec::from_iter((0..CHUNK_PAGES).filter(|&index| is_changed[index as usize]));
-        for run in changed_indexes.chunk_by(|left, right| left + 1 == *right) {
-            let first_page = chunk_index * CHUNK_PAGES + run[0];
-            let pages = &buffer[run[0] as usize..][..run.len()];
-            for (page_index, page) in (first_page..).zip(pages) {
-                let checksum = self.verify_page(page_index, page)?;
-                self.checksums[page_index as usize] = PageChecksum::Full(checksum);
-                self.file_checksums[page_index as usize] = checksum;
+        let first_page = chunk_index * CHUNK_PAGES;
+        let get_page = |page_index: u32| &buffer[(page_index - first_page) as usize];
+        let mut checksums = Vec::new();
+        for (page_index, _) in (first_page..).zip(is_changed).filter(|&(_, is_changed)| is_changed) {
+            checksums.push((page_index, self.verify_page(page_index, get_page(page_index))?));
+        }
+        let slices = checksums.chunk_by(|left, right| left.0 + 1 == right.0).map(|run| {
+            let pages = &buffer[(run[0].0 - first_page) as usize..][..run.len()];
+            (get_file_offset(run[0].0), Bytes::copy_from_slice(pages.as_flattened()))
+        });
+        if let Err(error) = self.file.write_slices(slices.collect()) {
+            // The file may have either version of these pages, so their deltas must no longer need a base.
+            let mut builder = DeltaBuilder::default();
+            for (page_index, checksum) in checksums {
+                builder.add_checksummed_page(page_index, None, get_page(page_index), checksum);
             }
-            self.file.write_bytes(pages.as_flattened(), get_file_offset(first_page))?;
+            self.unwritten_deltas.insert(chunk_index, vec![builder.finish()]);
+            return Err(error);
+        }
+        self.unwritten_deltas.remove(&chunk_index);
+        for (page_index, checksum) in checksums {
+            self.checksums[page_index as usize] = PageChecksum::Full(checksum);
+            self.file_checksums[page_index as usize] = checksum;
         }
         Ok(true)
     }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -34,6 +34,8 @@ pub(super) struct PreparedEntity {
     pub pages: Arc<Mutex<PageFile>>,
     /// Whether `pages` has held the whole database at some commit.
     pub is_seeded: AtomicBool,
+    /// The sequence at the end of the latest successful catch-up.
+    verified_sequence: AtomicU64,
     progress: tokio::sync::Mutex<Progress>,
     /// The runs of a predicted tail. A catch-up uses one only in place of a recorded run with the same batches (S2).
     predicted_runs: Mutex<BTreeMap<SectionHeader, BoxFuture<'static, Result<MergedCommits>>>>,
@@ -65,9 +67,15 @@ impl PreparedEntity {
             key,
             pages,
             is_seeded: AtomicBool::new(false),
+            verified_sequence: AtomicU64::new(0),
             progress: Default::default(),
             predicted_runs: Mutex::default(),
         }
+    }
+
+    /// Whether a catch-up with `target` may read layers, whose size has no limit.
+    pub fn is_behind_layers(&self, target: &ArchivedEntity) -> bool {
+        Sequence(self.verified_sequence.load(Relaxed)) < target.layer_sequence
     }
 
     /// Starts to decode and merge the entity's commits in a run that is not recorded yet. A hot entity has many thousands
@@ -120,6 +128,7 @@ impl PreparedEntity {
         Replay::resume(&self.key, progress.metadata).check_metadata(&target.metadata)?;
         let pages = self.pages.lock();
         check_totals(&self.key, &target.metadata, pages.get_page_count(), pages.compute_checksum())?;
+        self.verified_sequence.store(target.metadata.sequence.0, Relaxed);
         self.is_seeded.store(true, Relaxed);
         Ok(())
     }

@@ -63,20 +63,34 @@ async fn restore_prepared_entity(
 ) -> Result<RestoredEntity> {
     let (archive, key, file) = (reader.archive.clone(), entity.key.clone(), entity.pages.clone());
     let (view, target) = reader.state.read().get_view_and_entity(&key);
-    let start_time = archive.get_monotonic_time();
-    if !Mutation::S3TrustPreparedPages.is_active() {
-        entity.catch_up(&archive, &view, &target).await?;
+    let (metadata, start_time) = (target.metadata, archive.get_monotonic_time());
+    let is_behind_layers = entity.is_behind_layers(&target);
+    let task_archive = archive.clone();
+    let catch_up = archive.spawn_operation(async move {
+        if !Mutation::S3TrustPreparedPages.is_active() {
+            let result = entity.catch_up(&task_archive, &view, &target).await;
+            result.inspect_err(
+                |error| tracing::warn!(entity = %entity.key, %error, "prepared pages cannot catch up"),
+            )?;
+        }
+        task_archive.record_phase("prepared_pages", view.manifest.body.partition, start_time);
+        Ok(())
+    });
+    let catch_up = catch_up.shared();
+    // Any restore reads the entity's commits in segments, but of a large database's layers only the pages that calls need.
+    if is_restored_completely(&metadata) || !is_behind_layers {
+        catch_up.clone().await?;
     }
-    let pages = if is_restored_completely(&target.metadata) {
+    let pages = if is_restored_completely(&metadata) {
         let image = archive.run_decoder(move || read_image(&file.lock())).await;
         RestoredPages::Complete(image.map_err(convert_disk_error)?)
     } else {
-        let source = PreparedPages { reader, key: key.clone(), file, archived_pages: Arc::default() };
+        let source =
+            PreparedPages { reader, key: key.clone(), file, catch_up, archived_pages: Arc::default() };
         RestoredPages::OnDemand(Arc::new(source))
     };
-    archive.record_phase("prepared_pages", view.manifest.body.partition, start_time);
     metrics::counter!("pindb_standby_prepared_restores_total").increment(1);
-    Ok(RestoredEntity { key, metadata: target.metadata, pages })
+    Ok(RestoredEntity { key, metadata, pages })
 }
 
 fn read_image(file: &PageFile) -> io::Result<Bytes> {
@@ -92,7 +106,9 @@ struct PreparedPages {
     reader: Arc<PartitionReader>,
     key: EntityKey,
     file: Arc<Mutex<PageFile>>,
-    /// Restored when the local disk first fails to return a page (S1).
+    /// `file` may be read once this has succeeded (S3).
+    catch_up: Shared<BoxFuture<'static, Result<()>>>,
+    /// Restored when `file` first lacks a page (S1).
     archived_pages: Arc<OnceCell<RestoredPages>>,
 }
 
@@ -104,17 +120,27 @@ impl PreparedPages {
     }
 
     async fn read_from_disk_or_archive(self, page_index: u32) -> Result<Vec<(u32, Bytes)>> {
-        let (source, tasks) = (self.clone(), &self.reader.archive.shared.tasks);
-        let error = match tasks
-            .run_blocking(move || source.read_local_page(page_index, DiskAccess::Blocking))
-            .await
-        {
-            Ok(pages) => return Ok(pages),
-            Err(error) => error,
+        let result = tokio::select! {
+            biased;
+            result = self.catch_up.clone() => result,
+            Ok(pages) = self.read_archived_pages(page_index) => return Ok(pages),
         };
-        metrics::counter!("pindb_archive_disk_cache_failures_total").increment(1);
+        if result.is_ok() {
+            let (source, tasks) = (self.clone(), &self.reader.archive.shared.tasks);
+            match tasks.run_blocking(move || source.read_local_page(page_index, DiskAccess::Blocking)).await {
+                Ok(pages) => return Ok(pages),
+                Err(error) if !self.archived_pages.initialized() => {
+                    tracing::warn!(entity = %self.key, %error, "reading a prepared page from the archive instead");
+                }
+                Err(_) => {}
+            }
+            metrics::counter!("pindb_archive_disk_cache_failures_total").increment(1);
+        }
+        self.read_archived_pages(page_index).await
+    }
+
+    async fn read_archived_pages(&self, page_index: u32) -> Result<Vec<(u32, Bytes)>> {
         let restore_pages = || async {
-            tracing::warn!(entity = %self.key, %error, "reading a prepared page from the archive instead");
             let mut entities =
                 self.reader.restore_entities(std::slice::from_ref(&self.key), ReadMode::Direct).await?;
             entities.remove(0).map(|entity| entity.pages)
@@ -131,7 +157,9 @@ impl PreparedPages {
 
 impl PageSource for PreparedPages {
     fn read_pages(&self, page_index: u32) -> BoxFuture<'static, Result<Vec<(u32, Bytes)>, RestoreError>> {
-        if let Ok(pages) = self.read_local_page(page_index, DiskAccess::NonBlocking) {
+        if self.is_local()
+            && let Ok(pages) = self.read_local_page(page_index, DiskAccess::NonBlocking)
+        {
             return std::future::ready(Ok(pages)).boxed();
         }
         let read = self.reader.archive.limit_restore_time(self.clone().read_from_disk_or_archive(page_index));
@@ -139,6 +167,8 @@ impl PageSource for PreparedPages {
     }
 
     fn is_local(&self) -> bool {
-        true
+        self.catch_up
+            .peek()
+            .map_or_else(|| self.catch_up.clone().now_or_never() == Some(Ok(())), Result::is_ok)
     }
 }

@@ -6,12 +6,11 @@ use std::sync::Arc;
 
 use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectStoreExt;
-use pindb_archive::{
-    ArchiveConfig, CatchUpMode, LocalCacheDisk, PartitionArchive, PartitionStandby, RestoreTarget,
-};
+use pindb_archive::{ArchiveConfig, CatchUpMode, PartitionArchive, PartitionStandby, RestoreTarget};
 use pindb_protocol::partition_manifest::{LayerKind, LayerReference};
 use pindb_protocol::{PartitionId, PartitionSource, ProtocolVersion, RestoreError, RestoredPages};
 
+use crate::faulty_disk::FaultyDisk;
 use crate::faulty_store::FaultyStore;
 use crate::host::{
     Host, ROOT_PARTITION, TestCluster, collect_entities, create_eager_config, enable_eager_demotion,
@@ -311,7 +310,7 @@ async fn a_database_that_may_be_paged_in_stays_active_while_it_is_pinned() {
 async fn pages_on_demand_outlast_the_demotion_of_their_entity() {
     let mut fixture = Fixture::new(create_config(0)).await;
     let directory = tempfile::tempdir().unwrap();
-    fixture.host.archive.attach_disk_cache(LocalCacheDisk::open(directory.path()).unwrap()).unwrap();
+    fixture.host.archive.attach_disk_cache(FaultyDisk::open(directory.path())).unwrap();
     *fixture.cluster.version.lock() = ProtocolVersion::V3;
     fixture.write_entities(0..1, 300).await;
     let restored = fixture.host.restore_entity(&create_key(0)).await.unwrap();
@@ -326,7 +325,7 @@ async fn pages_on_demand_outlast_the_demotion_of_their_entity() {
 async fn a_standby_has_the_snapshots_of_awakened_entities_and_no_others() {
     let mut fixture = Fixture::new(create_config(0)).await;
     let (successor, directory) = (fixture.cluster.start_host().await, tempfile::tempdir().unwrap());
-    successor.archive.attach_disk_cache(LocalCacheDisk::open(directory.path()).unwrap()).unwrap();
+    successor.archive.attach_disk_cache(FaultyDisk::open(directory.path())).unwrap();
     let standby = PartitionStandby::new(&successor.archive, ROOT_PARTITION);
     let catch_up = async |fixture: &Fixture| {
         let log = fixture.host.archive.get_known_log_manifest(fixture.host.log_id).unwrap();

@@ -8,6 +8,7 @@ mod copies;
 mod copy_verification;
 mod damage;
 mod dormant;
+mod faulty_disk;
 mod faulty_store;
 mod fixtures;
 mod host;

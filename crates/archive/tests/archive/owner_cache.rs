@@ -4,22 +4,16 @@ use std::ops::Bound;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use pindb_archive::{ArchiveConfig, LocalCacheDisk};
+use pindb_archive::ArchiveConfig;
 use pindb_protocol::partition_manifest::PartitionManifest;
 use pindb_protocol::{Epoch, PartitionSource};
 
+use crate::faulty_disk::FaultyDisk;
 use crate::faulty_store::{FaultyStore, StoreState};
 use crate::host::{Host, ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
 use crate::model::{Model, create_key};
-use crate::standbys::Faulty;
 
-type TestDisk = Arc<Faulty<Arc<LocalCacheDisk>>>;
-
-fn create_disk(directory: &tempfile::TempDir) -> TestDisk {
-    Arc::new(Faulty { inner: LocalCacheDisk::open(directory.path()).unwrap(), is_corrupt: Arc::default() })
-}
-
-async fn start_owner(cluster: &TestCluster, disk: &TestDisk, previous_epoch: Epoch) -> Host {
+async fn start_owner(cluster: &TestCluster, disk: &Arc<FaultyDisk>, previous_epoch: Epoch) -> Host {
     let mut host = cluster.start_host().await;
     host.archive.attach_disk_cache(disk.clone()).unwrap();
     if previous_epoch == Epoch(0) {
@@ -51,7 +45,7 @@ fn count_entities_on_disk(host: &Host, model: &Model) -> usize {
 async fn an_owner_and_its_next_process_read_no_object_unless_the_disk_is_corrupt() {
     let (store, directory) = (FaultyStore::new(1), tempfile::tempdir().unwrap());
     let (cluster, disk) =
-        (TestCluster::new(store.clone(), create_eager_config(3600), 1), create_disk(&directory));
+        (TestCluster::new(store.clone(), create_eager_config(3600), 1), FaultyDisk::open(directory.path()));
     let (mut host, mut model) = (start_owner(&cluster, &disk, Epoch(0)).await, Model::new(1));
     write_history(&mut host, &mut model).await;
     assert_eq!(count_entities_on_disk(&host, &model), 40);
@@ -63,7 +57,7 @@ async fn an_owner_and_its_next_process_read_no_object_unless_the_disk_is_corrupt
     drop(host);
 
     for is_corrupt in [false, true] {
-        disk.is_corrupt.store(is_corrupt, Relaxed);
+        disk.faults.is_corrupt.store(is_corrupt, Relaxed);
         let mut host = cluster.start_host().await;
         host.archive.attach_disk_cache(disk.clone()).unwrap();
         *store.state.lock() = StoreState::default();
@@ -83,7 +77,7 @@ async fn an_owner_that_was_no_standby_fills_its_disk_cache() {
     let (mut first_owner, mut model) = (cluster.start_first_host(1).await, Model::new(1));
     write_history(&mut first_owner, &mut model).await;
     let manifest = first_owner.release_partition(&mut model, ROOT_PARTITION, false).await.remove(0);
-    let host = start_owner(&cluster, &create_disk(&directory), manifest.epoch).await;
+    let host = start_owner(&cluster, &FaultyDisk::open(directory.path()), manifest.epoch).await;
     assert_eq!(count_entities_on_disk(&host, &model), 0);
     sleep_seconds(30).await;
     assert_eq!(count_entities_on_disk(&host, &model), 40);
@@ -126,8 +120,10 @@ async fn a_checkpoint_is_deferred_only_while_a_standby_reports() {
 #[tokio::test(start_paused = true)]
 async fn unused_files_expire_although_the_node_restarts_every_minute() {
     let directory = tempfile::tempdir().unwrap();
-    let (cluster, disk) =
-        (TestCluster::new(FaultyStore::new(1), create_eager_config(3600), 1), create_disk(&directory));
+    let (cluster, disk) = (
+        TestCluster::new(FaultyStore::new(1), create_eager_config(3600), 1),
+        FaultyDisk::open(directory.path()),
+    );
     write_history(&mut start_owner(&cluster, &disk, Epoch(0)).await, &mut Model::new(1)).await;
     let count_files = || std::fs::read_dir(directory.path()).unwrap().count();
     let initial_count = count_files();

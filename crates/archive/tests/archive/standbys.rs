@@ -1,60 +1,23 @@
 //! A standby follows an owner, and takes its partition over.
 
-use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::FutureExt;
-use pindb_archive::{CacheDisk, CacheFile, CatchUpMode, DiskAccess, LocalCacheDisk, PartitionStandby};
-use pindb_protocol::partition_manifest::PartitionChange;
+use pindb_archive::{CacheDisk, CatchUpMode, LocalCacheDisk, PartitionStandby};
+use pindb_protocol::partition_manifest::{LogPosition, PartitionChange};
 use pindb_protocol::{BatchIndex, EntityKey, Generation, LogChange, PartitionSource, RestoredPages};
-use rand::RngExt;
+use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rustix::fs::{CWD, Mode, mkfifoat};
+use tokio::time::Instant;
 
+use crate::faulty_disk::FaultyDisk;
 use crate::faulty_store::{FaultyStore, StoreState};
 use crate::host::{Host, LARGE_PAGE_COUNT, ROOT_PARTITION, TestCluster, create_eager_config, sleep_seconds};
 use crate::model::{Model, create_key};
-
-/// Real files with unlimited space, whose reads return wrong bytes while `is_corrupt` is set.
-pub struct Faulty<T> {
-    pub inner: T,
-    pub is_corrupt: Arc<AtomicBool>,
-}
-
-impl CacheDisk for Faulty<Arc<LocalCacheDisk>> {
-    fn list_files(&self) -> io::Result<Vec<(String, u64)>> {
-        self.inner.list_files()
-    }
-
-    fn open_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>> {
-        Ok(Box::new(Faulty { inner: self.inner.open_file(name)?, is_corrupt: self.is_corrupt.clone() }))
-    }
-
-    fn create_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>> {
-        Ok(Box::new(Faulty { inner: self.inner.create_file(name)?, is_corrupt: self.is_corrupt.clone() }))
-    }
-
-    fn remove_file(&self, name: &str) -> io::Result<()> {
-        self.inner.remove_file(name)
-    }
-
-    fn get_free_bytes(&self) -> io::Result<u64> {
-        Ok(u64::MAX)
-    }
-}
-
-impl CacheFile for Faulty<Box<dyn CacheFile>> {
-    fn read_bytes(&self, buffer: &mut [u8], offset: u64, access: DiskAccess) -> io::Result<()> {
-        self.inner.read_bytes(buffer, offset, access)?;
-        buffer[buffer.len() / 2] ^= u8::from(self.is_corrupt.load(Relaxed));
-        Ok(())
-    }
-
-    fn write_bytes(&self, content: &[u8], offset: u64) -> io::Result<()> {
-        self.inner.write_bytes(content, offset)
-    }
-}
 
 struct Fixture {
     store: Arc<FaultyStore>,
@@ -63,7 +26,7 @@ struct Fixture {
     owner: Host,
     successor: Host,
     standby: PartitionStandby,
-    disk: Arc<Faulty<Arc<LocalCacheDisk>>>,
+    disk: Arc<FaultyDisk>,
     directory: tempfile::TempDir,
 }
 
@@ -75,8 +38,7 @@ impl Fixture {
     async fn new(seed: u64) -> Self {
         let (store, directory) = (FaultyStore::new(seed), tempfile::tempdir().unwrap());
         let cluster = TestCluster::new(store.clone(), create_eager_config(0), seed);
-        let inner = LocalCacheDisk::open(directory.path()).unwrap();
-        let disk = Arc::new(Faulty { inner, is_corrupt: Arc::default() });
+        let disk = FaultyDisk::open(directory.path());
         let (owner, successor) = (cluster.start_first_host(1).await, cluster.start_host().await);
         successor.archive.attach_disk_cache(disk.clone()).unwrap();
         let standby = PartitionStandby::new(&successor.archive, ROOT_PARTITION);
@@ -103,12 +65,17 @@ impl Fixture {
 
     /// Fails the owner with a tail whose last commit is predicted, but does not reach the closed log. The store's
     /// counters start after the claim.
-    async fn take_over(mut self) -> (Host, Model, tempfile::TempDir) {
+    async fn take_over(self) -> (Host, Model, tempfile::TempDir) {
+        self.take_over_with_page_count(LARGE_PAGE_COUNT + 3).await
+    }
+
+    /// Entity 0 has `page_count` pages after the tail.
+    async fn take_over_with_page_count(mut self, page_count: usize) -> (Host, Model, tempfile::TempDir) {
         let (archive, log_id, key) = (&self.successor.archive, self.owner.log_id, create_key(0));
         let mut segments = Vec::new();
         for is_recorded in [true, false] {
             let entities = self.model.entities.clone();
-            self.owner.append_commit(&mut self.model, &key, LARGE_PAGE_COUNT + 3);
+            self.owner.append_commit(&mut self.model, &key, page_count);
             segments
                 .push(archive.upload_segment(log_id, &std::mem::take(&mut self.owner.tail)).await.unwrap());
             if !is_recorded {
@@ -123,7 +90,8 @@ impl Fixture {
             end_index: segments[segments.len() - 1].last_batch,
         };
         let open_log = archive.read_log_manifest(log_id).await.unwrap().unwrap();
-        self.standby.download_tail(&create_close(&segments).apply(&open_log).unwrap()).await.unwrap();
+        let predicted_log = create_close(&segments).apply(&open_log).unwrap();
+        self.standby.download_tail(&predicted_log, LogPosition::default()).await.unwrap();
         let log = archive.change_log_manifest(log_id, create_close(&segments[..1])).await.unwrap();
         let claim = PartitionChange::Claim {
             previous_epoch,
@@ -200,7 +168,7 @@ async fn a_medium_database_on_the_disk_is_paged_in_on_the_calling_thread_and_sur
     sleep_seconds(30).await;
     assert_eq!(fixture.catch_up().await, Ok(true));
     fixture.owner.append_commit(&mut fixture.model, &key, 1001);
-    let (store, is_corrupt) = (fixture.store.clone(), fixture.disk.is_corrupt.clone());
+    let (store, faults) = (fixture.store.clone(), fixture.disk.faults.clone());
     let (host, model, _directory) = fixture.take_over().await;
     let source = &host.partitions[&ROOT_PARTITION].1;
     assert!(source.is_entity_on_disk(&key, u64::MAX));
@@ -210,7 +178,7 @@ async fn a_medium_database_on_the_disk_is_paged_in_on_the_calling_thread_and_sur
     model.assert_current(&entity).await;
     assert_eq!(store.state.lock().get_count, 0);
 
-    is_corrupt.store(true, Relaxed);
+    faults.is_corrupt.store(true, Relaxed);
     model.assert_current(&entity).await;
     assert!(store.state.lock().get_count > 0 && !source.is_entity_on_disk(&key, u64::MAX));
 }
@@ -222,11 +190,11 @@ async fn a_corrupt_disk_costs_reads_of_the_object_store() {
         fixture.write_every_entity().await;
         sleep_seconds(30).await;
         assert_eq!(fixture.catch_up().await, Ok(true));
-        let (store, is_corrupt) = (fixture.store.clone(), fixture.disk.is_corrupt.clone());
-        is_corrupt.store(is_corrupt_before_takeover, Relaxed);
+        let (store, faults) = (fixture.store.clone(), fixture.disk.faults.clone());
+        faults.is_corrupt.store(is_corrupt_before_takeover, Relaxed);
         let (host, model, _directory) = fixture.take_over().await;
         sleep_seconds(1).await;
-        is_corrupt.store(true, Relaxed);
+        faults.is_corrupt.store(true, Relaxed);
         host.assert_contents(&model).await;
         assert!(store.state.lock().get_count > 0);
     }
@@ -285,11 +253,127 @@ async fn a_standby_downloads_a_large_tail_about_once_on_a_slow_link() {
     let log = owner.archive.get_known_log_manifest(owner.log_id).unwrap();
     let predicted_log = LogChange::AddSegments(segments).apply(&log).unwrap();
     *store.state.lock() = StoreState { bytes_per_second: Some(4 << 20), ..StoreState::default() };
-    standby.download_tail(&predicted_log).await.unwrap();
+    standby.download_tail(&predicted_log, LogPosition::default()).await.unwrap();
     let downloaded_bytes = store.state.lock().get_bytes;
     let expected_range = tail_bytes * 9 / 10..tail_bytes * 3 / 2;
     assert!(
         expected_range.contains(&downloaded_bytes),
         "downloaded {downloaded_bytes} of {tail_bytes} bytes"
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_does_not_wait_for_prepared_pages_that_are_behind_the_layers() {
+    const PAGE_COUNT: usize = 12_000;
+    let (mut fixture, key) = (Fixture::new(1).await, create_key(0));
+    fixture.write_every_entity().await;
+    assert_eq!(fixture.catch_up().await, Ok(true));
+    fixture.model.has_full_pages = true;
+    fixture.owner.append_commit(&mut fixture.model, &key, PAGE_COUNT);
+    fixture.owner.archive_tail().await;
+    sleep_seconds(60).await;
+    let store = fixture.store.clone();
+    let (host, model, _directory) = fixture.take_over_with_page_count(PAGE_COUNT).await;
+    store.state.lock().bytes_per_second = Some(10 << 20);
+
+    let start_time = Instant::now();
+    let entity = host.restore_entity(&key).await.unwrap();
+    let RestoredPages::OnDemand(source) = &entity.pages else { panic!("the whole database was restored") };
+    let page_index = PAGE_COUNT as u32 - 1;
+    let find_page = |pages: Vec<(u32, bytes::Bytes)>| pages.into_iter().find(|page| page.0 == page_index);
+    let archived_page = find_page(source.read_pages(page_index).await.unwrap()).unwrap();
+    assert!(start_time.elapsed() < Duration::from_secs(1), "the read took {:?}", start_time.elapsed());
+    assert!(!source.is_local());
+
+    sleep_seconds(20).await;
+    assert!(source.is_local());
+    let get_count = store.state.lock().get_count;
+    assert_eq!(find_page(source.read_pages(page_index).await.unwrap()), Some(archived_page));
+    model.assert_current(&entity).await;
+    assert_eq!(store.state.lock().get_count, get_count);
+}
+
+#[tokio::test(start_paused = true)]
+async fn timeouts_of_the_disk_cost_no_prepared_pages_and_leave_no_files() {
+    for seed in 0..4 {
+        let mut fixture = Fixture::new(seed).await;
+        fixture.write_every_entity().await;
+        assert_eq!(fixture.catch_up().await, Ok(true));
+        *fixture.disk.faults.timeouts.lock() = Some((0.05, StdRng::seed_from_u64(seed)));
+        let mut failure_count = 0;
+        for _ in 0..20 {
+            fixture.write_every_entity().await;
+            sleep_seconds(2).await;
+            failure_count += usize::from(fixture.catch_up().await.is_err());
+            assert_eq!(fixture.standby.count_prepared_entities(), list_busy_keys().len(), "seed {seed}");
+        }
+        assert!(failure_count > 0, "seed {seed}");
+        *fixture.disk.faults.timeouts.lock() = None;
+        sleep_seconds(30).await;
+        assert_eq!(fixture.catch_up().await, Ok(true));
+        let (store, disk) = (fixture.store.clone(), fixture.disk.clone());
+        let (mut host, model, _directory) = fixture.take_over().await;
+        host.assert_contents(&model).await;
+        assert_eq!(store.state.lock().get_count, 0, "seed {seed}");
+
+        host.partitions.clear();
+        *disk.faults.timeouts.lock() = Some((0.5, StdRng::seed_from_u64(seed)));
+        sleep_seconds(900).await;
+        assert_eq!(disk.list_files().unwrap(), [], "seed {seed}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_reads_the_object_store_while_reads_of_the_disk_hang() {
+    let mut fixture = Fixture::new(1).await;
+    fixture.write_every_entity().await;
+    sleep_seconds(30).await;
+    assert_eq!(fixture.catch_up().await, Ok(true));
+    let disk = LocalCacheDisk::open(fixture.directory.path()).unwrap();
+    fixture.successor = fixture.cluster.start_host().await;
+    fixture.successor.archive.attach_disk_cache(disk.clone()).unwrap();
+    fixture.standby = PartitionStandby::new(&fixture.successor.archive, ROOT_PARTITION);
+    while fixture.catch_up().await != Ok(true) {}
+
+    // Opening a named pipe for reading blocks until it has a writer.
+    let files = disk.list_files().unwrap();
+    let paths = Vec::from_iter(files.iter().map(|(name, _)| fixture.directory.path().join(name)));
+    for path in &paths {
+        std::fs::remove_file(path).unwrap();
+        mkfifoat(CWD, path, Mode::RWXU).unwrap();
+    }
+    let observer = PartitionStandby::new(&fixture.successor.archive, ROOT_PARTITION);
+    let (host, model, _directory) = fixture.take_over().await;
+    host.assert_contents(&model).await;
+    assert!(observer.has_disk_failed());
+
+    let open_pipe = |path| std::fs::File::options().read(true).write(true).open(path).unwrap();
+    let _pipes = Vec::from_iter(paths.iter().map(open_pipe));
+    while observer.has_disk_failed() {
+        std::thread::yield_now();
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lagging_standby_downloads_no_tail_that_a_checkpoint_has_replaced() {
+    let mut fixture = Fixture::new(0).await;
+    fixture.catch_up().await.unwrap();
+    let Fixture { store, owner, model, standby, .. } = &mut fixture;
+    model.has_full_pages = true;
+    owner.append_commit(model, &create_key(0), 1000);
+    owner.archive_tail().await;
+    let log = owner.archive.get_known_log_manifest(owner.log_id).unwrap();
+    let source = owner.partitions[&ROOT_PARTITION].1.clone();
+    while source.get_manifest().checkpoint.layers.is_empty() {
+        sleep_seconds(1).await;
+    }
+    source.stop();
+    owner.append_commit(model, &create_key(1), 50);
+    let tail = owner.archive.upload_segment(owner.log_id, &std::mem::take(&mut owner.tail)).await.unwrap();
+    let expected_range = tail.object_bytes / 2..tail.object_bytes * 2;
+    let predicted_log = LogChange::AddSegments(vec![tail]).apply(&log).unwrap();
+    *store.state.lock() = StoreState::default();
+    standby.download_tail(&predicted_log, source.get_manifest().checkpoint.replay_start).await.unwrap();
+    let downloaded_bytes = store.state.lock().get_bytes;
+    assert!(expected_range.contains(&downloaded_bytes), "downloaded {downloaded_bytes} bytes");
 }

@@ -8,6 +8,7 @@ use tokio::time::Instant;
 
 use super::owned_log::OwnedLog;
 use crate::Cluster;
+use crate::directory::{Directory, NodeEntry};
 use crate::messages::{PrepareStandby, send_request};
 use crate::placement::successors::Assignment;
 use crate::standby::feed::build_update;
@@ -90,9 +91,16 @@ impl MovePreparation<'_> {
         partitions: &[PartitionId],
         is_urgent: bool,
     ) -> Option<bool> {
-        let context = &self.cluster.membership.context;
+        let membership = &self.cluster.membership;
         let request =
             PrepareStandby { update: build_update(self.cluster, self.owned, partitions)?, is_urgent };
-        send_request(context, successor, request, REQUEST_TIMEOUT).await.ok()?.ok()
+        let log_id = membership.read_directory().get_node(successor).and_then(NodeEntry::get_open_log);
+        // The moves to all other successors wait for this reply too.
+        let has_failed = |directory: &Directory| log_id.filter(|&log_id| !directory.is_log_open(log_id));
+        tokio::select! {
+            biased;
+            reply = send_request(&membership.context, successor, request, REQUEST_TIMEOUT) => reply.ok()?.ok(),
+            _ = membership.wait_for_directory(has_failed) => None,
+        }
     }
 }

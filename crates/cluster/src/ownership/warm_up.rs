@@ -158,11 +158,14 @@ pub(crate) fn start_tail_warm_up(
         if let Some(standby) = cluster.followers.get_standby(partition).filter(|standby| standby.is_seeded())
         {
             let predicted_log = predicted_log.clone();
+            let stored_start = warm.get_manifest(partition).map(|manifest| manifest.checkpoint.replay_start);
+            let replay_start =
+                stored_start.max(cluster.followers.get_replay_start(partition)).unwrap_or_default();
             cluster
                 .membership
                 .context
                 .tasks
-                .spawn(async move { standby.download_tail(&predicted_log).await });
+                .spawn(async move { standby.download_tail(&predicted_log, replay_start).await });
             continue;
         }
         match warm.manifests.get(&partition) {

@@ -1,12 +1,12 @@
 //! The standby's side: one task for each followed partition, which catches up with the latest manifests.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use pindb_archive::{ArchiveError, CatchUpMode, PartitionStandby};
+use pindb_protocol::partition_manifest::LogPosition;
 use pindb_protocol::{CpuUsage, LogManifest, PartitionId};
 use tokio::sync::watch;
 
@@ -74,6 +74,11 @@ impl Followers {
         Some(self.0.lock().get(&partition)?.standby.clone())
     }
 
+    /// That of the latest manifest from the owner, which the standby may not have reached.
+    pub fn get_replay_start(&self, partition: PartitionId) -> Option<LogPosition> {
+        Some(self.0.lock().get(&partition)?.target.borrow().partition.manifest.checkpoint.replay_start)
+    }
+
     pub fn is_seeded(&self, partition: PartitionId) -> bool {
         self.get_standby(partition).is_some_and(|standby| standby.is_seeded())
     }
@@ -117,16 +122,23 @@ pub(crate) fn apply_update(
             return StandbyReport::default();
         }
         let mut followers = cluster.followers.0.lock();
-        let follower = match followers.entry(id) {
-            Entry::Occupied(entry) => entry.into_mut(),
-            Entry::Vacant(entry) => {
+        let follower = match followers.get_mut(&id) {
+            Some(follower) => follower,
+            None => {
                 let standby = Arc::new(PartitionStandby::new(&cluster.archive, id));
+                followers.values().for_each(|other| standby.inherit_prepared_entities(&other.standby));
                 let first_target = Target { number: 0, partition: partition.clone(), log: log.clone(), mode };
                 let ((target, targets), (progress_sender, progress)) =
                     (watch::channel(first_target), watch::channel(Progress::default()));
                 let task = run_follower(membership.clone(), standby.clone(), targets, progress_sender);
                 membership.context.tasks.to_runtime_scope(cluster.archive.get_runtime().clone()).spawn(task);
-                entry.insert(Follower { standby, target, progress, update_time: now, mode_end_time: now })
+                followers.entry(id).or_insert(Follower {
+                    standby,
+                    target,
+                    progress,
+                    update_time: now,
+                    mode_end_time: now,
+                })
             }
         };
         if follower.target.borrow().partition.manifest.epoch <= epoch {

@@ -1,4 +1,4 @@
-//! A disk that is full, or that returns wrong data or none.
+//! A disk that is full, that stalls, or that returns wrong data or none.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
+use pindb_executor::DiskTimeout;
 use pindb_protocol::page_delta::{compute_image_checksum, compute_page_checksum};
 use pindb_protocol::{PAGE_BYTES, PageSource, RestoreError};
 use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
@@ -41,7 +42,7 @@ fn read_data(storage: &Storage, database: &Database) -> Result<Vec<u8>> {
 }
 
 fn list_files(storage: &Storage) -> impl Iterator<Item = &File> {
-    storage.0.cache.spill.files.iter().map(|spill_file| &spill_file.file)
+    storage.0.cache.spill.files.iter().map(|spill_file| &*spill_file.file)
 }
 
 fn list_spilled_pages(storage: &Storage) -> Vec<(&File, u64)> {
@@ -187,4 +188,37 @@ fn a_full_disk_refuses_new_data_and_loses_none() {
     }
     databases.truncate(4);
     assert_eq!(read_data(&storage, &create_database(&storage).unwrap()).unwrap().len(), 300_000);
+}
+
+/// Runs `check` after an operation has exceeded `timeout`, and returns once that operation has ended.
+fn check_during_stall(timeout: &DiskTimeout, check: impl FnOnce()) {
+    let (sender, receiver) = std::sync::mpsc::channel::<()>();
+    timeout.run_operation(move || Ok(receiver.recv())).unwrap_err();
+    check();
+    drop(sender);
+    while timeout.is_stalled() {
+        std::thread::yield_now();
+    }
+}
+
+#[test]
+fn stalled_writes_are_refused_while_reads_go_on() {
+    let storage = create_storage(0);
+    let database = create_database(&storage).unwrap();
+    check_during_stall(&storage.0.cache.spill.write_timeout, || {
+        assert_eq!(create_database(&storage).err(), Some(StorageError::CacheFull));
+        assert_eq!(read_data(&storage, &database).unwrap().len(), 300_000);
+    });
+    create_database(&storage).unwrap();
+}
+
+#[test]
+fn stalled_reads_fail_and_no_further_page_is_spilled() {
+    let storage = create_storage(0);
+    let database = create_database(&storage).unwrap();
+    check_during_stall(&storage.0.cache.spill.read_timeout, || {
+        assert!(matches!(read_data(&storage, &database), Err(StorageError::CacheDamaged(_))));
+        assert_eq!(create_database(&storage).err(), Some(StorageError::CacheFull));
+    });
+    assert_eq!(read_data(&storage, &database).unwrap().len(), 300_000);
 }

@@ -190,11 +190,9 @@ impl PageTable {
     ) -> std::io::Result<Frame> {
         let (spill, mut frame) = (&self.cache.spill, Frame::allocate());
         if !spill.read_without_blocking(address, &mut frame) {
-            self.cache.run_blocking(|| {
-                let run_start = -i64::from(page_index % RUN_PAGES as u32);
-                spill.read_ahead(address, run_start..run_start + RUN_PAGES as i64);
-                spill.read(address, &mut frame)
-            })?;
+            let run_start = -i64::from(page_index % RUN_PAGES as u32);
+            let distances = run_start..run_start + RUN_PAGES as i64;
+            frame = self.cache.run_blocking(|| spill.read_page(address, distances, frame))?;
         }
         if compute_page_checksum(page_index, &*frame) != checksum {
             return Err(std::io::Error::other("the checksum does not match"));

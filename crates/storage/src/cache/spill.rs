@@ -5,10 +5,13 @@ use std::io::{self, IoSliceMut};
 use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
+use pindb_executor::DiskTimeout;
 use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::Page;
 use rustix::fs::{Advice, fadvise, fstatvfs};
@@ -16,6 +19,7 @@ use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::convert_to_bytes;
 use super::extent_allocator::ExtentAllocator;
+use super::frame::Frame;
 use crate::StorageConfig;
 use crate::error::{Result, StorageError};
 
@@ -24,6 +28,8 @@ const FILE_COUNT: usize = 8;
 const POSITION_BITS: u32 = 28;
 /// How far a file may grow between two checks of the free disk space.
 const GROWTH_STEP_BYTES: u64 = 4 << 20;
+/// A timeout fails calls, so it is longer than the delays of a busy disk.
+const DISK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A file index and a position in that file, counted in pages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -51,13 +57,15 @@ impl SpillAddress {
 }
 
 pub(super) struct SpillFile {
-    pub file: File,
+    pub file: Arc<File>,
     allocator: Mutex<ExtentAllocator>,
     allowed_size_bytes: AtomicU64,
 }
 
 pub(super) struct SpillStore {
     pub files: Vec<SpillFile>,
+    pub read_timeout: DiskTimeout,
+    pub write_timeout: DiskTimeout,
     capacity_pages: i64,
     disk_reserve_bytes: u64,
     used_pages: AtomicI64,
@@ -78,13 +86,15 @@ impl SpillStore {
         let create_file = |_| {
             let allocator = Mutex::new(ExtentAllocator::new(file_pages));
             Ok(SpillFile {
-                file: tempfile::tempfile_in(directory)?,
+                file: Arc::new(tempfile::tempfile_in(directory)?),
                 allocator,
                 allowed_size_bytes: AtomicU64::new(0),
             })
         };
         Ok(Self {
             files: (0..FILE_COUNT).map(create_file).collect::<io::Result<_>>()?,
+            read_timeout: DiskTimeout::new(DISK_TIMEOUT),
+            write_timeout: DiskTimeout::new(DISK_TIMEOUT),
             capacity_pages: i64::from(file_pages) * FILE_COUNT as i64,
             disk_reserve_bytes: config.disk_reserve_bytes,
             used_pages: AtomicI64::new(0),
@@ -167,38 +177,49 @@ impl SpillStore {
     }
 
     fn write_at(&self, address: SpillAddress, pages: &[Page]) -> io::Result<()> {
+        // Pages that could not be read back stay in memory.
+        self.read_timeout.check_stall()?;
         let (file, offset) = self.locate(address);
         let allowed_size_bytes = &self.files[address.get_file_index()].allowed_size_bytes;
         let end = offset + size_of_val(pages) as u64;
         if end > allowed_size_bytes.load(Relaxed) {
-            let disk = fstatvfs(file)?;
+            let file = file.clone();
+            let disk = self.write_timeout.run_operation(move || Ok(fstatvfs(file)?))?;
             // A file system without a fixed size reports 0 for all block counts.
             if disk.f_blocks > 0 && disk.f_bavail * disk.f_frsize < self.disk_reserve_bytes {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             allowed_size_bytes.fetch_max(end + GROWTH_STEP_BYTES, Relaxed);
         }
-        file.write_all_at(pages.as_flattened(), offset)
+        let (file, pages) = (file.clone(), pages.to_vec());
+        self.write_timeout.run_operation(move || file.write_all_at(pages.as_flattened(), offset))
     }
 
     /// Reads a page if the kernel has it in memory.
     pub fn read_without_blocking(&self, address: SpillAddress, page: &mut Page) -> bool {
         self.read_counter.increment(1);
         let (file, offset) = self.locate(address);
-        preadv2(file, &mut [IoSliceMut::new(page)], offset, ReadWriteFlags::NOWAIT) == Ok(PAGE_BYTES)
+        // Even this read starts the kernel's read-ahead, which waits once the device's queue is full.
+        !self.read_timeout.is_stalled()
+            && preadv2(file, &mut [IoSliceMut::new(page)], offset, ReadWriteFlags::NOWAIT) == Ok(PAGE_BYTES)
     }
 
-    /// Asks the kernel to read the pages at the given distances from `address`.
-    pub fn read_ahead(&self, address: SpillAddress, distances: Range<i64>) {
-        let offset = convert_to_bytes(i64::from(address.get_position()) + distances.start);
+    /// Reads a page into `frame`, and asks the kernel to read the pages at `distances` from it too.
+    pub fn read_page(
+        &self,
+        address: SpillAddress,
+        distances: Range<i64>,
+        mut frame: Frame,
+    ) -> io::Result<Frame> {
+        let first_offset = convert_to_bytes(i64::from(address.get_position()) + distances.start);
         let length = NonZeroU64::new(convert_to_bytes(distances.end - distances.start));
-        // The call is only a hint, and the read that follows reports any error.
-        let _ = fadvise(self.locate(address).0, offset, length, Advice::WillNeed);
-    }
-
-    pub fn read(&self, address: SpillAddress, page: &mut Page) -> io::Result<()> {
         let (file, offset) = self.locate(address);
-        file.read_exact_at(page, offset)
+        let file = file.clone();
+        self.read_timeout.run_operation(move || {
+            // The call is only a hint, and the read that follows reports any error.
+            let _ = fadvise(&file, first_offset, length, Advice::WillNeed);
+            file.read_exact_at(&mut *frame, offset).map(|()| frame)
+        })
     }
 
     pub fn free(&self, addresses: &[SpillAddress]) {
@@ -209,7 +230,7 @@ impl SpillStore {
         }
     }
 
-    fn locate(&self, address: SpillAddress) -> (&File, u64) {
+    fn locate(&self, address: SpillAddress) -> (&Arc<File>, u64) {
         (&self.files[address.get_file_index()].file, convert_to_bytes(address.get_position()))
     }
 }

@@ -43,6 +43,39 @@ pub fn partition_is_released_written_elsewhere_and_reclaimed_on_the_same_log() {
     }
 }
 
+#[test]
+fn standby_keeps_its_prepared_pages_across_a_split() {
+    for seed in 0..2 {
+        check_scenario_once(seed, create_standby_settings(Settings::default()), async |world, target| {
+            *world.traffic.lock() = None;
+            sleep_ms(5000).await;
+            target.call_owner(Operation::Write { byte_count: 100 << 10 }).await.unwrap();
+            let standby = target.wait_for_standby().await;
+            let (page_file_count, parent) =
+                (count_page_files(world, standby), target.get_manifest().partition);
+            // A pin splits the entity's hash from its neighbours.
+            target.move_to(target.owner.node_index).await;
+            wait_until("the partition is split", || target.get_manifest().partition != parent).await;
+            sleep_ms(5000).await;
+            let version = target.write_repeatedly(3).await;
+            assert_eq!(target.wait_for_standby().await, standby);
+            assert_eq!(count_page_files(world, standby), page_file_count);
+            assert_eq!(target.fail_over().await, Takeover::from_prepared_pages(standby, version));
+        });
+    }
+}
+
+#[test]
+fn shutdown_does_not_wait_for_a_standby_that_has_just_failed() {
+    check_standby_scenario(2, async |world, target, standby| {
+        let version = target.write_repeatedly(3).await;
+        world.get_process(standby).set_paused(true);
+        let shutdown = target.owner.run_on_cluster(async |cluster| cluster.shut_down().await);
+        timeout(Duration::from_secs(3), shutdown).await.expect("the shutdown took over 3 s").unwrap();
+        assert_eq!(Target::find(&target.world).call_owner(Operation::QuorumRead).await, Ok(version));
+    });
+}
+
 /// Cuts the owner's power, and returns when `standby` starts to download the predicted tail. The result tells whether
 /// the log has been closed before the end of a segment that the standby requested.
 async fn wait_for_tail_download(target: &Target, standby: usize) -> impl FnOnce() -> bool {
@@ -285,6 +318,11 @@ fn standby_with_a_wiped_disk_restores_from_the_archive() {
 #[test]
 pub fn standby_with_a_corrupt_disk_restores_from_the_archive() {
     check_standby_with_disk_fault(StandbyFault::Corrupt, "disk_cache_failures");
+}
+
+#[test]
+fn standby_with_a_stalled_disk_restores_from_the_archive() {
+    check_standby_with_disk_fault(StandbyFault::Stalled, "disk_cache_failures");
 }
 
 #[test]
