@@ -25,13 +25,16 @@ Every wait for these files has a timeout, after which the operation fails as on 
 
 A timeout is ten waits, so a paused or starved process does not take its own delay for the disk's.
 
+`RWF_NOWAIT` does not suffice for reads on the calling thread. A recent kernel starts to read the missing pages, and waits if the device's queue is full. In a failover
+of 1,000 entities to a standby with hung reads, 50 workers were blocked that way before the first timeout. On ext4, XFS and Btrfs, `cachestat` therefore comes first.
+
 ## Cost
 
 Each write, and each read that reaches the device, changes threads twice. A transaction that writes 400 MB into a page cache of 32 MiB and is rolled back took
 0.43 to 0.77 s instead of 0.24 to 0.38 s, and 0.55 s more CPU time (fifteen calls each, in three alternating runs on four cores). That is about 90 µs of CPU time for each
-write of 64 KiB. A call whose pages are in memory does no further work.
+write of 64 KiB. A read from the kernel's memory takes one more system call. A call whose pages are in the page cache does no further work.
 
 ## What remains
 
 - A host with a stalled disk keeps its partitions, as one with a failing disk does. Its capacity is then its memory, and `PindbCacheDiskErrors` fires.
-- A read that must not block still starts the kernel's read-ahead, which can wait for a full device queue before the first timeout has stopped further reads.
+- On a file system without `RWF_NOWAIT`, such as tmpfs or ZFS, reads of the disk cache have no timeout.

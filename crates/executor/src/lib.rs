@@ -2,6 +2,7 @@
 
 mod background_runtime;
 mod blocking_pool;
+mod cached_reader;
 mod combined_wakeups;
 mod cpu_meter;
 mod descriptor_budget;
@@ -18,6 +19,7 @@ mod test_clock;
 mod time_slice;
 mod timer;
 
+pub use cached_reader::CachedReader;
 pub use combined_wakeups::{combine_wakeups, permit_combined_wakeups};
 pub use cpu_meter::{CapacityMeter, CpuMeter, count_cores};
 pub use descriptor_budget::{DESCRIPTOR_BUDGET, DescriptorBudget};

@@ -1,57 +1,68 @@
 //! The disk cache's directory. Only `list_files` waits for the disk without a timeout.
 
+use std::borrow::Borrow;
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use pindb_executor::DiskTimeout;
+use pindb_executor::{CachedReader, DiskTimeout};
 use rustix::fs::{CWD, Mode, OFlags, ResolveFlags, openat2};
-use rustix::io::{Errno, ReadWriteFlags, preadv2};
+use rustix::io::Errno;
 
 use super::{CacheDisk, CacheFile, DiskAccess};
 
 /// A timeout costs a read of the object store or a retry, and no cached data.
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Writes often stall while reads work, as on a frozen file system.
 #[derive(Clone)]
-struct Timeouts {
+struct DiskState {
+    cached_reader: CachedReader,
+    /// Writes often stall while reads work, as on a frozen file system.
     reads: DiskTimeout,
     writes: DiskTimeout,
 }
 
-impl Timeouts {
-    fn new(duration: Duration) -> Self {
-        Self { reads: DiskTimeout::new(duration), writes: DiskTimeout::new(duration) }
+impl DiskState {
+    fn new(cached_reader: CachedReader, timeout: Duration) -> Self {
+        Self { cached_reader, reads: DiskTimeout::new(timeout), writes: DiskTimeout::new(timeout) }
     }
 
-    /// Tries `read` on the calling thread without blocking, and then on an I/O thread if `access` allows that.
-    fn run_read(
+    /// Reads on the calling thread if that does not block, and otherwise on an I/O thread if `access` allows that.
+    fn read_bytes<F: Borrow<File>>(
         &self,
+        open: impl Fn(DiskAccess) -> io::Result<F> + Send + 'static,
         buffer: &mut [u8],
+        offset: u64,
         access: DiskAccess,
-        read: impl Fn(&mut [u8], DiskAccess) -> io::Result<()> + Send + 'static,
     ) -> io::Result<()> {
-        // Even a read that does not block starts the kernel's read-ahead, which waits once the device's queue is full.
         self.reads.check_stall()?;
-        match read(buffer, DiskAccess::NonBlocking) {
+        let read_cached = |file: F| match self.cached_reader.read_bytes(file.borrow(), buffer, offset) {
+            // This file system, such as tmpfs, cannot tell whether a read would block.
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => {
+                file.borrow().read_exact_at(buffer, offset)
+            }
+            result => result,
+        };
+        match open(DiskAccess::NonBlocking).and_then(read_cached) {
             Err(error) if error.kind() == io::ErrorKind::WouldBlock && access == DiskAccess::Blocking => {}
             result => return result,
         }
         let mut content = vec![0; buffer.len()];
-        let read_content = move || read(&mut content, DiskAccess::Blocking).map(|()| content);
-        buffer.copy_from_slice(&self.reads.run_operation(read_content)?);
+        let read = move || {
+            open(DiskAccess::Blocking)?.borrow().read_exact_at(&mut content, offset).map(|()| content)
+        };
+        buffer.copy_from_slice(&self.reads.run_operation(read)?);
         Ok(())
     }
 }
 
 pub struct LocalCacheDisk {
     directory: PathBuf,
-    timeouts: Timeouts,
+    state: DiskState,
 }
 
 impl LocalCacheDisk {
@@ -61,7 +72,10 @@ impl LocalCacheDisk {
 
     pub fn open_with_timeout(directory: &Path, timeout: Duration) -> io::Result<Arc<Self>> {
         std::fs::create_dir_all(directory)?;
-        Ok(Arc::new(Self { directory: directory.into(), timeouts: Timeouts::new(timeout) }))
+        Ok(Arc::new(Self {
+            directory: directory.into(),
+            state: DiskState::new(CachedReader::new(directory)?, timeout),
+        }))
     }
 
     /// Runs `operation` with the path of the file `name`.
@@ -71,7 +85,7 @@ impl LocalCacheDisk {
         operation: impl FnOnce(&Path) -> io::Result<T> + Send + 'static,
     ) -> io::Result<T> {
         let path = self.directory.join(name);
-        self.timeouts.writes.run_operation(move || operation(&path))
+        self.state.writes.run_operation(move || operation(&path))
     }
 }
 
@@ -96,22 +110,21 @@ impl CacheDisk for LocalCacheDisk {
 
     fn read_file(&self, name: &str, buffer: &mut [u8], offset: u64, access: DiskAccess) -> io::Result<()> {
         let path = self.directory.join(name);
-        let read =
-            move |buffer: &mut [u8], access| open_file(&path, access)?.read_bytes(buffer, offset, access);
-        self.timeouts.run_read(buffer, access, read)
+        self.state.read_bytes(move |access| open_file(&path, access), buffer, offset, access)
     }
 
     fn create_file(&self, name: &str) -> io::Result<Box<dyn CacheFile>> {
         let file = Some(Arc::new(self.change_file(name, create_file)?));
-        Ok(Box::new(LocalFile { file, timeouts: self.timeouts.clone(), is_temporary: false }))
+        Ok(Box::new(LocalFile { file, state: self.state.clone(), is_temporary: false }))
     }
 
     fn create_temporary_file(&self, name: &str, timeout: Option<Duration>) -> io::Result<Box<dyn CacheFile>> {
         let create =
             |path: &Path| create_file(path).and_then(|file| std::fs::remove_file(path).map(|()| file));
         let file = Some(Arc::new(self.change_file(name, create)?));
-        let timeouts = timeout.map_or_else(|| self.timeouts.clone(), Timeouts::new);
-        Ok(Box::new(LocalFile { file, timeouts, is_temporary: true }))
+        let state = timeout
+            .map_or_else(|| self.state.clone(), |timeout| DiskState::new(self.state.cached_reader, timeout));
+        Ok(Box::new(LocalFile { file, state, is_temporary: true }))
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
@@ -125,7 +138,7 @@ impl CacheDisk for LocalCacheDisk {
     }
 
     fn is_stalled(&self) -> bool {
-        self.timeouts.reads.is_stalled() || self.timeouts.writes.is_stalled()
+        self.state.reads.is_stalled() || self.state.writes.is_stalled()
     }
 }
 
@@ -144,7 +157,7 @@ fn open_file(path: &Path, access: DiskAccess) -> io::Result<File> {
 struct LocalFile {
     /// `None` only during the drop.
     file: Option<Arc<File>>,
-    timeouts: Timeouts,
+    state: DiskState,
     is_temporary: bool,
 }
 
@@ -157,12 +170,12 @@ impl LocalFile {
 impl CacheFile for LocalFile {
     fn read_bytes(&self, buffer: &mut [u8], offset: u64, access: DiskAccess) -> io::Result<()> {
         let file = self.clone_file();
-        self.timeouts.run_read(buffer, access, move |buffer, access| file.read_bytes(buffer, offset, access))
+        self.state.read_bytes(move |_| Ok(file.clone()), buffer, offset, access)
     }
 
     fn write_slices(&self, slices: Vec<(u64, Bytes)>) -> io::Result<()> {
         let file = self.clone_file();
-        self.timeouts.writes.run_operation(move || file.write_slices(slices))
+        self.state.writes.run_operation(move || file.write_slices(slices))
     }
 }
 
@@ -175,16 +188,9 @@ impl Drop for LocalFile {
     }
 }
 
+/// For a command's temporary file, which needs no timeout.
 impl CacheFile for File {
-    fn read_bytes(&self, buffer: &mut [u8], offset: u64, access: DiskAccess) -> io::Result<()> {
-        if access == DiskAccess::NonBlocking {
-            match preadv2(self, &mut [IoSliceMut::new(buffer)], offset, ReadWriteFlags::NOWAIT) {
-                Ok(byte_count) if byte_count == buffer.len() => return Ok(()),
-                // This file system, such as tmpfs, cannot tell whether a read would block.
-                Err(Errno::OPNOTSUPP) => {}
-                _ => return Err(io::ErrorKind::WouldBlock.into()),
-            }
-        }
+    fn read_bytes(&self, buffer: &mut [u8], offset: u64, _: DiskAccess) -> io::Result<()> {
         self.read_exact_at(buffer, offset)
     }
 

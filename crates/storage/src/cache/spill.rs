@@ -1,7 +1,7 @@
 //! The files that hold evicted pages. Their checksums stay in memory, in the page tables.
 
 use std::fs::File;
-use std::io::{self, IoSliceMut};
+use std::io;
 use std::num::{NonZeroU32, NonZeroU64};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
@@ -11,11 +11,10 @@ use std::time::Duration;
 
 use metrics::{Counter, counter};
 use parking_lot::Mutex;
-use pindb_executor::DiskTimeout;
+use pindb_executor::{CachedReader, DiskTimeout};
 use pindb_protocol::PAGE_BYTES;
 use pindb_protocol::page_delta::Page;
 use rustix::fs::{Advice, fadvise, fstatvfs};
-use rustix::io::{ReadWriteFlags, preadv2};
 
 use super::convert_to_bytes;
 use super::extent_allocator::ExtentAllocator;
@@ -64,6 +63,7 @@ pub(super) struct SpillFile {
 
 pub(super) struct SpillStore {
     pub files: Vec<SpillFile>,
+    cached_reader: CachedReader,
     pub read_timeout: DiskTimeout,
     pub write_timeout: DiskTimeout,
     capacity_pages: i64,
@@ -93,6 +93,7 @@ impl SpillStore {
         };
         Ok(Self {
             files: (0..FILE_COUNT).map(create_file).collect::<io::Result<_>>()?,
+            cached_reader: CachedReader::new(directory)?,
             read_timeout: DiskTimeout::new(DISK_TIMEOUT),
             write_timeout: DiskTimeout::new(DISK_TIMEOUT),
             capacity_pages: i64::from(file_pages) * FILE_COUNT as i64,
@@ -199,9 +200,7 @@ impl SpillStore {
     pub fn read_without_blocking(&self, address: SpillAddress, page: &mut Page) -> bool {
         self.read_counter.increment(1);
         let (file, offset) = self.locate(address);
-        // Even this read starts the kernel's read-ahead, which waits once the device's queue is full.
-        !self.read_timeout.is_stalled()
-            && preadv2(file, &mut [IoSliceMut::new(page)], offset, ReadWriteFlags::NOWAIT) == Ok(PAGE_BYTES)
+        !self.read_timeout.is_stalled() && self.cached_reader.read_bytes(file, page, offset).is_ok()
     }
 
     /// Reads a page into `frame`, and asks the kernel to read the pages at `distances` from it too.
