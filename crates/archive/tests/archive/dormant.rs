@@ -221,7 +221,7 @@ async fn an_entity_is_restored_without_the_object_store_from_half_an_hour_before
         Fixture::new(ArchiveConfig { garbage_collection_interval_seconds: 0, ..create_config(100_000) })
             .await;
     let directory = tempfile::tempdir().unwrap();
-    fixture.host.archive.attach_disk_cache(LocalCacheDisk::open(directory.path()).unwrap()).unwrap();
+    fixture.host.archive.attach_disk_cache(FaultyDisk::open(directory.path())).unwrap();
     fixture.host.release_partition(&mut fixture.model, ROOT_PARTITION, false).await;
     fixture.host.claim_partition(ROOT_PARTITION, pindb_protocol::Epoch(1), None).await;
     let count_entities_on_disk = |fixture: &Fixture, indexes: Range<usize>| {
