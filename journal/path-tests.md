@@ -26,4 +26,6 @@ Details that the rule needs:
 | Forwarded requests of 1,000 calls, beside an overload on 600 connections of a host with 2 cores | 0 | 0 |
 | The same on 3,000 connections and 1 core, alternating runs | 197; 235; 187; 268; 206 | 201; 297; 195; 175; 240 |
 
+With the same servers, the slowest hold of `scripts/measure-faults silent-death` took 822, 812 and 891 ms with the former Rust client, and 829, 847 and 909 ms with this one.
+
 **The cost.** A node of 0.5.0 ignores `probe_owner` and answers at once. A client of such a cluster therefore goes around an owner that has not responded for 1 s, until it does.

@@ -248,10 +248,9 @@ testScenario(
     const node = await startNode(echoArguments, { initialWindowSize: 1000, headerTableSize: 0 });
     const operations = repeatItem(6, (index) => ({
       arguments: ["ü".repeat(100_000 + index)],
-      idempotency_key: "k".repeat(20_000),
     }));
     assert.deepEqual(
-      await startDriver(node).runOperations(operations),
+      await startDriver(node, { token: "k".repeat(20_000) }).runOperations(operations),
       operations.map((operation) => operation.arguments),
     );
   },

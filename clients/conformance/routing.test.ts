@@ -127,12 +127,12 @@ testScenario(
 );
 
 testScenario(
-  "a name that no proxy would pass is refused at once",
+  "a name or a key that no proxy would pass is refused at once",
   HTTP2,
   async ({ startNode, startDriver }) => {
     const node = await startNode(succeed);
     const driver = startDriver(node);
-    for (const field of ["name", "method"])
+    for (const field of ["name", "method", "idempotency_key", "traceparent"])
       await assert.rejects(driver.runOperation({ [field]: "x".repeat(20_000) }), {
         code: "bad_request",
         outcome: "not_applied",

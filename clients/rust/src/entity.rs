@@ -17,8 +17,8 @@ use crate::reserved_keys::Checked;
 use crate::routes::RouteKey;
 use crate::{Client, Error, Idempotency, Outcome, RequestOptions, SqlResponse, Statement, StatementResult};
 
-/// Valid names need far less. A proxy may reset the stream of a longer path, which would cause retries.
-const MAX_PATH_BYTES: usize = 8192;
+/// Valid names and keys need far less. A proxy may reset the stream of a longer head, which would cause retries.
+const MAX_HEAD_BYTES: usize = 8192;
 const ESCAPED_CHARACTERS: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_').remove(b'.').remove(b':');
 
 pub(crate) fn encode_text(text: &str) -> Cow<'_, str> {
@@ -219,11 +219,15 @@ impl Entity {
     ) -> Result<Request, Error> {
         let mut request =
             Request::new(method, [&self.path, separator, suffix].concat(), &options.idempotency)?;
-        if request.path.len() > MAX_PATH_BYTES {
-            let byte_count = request.path.len();
-            let message =
-                format!("a name is too long: the path has {byte_count} bytes, not at most {MAX_PATH_BYTES}");
-            return Err(Error::invalid_request(message));
+        let key_bytes = match &options.idempotency {
+            Idempotency::Key(key) | Idempotency::NewKey(key) => key.len(),
+            _ => 0,
+        };
+        let head_bytes = request.path.len() + key_bytes + self.traceparent.len();
+        if head_bytes > MAX_HEAD_BYTES {
+            return Err(Error::invalid_request(format!(
+                "the path, the key and the traceparent have {head_bytes} bytes, but at most {MAX_HEAD_BYTES} are allowed"
+            )));
         }
         request.entity_hash = self.key.hash;
         // Only calls and SQL have a body, and only they can be restricted.

@@ -16,8 +16,8 @@ import { RouteDiscovery } from "./route-discovery.ts";
 import { Routes } from "./routes.ts";
 import { SequenceCache } from "./sequence-cache.ts";
 
-/** Valid names need far less. A proxy may reset the stream of a longer path, which would cause retries. */
-const MAX_PATH_BYTES = 8192;
+/** Valid names and keys need far less. A proxy may reset the stream of a longer head, which would cause retries. */
+const MAX_HEAD_BYTES = 8192;
 
 /** Sends a client's requests, and holds the state that they share. */
 export class Transport {
@@ -69,9 +69,11 @@ export class Transport {
   ): Promise<unknown> {
     checkOptionNames(options, REQUEST_OPTION_NAMES);
     const request = this.requestFactory.createRequest(target, suffix, body, options, batchPrefix);
-    if (request.path.length > MAX_PATH_BYTES)
+    const headBytes =
+      request.path.length + (options.idempotencyKey?.length ?? 0) + (options.traceparent?.length ?? 0);
+    if (headBytes > MAX_HEAD_BYTES)
       throw createInvalidRequestError(
-        `a name is too long: the path has ${request.path.length} bytes, not at most ${MAX_PATH_BYTES}`,
+        `the path, idempotencyKey and traceparent have ${headBytes} bytes, but at most ${MAX_HEAD_BYTES} are allowed`,
       );
     const { minSequence = 0 } = target;
     if (target.maxStalenessMs && body && request.isReadOnly && !request.isQuorumRead)

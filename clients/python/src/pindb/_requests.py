@@ -19,8 +19,8 @@ from ._sequence_cache import SequenceCache
 SqlValue = int | float | str | bytes | None
 Statement = str | tuple[str, Sequence[SqlValue] | Mapping[str, SqlValue]]
 Result = TypeVar("Result")
-# Valid names need far less. A proxy may reset the stream of a longer path, which would cause retries.
-_MAX_PATH_BYTES = 8192
+# Valid names and keys need far less. A proxy may reset the stream of a longer head, which causes retries.
+_MAX_HEAD_BYTES = 8192
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -136,11 +136,12 @@ class Request(Generic[Result]):
         self.batch_prefix = batch_prefix
         self.target = target
         self.path = f"{target.path}/{suffix}"
-        if target is not CLUSTER_TARGET and len(self.path) > _MAX_PATH_BYTES:
-            message = (
-                f"a name is too long: the path has {len(self.path)} bytes, not at most {_MAX_PATH_BYTES}"
+        head_bytes = len(self.path) + len(options.idempotency_key or "") + len(options.traceparent or "")
+        if head_bytes > _MAX_HEAD_BYTES and target is not CLUSTER_TARGET:
+            raise create_invalid_request_error(
+                f"the path, idempotency_key and traceparent have {head_bytes} bytes, "
+                f"but at most {_MAX_HEAD_BYTES} are allowed"
             )
-            raise create_invalid_request_error(message)
         self.body = body
         self.options = options
         self.idempotency_key = options.idempotency_key
