@@ -82,3 +82,40 @@ The resident memory varies with the page cache that a standby allocates for the 
 uploaded 13 MB of checkpoints, 10 MB of compactions and 9 MB of dormant layers. After a restart, the hosts had 366 and 386 MiB. No run covers a merge for erasure at this size, or a remote store.
 
 With `--stored 0 --deleted 0 --churn 100000`, each host had 59 MiB before and 340 MiB after with the earlier code, and 63 and 130 MiB with this. Most of those names had not reached a checkpoint.
+
+## Reads and splits
+
+Memory grew with each dormant entity that was read, and a listing's work with names times splits.
+
+| Problem | Option | Verdict |
+|---|---|---|
+| Reads | Drop every small idle database, whether the disk cache has it or not | Written first, and not measured. A host whose disk cache is full would read its active entities from the object store, and could not call them in an outage. |
+| Reads | **Drop the dormant ones, and bound the others** | Active entities behave as before, up to 690,000 with 3 GiB of page cache. |
+| Splits | Only rewrite inherited layers at once | A host runs one rewrite at a time, which took 2 to 3 minutes for 1,000 pins below. Listings would fail meanwhile. |
+| Splits | **A host's scans share one page, and its partitions one index. Those with at most a quarter of a layer rewrite it.** | A partition usually reads one block of each layer for a page. The rewrite serves queries, and hosts that have only narrow partitions. |
+| Alarms | Restore the entities of the next 30 minutes into the page cache | With a daily alarm on 8 million entities, that is 170,000 more cached ones. |
+| Alarms | **Copy their blocks to the disk cache** | No memory, and the later restore saves its read. Gaps between blocks are not downloaded, since sparse alarms would then fetch whole layers. |
+
+**Method.** `pindb dev` ran one host, three relays and the local object store on 8 cores of a busy 32-core machine, with its data in a tmpfs. `/v1/batch` created 8 million entities of one row each, with random
+32-digit names, in 180 s. `archive.max_active_entities=50000` on 16 partitions left 800,000 active and 7.2 million dormant, about 7 minutes later. Each run started from a copy of that directory, with
+`node.memory_mib=8192` and `host.cache_mib=256`. It read 300,000 random entities among the first 6 million once each, and then pinned 100 new names. Each step listed up to 15 pages of 100 names, at
+different prefixes. Every value and page was checked. The builds alternated, three runs each. "Before" is 94a2147a with LTO, and "after" has none.
+
+| | Resident MiB, before | After | Median page in ms, before | After |
+|---|---|---|---|---|
+| 20 s after the start | 336, 335, 338 | 324, 326, 324 | 19, 16, 16 | 19, 15, 16 |
+| After the reads | 1,321, 1,312, 1,324 | 617, 630, 619 | 32, 38, 31 | 25, 22, 22 |
+| 10 s after the pins | 1,166, 1,155, 1,158 | 844, 868, 882 | 3,852, 4,213, 2,919 | 85, 56, 64 |
+| 30 s after that step | 1,174, 1,173, 1,173 | 745, 770, 763 | 3,395, 2,986, 2,557 | 73, 56, 53 |
+
+| | Before | After |
+|---|---|---|
+| Cached entities and spill files after the reads | 299,700 and 4.1 GiB | 66,900 and none |
+| Duration of the reads, s | 29, 31, 26 | 36, 32, 26 |
+| Dormant indexes after the pins (21 MB without them) | 288 MB | 23 to 30 MB |
+| Slowest page after the pins | 5.5 s | 118 ms |
+| Uploads of dormant layers within 45 s of the pins | 0 | 219 to 323 MB |
+
+What remains grows with the partitions. With 1,000 pins and only 1,000 reads, the new build rose from 380 MiB to 2.1 GiB in both of two runs. The longer run was back at 800 MiB after 150 s, when its compactions had ended and
+820 MB of dormant layers were rewritten. The dormant indexes stayed below 33 MB, so the peak is probably each child's copy of the active layers' indexes; it was not profiled. A page then took 330 to 940 ms, since each of 2,000
+partitions decodes a block. Two of the first 15 pages of one run got 503 `no_owner`.
