@@ -11,7 +11,8 @@
 //! former owner that still runs, which usually refuses the call.
 //!
 //! An owner can also become reachable again on the same route. So an entity's calls that retry a route all become due
-//! when the first of their timers expires. On their own timers, they would reach that owner in any order.
+//! when the first of their timers expires. On their own timers, they would reach that owner in any order. A new call
+//! joins them, since it would otherwise reach that owner first.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -272,9 +273,14 @@ fn find_due_route(source: &impl RouteSource, key: &EntityKey) -> Option<Route> {
             {
                 Some(stale_route.clone())
             }
+            Condition::RetryIsDue => Some(Route::Unknown),
             _ => None,
         });
-        stale_route.or(entity.resumed_id.map(|_| Route::Unknown))
+        // A local owner keeps the order itself, and may serve other clients meanwhile.
+        let has_retry =
+            |(condition, _): &(_, _)| matches!(condition, Condition::RouteChange { has_retry: true, .. });
+        let is_retried = matches!(route, Route::Remote { .. }) && entity.by_condition.iter().any(has_retry);
+        stale_route.or(entity.resumed_id.map(|_| Route::Unknown)).or(is_retried.then_some(route))
     })
 }
 
@@ -361,7 +367,7 @@ impl RouteSource for Cluster {
 }
 
 impl Cluster {
-    /// Returns the stale route of calls to `key` that have yet to be resumed after a route change. A new call that
+    /// Returns the stale route of calls to `key` that have yet to be resumed after a route change or for a retry. A new call that
     /// passes it to [`Self::refresh_route`] is resumed after them.
     pub fn find_due_route(&self, key: &EntityKey) -> Option<Route> {
         find_due_route(self, key)

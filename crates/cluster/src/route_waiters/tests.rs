@@ -33,10 +33,16 @@ impl RouteSource for TestRoutes {
 
     fn lock_routes(&self) -> impl Fn(&EntityKey) -> Route {
         let epoch = self.epoch.lock();
-        move |key| {
-            epoch.filter(|_| key.name() == "moved").map_or(Route::Unknown, |epoch| Route::Local { epoch })
+        move |key| match key.name() {
+            "moved" => epoch.map_or(Route::Unknown, |epoch| Route::Local { epoch }),
+            "remote" => create_remote_route("running"),
+            _ => Route::Unknown,
         }
     }
+}
+
+fn create_remote_route(node_id: &str) -> Route {
+    Route::Remote { node_id: node_id.into(), url: "".into(), epoch: Epoch(1), path: Default::default() }
 }
 
 impl TestRoutes {
@@ -225,8 +231,7 @@ async fn a_later_call_waits_for_a_running_former_owner_to_refuse_an_earlier_one(
         ("failed", 100, [1, 0], Duration::ZERO),
     ] {
         let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
-        let (node_id, url, path) = (owner.into(), "".into(), Default::default());
-        let old_route = Route::Remote { node_id, url, epoch: Epoch(1), path };
+        let old_route = create_remote_route(owner);
         let (earlier_routes, earlier_route) = (routes.clone(), old_route.clone());
         let mut earlier_call = Box::pin(run_ordered_call(async move {
             let key = EntityKey::new("Flight", "moved").unwrap();
@@ -247,4 +252,26 @@ async fn a_later_call_waits_for_a_running_former_owner_to_refuse_an_earlier_one(
         assert_eq!(tokio::join!(earlier_call, later_call).1, expected_delay, "{owner}");
         assert_eq!(*routes.attempts.lock(), expected_order.map(|index| (index, 2)), "{owner}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_call_follows_those_that_wait_to_retry_an_unchanged_route() {
+    let (routes, start_time) = (Arc::new(TestRoutes::default()), Instant::now());
+    let calls = [0, 1, 2].map(|index| {
+        let routes = routes.clone();
+        tokio::spawn(run_ordered_call(async move {
+            let key = EntityKey::new("Flight", "remote").unwrap();
+            tokio::time::sleep(Duration::from_millis(100 * index)).await;
+            // Only the first call has failed on the route.
+            let stale_route =
+                find_due_route(&*routes, &key).or((index == 0).then(|| create_remote_route("running")));
+            if let Some(stale_route) = stale_route {
+                wait_for_retry(&routes, &key, &stale_route, Instant::now(), RETRY_INTERVAL).await;
+            }
+            routes.attempts.lock().push((index, 0));
+        }))
+    });
+    join_all(calls).await;
+    assert_eq!(*routes.attempts.lock(), [(0, 0), (1, 0), (2, 0)]);
+    assert_eq!(start_time.elapsed(), RETRY_INTERVAL);
 }
