@@ -26,7 +26,7 @@ Every wait for these files has a timeout, after which the operation fails as on 
 A timeout is ten waits, so a paused or starved process does not take its own delay for the disk's.
 
 `RWF_NOWAIT` does not suffice for reads on the calling thread. A recent kernel starts to read the missing pages, and waits if the device's queue is full. In a failover
-of 1,000 entities to a standby with hung reads, 50 workers were blocked that way before the first timeout. On ext4, XFS and Btrfs, `cachestat` therefore comes first.
+of 1,000 entities to a standby with hung reads, 50 workers were blocked that way before the first timeout. On ext4, XFS and Btrfs, `cachestat` therefore comes first. No worker was blocked then, and all entities were written within 2.2 s, against 1.3 s with a working disk (one run each).
 
 ## Cost
 

@@ -23,9 +23,12 @@ thread_local! {
 #[derive(Clone, Debug)]
 pub struct DiskTimeout {
     duration: Duration,
-    /// Each running operation that has timed out holds a clone of the inner `Arc`.
-    stall_token: Arc<Arc<()>>,
+    stall_token: Arc<StallToken>,
 }
+
+/// Each running operation that has timed out holds a clone.
+#[derive(Clone, Debug, Default)]
+struct StallToken(Arc<()>);
 
 fn start_io_thread() -> io::Result<Sender<Job>> {
     let (sender, jobs) = mpsc::channel::<Job>();
@@ -41,7 +44,7 @@ impl DiskTimeout {
     }
 
     pub fn is_stalled(&self) -> bool {
-        Arc::strong_count(&*self.stall_token) > 1
+        Arc::strong_count(&self.stall_token.0) > 1
     }
 
     /// Fails with `TimedOut` during a stall.
@@ -79,7 +82,7 @@ impl DiskTimeout {
                 Err(RecvTimeoutError::Disconnected) => panic!("a disk operation has panicked"),
             }
         }
-        _ = token_slot.set(Arc::clone(&*self.stall_token));
+        _ = token_slot.set(StallToken::clone(&self.stall_token));
         Err(self.create_error())
     }
 }
