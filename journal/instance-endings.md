@@ -56,7 +56,7 @@ A revoked `ctx` holds a copy of its session. Replacing the session's array of ti
 A queue like p-queue runs one call's job under another call, so the job's exception rolls nothing back. Rolling back every turn of a shared instance in which any handler fails after any write
 was built, and failed three tests: `failure_without_writes_keeps_the_write_of_the_previous_holder_of_a_lock`, `rejecting_another_call_keeps_the_rejecting_calls_writes` and
 `passing_a_caught_error_to_another_call_keeps_the_writes`. The last two also rule out the narrower version, which rolls back only if the writer has rejected the failing call's promise.
-Refusing a write while a read-only call waits for the writer was not built: a long poll that the writer wakes executes in the same way. So this stays open.
+Refusing a write while a read-only call waits for the writer was not built: a long poll that the writer wakes executes in the same way. [The authors of functions](function-authors.md) have since told these cases apart.
 
 ## Checks
 

@@ -2,6 +2,7 @@
 //
 // docs/transactions.md states the rules.
 
+import { getCallAuthor } from "./authors.ts";
 import { endCallInstances, takeSpareInstance } from "./call-instances.ts";
 import { attributeWrites, currentTurnId, type Handler, turnHandlers } from "./context.ts";
 import { cancelCall, failCausingCalls, newHandler, queueFailure, type TurnFailures } from "./handler.ts";
@@ -41,6 +42,8 @@ function needsRollback(session: Session, failures: TurnFailures, hasRunConstruct
   for (const cause of failures.causes.keys()) {
     if (cause.readOnlyCallId !== undefined) continue;
     if (cause.firstWriteIndex !== undefined) return true;
+    if (cause.callId !== undefined && host.hasForeignWrite(getCallAuthor(cause.callId), !hasInstancePerCall))
+      return true;
     if (!hasInstancePerCall && hasFailedAfterFailedWrite(cause, failures)) return true;
   }
   // Only the end of its instance makes sure that memory holds no work of a message, which its retry would repeat.

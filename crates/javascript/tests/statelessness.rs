@@ -239,7 +239,6 @@ fn step_of_a_helper_that_renames_ctx_is_located() {
 }
 
 #[test]
-#[should_panic(expected = "the package's step is not located")]
 fn plain_step_of_a_package_is_located() {
     let class = format_class("static durableMethods = ['run']; cache = {}; run() { pay(this.ctx); }");
     let main = format!("import {{ pay }} from 'payments'; {class}");
@@ -249,10 +248,24 @@ fn plain_step_of_a_package_is_located() {
 }
 
 #[test]
-#[should_panic(expected = "but the reason is None")]
 fn method_that_is_replaced_after_loading_counts() {
-    let members = "help() {} run() { Test.prototype.help = function () { this.count = 1; }; this.help(); }";
-    assert_reason(&[("index.js", &format_class(members))], Some("count"));
+    for change in ["Test.prototype.help = help", "Object.assign(Test.prototype, { help })"] {
+        let help = "function help() { this.count = 1; }";
+        let class = format_class("help() {} run() { patch(); this.help(); }");
+        let source = format!("{class} {help} const patch = () => {change};");
+        assert_reason(&[("index.js", &source)], Some("can change its prototype"));
+    }
+    let class = format_class("run(value) { return Object.prototype.toString.call(value); }");
+    assert_reason(&[("index.js", &format!("{class} Test.prototype.help = () => 1;"))], None);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "but the reason is None")]
+fn method_that_is_replaced_through_an_alias_after_loading_counts() {
+    let patch = "function patch(target) { target.prototype.help = function () { this.count = 1; }; }";
+    let class = format_class("help() {} run() { patch(Test); this.help(); }");
+    assert_reason(&[("index.js", &format!("{class} {patch}"))], Some("prototype"));
 }
 
 #[test]

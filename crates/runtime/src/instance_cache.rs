@@ -16,6 +16,7 @@ const MAX_EVICTION_ATTEMPTS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct InstanceCache {
+    pub waiting_calls: crate::queued_jobs::WaitingCalls,
     /// Every slot that has an instance, and some that had one.
     slots: Mutex<VecDeque<Arc<Slot>>>,
     new_instance_count: AtomicUsize,

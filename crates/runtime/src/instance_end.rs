@@ -63,6 +63,16 @@ impl EntityState {
         }
     }
 
+    /// Precedes each job. See [`crate::Turn::close_instance`].
+    pub fn end_closed_instance(&mut self, slot: &Arc<Slot>, job: &Job) {
+        if self.instance.as_ref().is_some_and(|instance| instance.activity.closing_deadline.is_some())
+            && job.get_handler_name().is_some()
+            && !matches!(job, Job::Completion(..))
+        {
+            self.interrupt_instance(slot, ROLLBACK_RESET_MESSAGE);
+        }
+    }
+
     /// [`Self::reset_instance`] for a reason that none of the instance's calls has caused.
     pub fn interrupt_instance(&mut self, slot: &Arc<Slot>, message: &str) {
         self.exempt_durable_runs(|_, _, _| false);
@@ -113,7 +123,7 @@ impl EntityState {
     }
 
     /// Does nothing while other work holds the database. See [`ActiveTurn::record_queued_work`].
-    fn record_queued_work(&mut self, slot: &Arc<Slot>, instance: &mut Instance) {
+    pub fn record_queued_work(&mut self, slot: &Arc<Slot>, instance: &mut Instance) {
         if let (Some(stored), None) = (&mut self.stored, &self.exclusive_work)
             && let Ok(store) = Store::open(slot, stored, &instance.class, Duration::MAX, None)
         {
@@ -132,16 +142,14 @@ impl EntityState {
                 tracing::warn!(entity = %slot.key, %error, "an entity's instance was reset");
             }
         }
-        // A failure of the handler itself reaches its socket as the error of the message's delivery.
-        let is_interruption = error.code == ErrorCode::Unavailable;
+        // A failure of the handler itself reaches its socket as the error of the message's delivery. So does a rollback,
+        // after which the handler may start again.
+        let is_interruption = error.code == ErrorCode::Unavailable && error.message != ROLLBACK_RESET_MESSAGE;
         let mut unserved_socket_ids = std::mem::take(&mut instance.activity.busy_socket_ids);
         unserved_socket_ids.extend(calls.values().filter_map(|call| match call.kind {
             CallKind::WebSocketEvent(socket_id) if is_interruption => Some(socket_id),
             _ => None,
         }));
-        if error.message == ROLLBACK_RESET_MESSAGE {
-            unserved_socket_ids.clear();
-        }
         self.close_instance_sockets(slot, &unserved_socket_ids);
 
         // The first code follows a deletion or a replacement of the database, and the second a panic.

@@ -75,6 +75,8 @@ pub(crate) enum Job {
     CheckTimeouts,
     /// The partition waits for the token before it closes.
     PrepareClose(TaskTrackerToken),
+    /// Another entity runs a job of the call. See [`crate::queued_jobs`].
+    StoreKey(crate::CallId, tokio::sync::oneshot::Sender<()>),
 }
 
 impl Job {
@@ -91,7 +93,8 @@ impl Job {
             | Self::ContinueReplacement
             | Self::ContinueDeletion
             | Self::CheckTimeouts
-            | Self::PrepareClose(_) => false,
+            | Self::PrepareClose(_)
+            | Self::StoreKey(..) => false,
         }
     }
 

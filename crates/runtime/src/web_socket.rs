@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use pindb_flow_control::{MemoryBudget, MemoryCharge};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
@@ -21,6 +22,7 @@ use crate::job::{Job, WebSocketJob};
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::submission::{LatePolicy, Submission};
+use crate::web_socket_replies::{Replies, ReplyKind};
 use crate::{
     CANCELLATION_MESSAGE, CallError, ErrorCode, HostConfig, Outcome, ROLLBACK_RESET_MESSAGE, Response,
     WebSocketEvent, WebSocketId, WebSocketMessage, WebSocketState,
@@ -32,6 +34,7 @@ pub const RECONNECT_CLOSE_CODE: u16 = 1012;
 const BACKLOG_CLOSE_CODE: u16 = 1013;
 pub(crate) const ABNORMAL_CLOSE_CODE: u16 = 1006;
 const MAX_RESTART_COUNT: usize = 2;
+const DIVERGENCE_MESSAGE: &str = "the message's handler was restarted, and did not repeat its replies";
 /// The memory of a queued frame besides its payload.
 const FRAME_OVERHEAD_BYTES: usize = 64;
 /// `wait_for_replies` doubles its polling interval from the first of these to the second.
@@ -66,8 +69,7 @@ pub(crate) struct WebSocketSender {
     max_backlog_bytes: usize,
     memory: Arc<MemoryBudget>,
     has_sent_close: bool,
-    /// See [`WebSocketInput::has_reply`].
-    has_reply: Arc<AtomicBool>,
+    replies: Arc<Mutex<Replies>>,
 }
 
 pub(crate) struct OutgoingFrame(mpsc::UnboundedSender<ChargedFrame>, ChargedFrame);
@@ -132,10 +134,21 @@ impl WebSockets {
         self.0.values().any(|(_, state)| state.ends_with_instance)
     }
 
-    /// Follows the commit of a frame that a handler of the socket has sent to it.
-    pub fn record_reply(&self, socket_id: WebSocketId) {
-        if let Some((sender, _)) = self.0.get(&socket_id) {
-            sender.has_reply.store(true, Ordering::Relaxed);
+    /// Follows the commit of a `message` that the handler of the socket's current message has sent to it. Returns the
+    /// frame for the client. `can_restart` is whether the handler is unfinished and has had no other effect.
+    pub fn convert_reply(
+        &self,
+        socket_id: WebSocketId,
+        message: WebSocketMessage,
+        can_restart: bool,
+    ) -> Option<WebSocketFrame> {
+        let kind = self.0.get(&socket_id)?.0.replies.lock().record_reply(&message, can_restart);
+        match kind {
+            ReplyKind::New => Some(WebSocketFrame::Message(message)),
+            ReplyKind::Repeated => None,
+            ReplyKind::Divergent => {
+                Some(WebSocketFrame::Close { code: BACKLOG_CLOSE_CODE, reason: DIVERGENCE_MESSAGE.into() })
+            }
         }
     }
 
@@ -227,8 +240,7 @@ pub struct WebSocketInput {
     close_reason: String,
     /// Greater than the `CallId` of each delivered message, and 0 before the first.
     call_id_bound: AtomicU64,
-    /// Whether the handler of the current message has sent a frame to this socket.
-    has_reply: Arc<AtomicBool>,
+    replies: Arc<Mutex<Replies>>,
 }
 
 /// Carries the entity's frames to the client.
@@ -259,7 +271,7 @@ pub(crate) fn create_frame_channel(host: &Host) -> (WebSocketSender, WebSocketOu
         max_backlog_bytes: host.config.max_web_socket_backlog_kib << 10,
         memory: host.memory.clone(),
         has_sent_close: false,
-        has_reply: Arc::default(),
+        replies: Arc::default(),
     };
     let source = FrameSource::Queue { frames, backlog_bytes };
     (sender, WebSocketOutput { open_result: Bytes::new(), source, charge: None, memory: host.memory.clone() })
@@ -280,7 +292,7 @@ pub(crate) async fn open_web_socket(
         close_code: ABNORMAL_CLOSE_CODE,
         close_reason: String::new(),
         call_id_bound: AtomicU64::new(0),
-        has_reply: sender.has_reply.clone(),
+        replies: sender.replies.clone(),
     };
     let open_result = input.deliver_event(WebSocketEvent::Open { url, headers }, Some(sender), 0).await?.body;
     Ok((input, WebSocketOutput { open_result, ..output }))
@@ -299,22 +311,21 @@ impl WebSocketInput {
         charge: MemoryCharge,
     ) -> Result<(), CallError> {
         let byte_count = get_message_bytes(&message).saturating_sub(charge.get_byte_count());
-        self.has_reply.store(false, Ordering::Relaxed);
+        *self.replies.lock() = Replies::default();
         for restart_count in 0.. {
             let result = self.deliver_event(WebSocketEvent::Message(message.clone()), None, byte_count).await;
             let Err(error) = result else { break };
             let is_rollback =
                 [ROLLBACK_RESET_MESSAGE, CANCELLATION_MESSAGE].contains(&error.message.as_str());
-            // As with a call, a handler without an effect starts again after another handler's rollback.
-            if is_rollback && error.outcome == Outcome::NotApplied && restart_count < MAX_RESTART_COUNT {
-                continue;
-            }
-            // Without a reply, only the close tells the client that its message may not have been applied.
-            if !is_rollback || !self.has_reply.load(Ordering::Relaxed) {
+            // As with a call, a handler without an effect starts again after another handler's rollback. Otherwise only
+            // the close tells the client that its message may not have been applied.
+            if !is_rollback || error.outcome != Outcome::NotApplied || restart_count == MAX_RESTART_COUNT {
                 return Err(error);
             }
-            tracing::warn!(entity = %self.slot.key, %error, "a WebSocket handler has ended before its completion");
-            break;
+            self.replies.lock().restart_run();
+        }
+        if self.replies.lock().has_unrepeated_frames() {
+            return Err(CallError::not_applied(ErrorCode::Unavailable, DIVERGENCE_MESSAGE).into_unknown());
         }
         self.call_id_bound.store(self.slot.get_host().allocate_id(), Ordering::Relaxed);
         Ok(())

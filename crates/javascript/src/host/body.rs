@@ -238,7 +238,7 @@ fn start_write<'js>(
     is_last: bool,
 ) -> Result<u64> {
     let sink = get_sink(&sink)?;
-    count_outgoing_message(chunk.len());
+    count_outgoing_message(&ctx, chunk.len());
     let mut memory = with_turn(&ctx, |turn| Ok(turn.create_transfer_memory()))?;
     let chunk = (memory.reserve_bytes(chunk.len()))
         .map(|()| Bytes::from_owner(CountedBytes { bytes: copy_bytes(&chunk), _memory: memory }))

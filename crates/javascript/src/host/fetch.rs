@@ -112,7 +112,7 @@ pub(super) fn install_functions<'js>(
         if let HostBody::Bytes(bytes) = &body {
             byte_count += bytes.len();
         }
-        count_outgoing_message(byte_count);
+        count_outgoing_message(&ctx, byte_count);
         let kind = if matches!(method.as_str(), "GET" | "HEAD") { TaskKind::Read } else { TaskKind::Effect };
         let mut memory = with_turn(&ctx, |turn| Ok(turn.create_transfer_memory()))?;
         let request = (memory.reserve_bytes(REQUEST_OVERHEAD_BYTES + byte_count))

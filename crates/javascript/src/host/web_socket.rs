@@ -68,7 +68,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         run_effect(
             &ctx,
             "send a WebSocket message",
-            || count_outgoing_message(byte_count),
+            || count_outgoing_message(&ctx, byte_count),
             |turn| turn.send_web_socket_message(WebSocketId(socket_id), message),
         )
     })?;
@@ -76,7 +76,7 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         run_effect(
             &ctx,
             "close a WebSocket",
-            || count_outgoing_message(reason.len()),
+            || count_outgoing_message(&ctx, reason.len()),
             |turn| turn.close_web_socket(WebSocketId(socket_id), code, &reason),
         )
     })

@@ -16,6 +16,8 @@ use crate::module_table::ModuleTable;
 pub(super) struct CallSite<'m> {
     pub module: &'m str,
     pub location: String,
+    /// The last name of the expression before the member that the site uses.
+    pub receiver: Option<String>,
     /// The source text of the classes, methods and functions around the site. A static member has none of a class.
     pub enclosing_texts: Vec<&'m str>,
 }
@@ -37,6 +39,7 @@ pub(super) struct CallSites<'m> {
     plain_steps: OnceCell<Vec<CallSite<'m>>>,
     unbound_steps: OnceCell<Vec<CallSite<'m>>>,
     attachments: OnceCell<Vec<CallSite<'m>>>,
+    prototype_uses: OnceCell<Vec<CallSite<'m>>>,
 }
 
 impl<'m> CallSites<'m> {
@@ -47,6 +50,7 @@ impl<'m> CallSites<'m> {
             plain_steps: OnceCell::new(),
             unbound_steps: OnceCell::new(),
             attachments: OnceCell::new(),
+            prototype_uses: OnceCell::new(),
         }
     }
 
@@ -59,7 +63,7 @@ impl<'m> CallSites<'m> {
     }
 
     /// The calls of `step` with a callback, outside packages, on a variable or property that may be `ctx`: it is not named
-    /// `call`, and its module assigns no result of `getCall()` to that name.
+    /// `call`, and its module assigns no result of `getCall()` to that name. In a package, only those on `ctx` count.
     pub fn list_unbound_steps(&self) -> &[CallSite<'m>] {
         self.unbound_steps.get_or_init(|| self.find_sites(SiteKind::UnboundStep))
     }
@@ -69,14 +73,19 @@ impl<'m> CallSites<'m> {
         self.attachments.get_or_init(|| self.find_sites(SiteKind::Attachment))
     }
 
+    /// Each `receiver.prototype` in a function outside packages. Such a function can run after the analysis.
+    pub fn list_prototype_uses(&self) -> &[CallSite<'m>] {
+        self.prototype_uses.get_or_init(|| self.find_sites(SiteKind::PrototypeUse))
+    }
+
     fn find_sites(&self, kind: SiteKind) -> Vec<CallSite<'m>> {
         let mut sites = Vec::new();
         for module in self.modules.list_application_modules() {
             let source = self.modules.get_source(module).unwrap_or_default();
             let may_have_site = match kind {
                 SiteKind::Accept => source.contains("accept"),
-                SiteKind::Step => source.contains("step"),
-                SiteKind::UnboundStep => !is_package(module) && source.contains("step"),
+                SiteKind::Step | SiteKind::UnboundStep => source.contains("step"),
+                SiteKind::PrototypeUse => !is_package(module) && source.contains("prototype"),
                 SiteKind::Attachment => {
                     !is_package(module) && (source.contains("Weak") || source.contains("ctx"))
                 }
@@ -91,15 +100,16 @@ impl<'m> CallSites<'m> {
                 Err(_) => {}
             }
             for (receiver, offset, enclosing_spans) in finder.sites {
-                let may_be_context = |name: String| match kind {
-                    SiteKind::UnboundStep => !finder.call_names.contains(&name),
-                    _ => finder.context_names.contains(&name),
+                let may_be_context = |name: &String| match kind {
+                    SiteKind::PrototypeUse => true,
+                    SiteKind::UnboundStep if !is_package(module) => !finder.call_names.contains(name),
+                    _ => finder.context_names.contains(name),
                 };
-                if receiver.is_none_or(may_be_context) {
+                if receiver.as_ref().is_none_or(may_be_context) {
                     let location = self.modules.map_offset(module, offset as usize);
                     let enclosing_texts =
                         enclosing_spans.iter().map(|span| span.source_text(source)).collect();
-                    sites.push(CallSite { module, location, enclosing_texts });
+                    sites.push(CallSite { module, location, receiver, enclosing_texts });
                 }
             }
         }
@@ -113,6 +123,7 @@ enum SiteKind {
     Step,
     UnboundStep,
     Attachment,
+    PrototypeUse,
 }
 
 /// Whether `arguments` can be a step's name and callback, and the syntax shows the type of at least one of the two.
@@ -142,6 +153,7 @@ struct SiteFinder {
     call_names: HashSet<String>,
     /// `None` stands for a static member.
     enclosing_spans: Vec<Option<Span>>,
+    function_depth: usize,
     /// The receiver's name if the site depends on it, the offset, and the enclosing definitions.
     sites: Vec<(Option<String>, u32, Vec<Span>)>,
 }
@@ -153,6 +165,7 @@ impl SiteFinder {
             context_names: ["ctx".to_owned()].into(),
             call_names: ["call".to_owned()].into(),
             enclosing_spans: Vec::new(),
+            function_depth: 0,
             sites: Vec::new(),
         }
     }
@@ -240,6 +253,15 @@ impl SiteFinder {
         }
     }
 
+    fn find_prototype_use(&mut self, node: AstKind<'_>) {
+        if let AstKind::StaticMemberExpression(member) = node
+            && member.property.name == "prototype"
+            && self.function_depth > 0
+        {
+            self.add_member_site(&member.object, member.span);
+        }
+    }
+
     fn find_accept_call(&mut self, node: AstKind<'_>) {
         if let AstKind::CallExpression(call) = node
             && let Some(mut callee) = as_member(&call.callee)
@@ -302,7 +324,9 @@ fn get_definition_span(node: AstKind<'_>) -> Option<Option<Span>> {
 impl<'a> Visit<'a> for SiteFinder {
     fn enter_node(&mut self, node: AstKind<'a>) {
         self.enclosing_spans.extend(get_definition_span(node));
+        self.function_depth += usize::from(node.is_function_like());
         match self.kind {
+            SiteKind::PrototypeUse => return self.find_prototype_use(node),
             SiteKind::Accept => return self.find_accept_call(node),
             SiteKind::UnboundStep => return self.find_unbound_step(node),
             SiteKind::Step => self.find_step(node),
@@ -312,6 +336,7 @@ impl<'a> Visit<'a> for SiteFinder {
     }
 
     fn leave_node(&mut self, node: AstKind<'a>) {
+        self.function_depth -= usize::from(node.is_function_like());
         if get_definition_span(node).is_some() {
             self.enclosing_spans.pop();
         }

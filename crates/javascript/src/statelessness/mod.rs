@@ -117,9 +117,13 @@ pub(crate) fn classify_classes(
             Some(false) => Some("it declares instancePerCall = false".to_owned()),
             None => analysis.reason.or_else(find_accept_call).or_else(find_attachment),
         };
-        let escape = analysis
-            .escape
-            .filter(|_| checks_escapes && reason.is_none() && class.declared_setting.is_none());
+        let find_prototype_use = || {
+            let mut sites = call_sites.list_prototype_uses().iter();
+            let site = sites.find(|site| site.receiver.as_ref().is_some_and(|name| class.has_name(name)))?;
+            Some(format!("a function can change its prototype ({})", site.location))
+        };
+        let is_inferred = checks_escapes && reason.is_none() && class.declared_setting.is_none();
+        let escape = is_inferred.then(|| analysis.escape.or_else(find_prototype_use)).flatten();
         // Sharing would silently expose its steps to other calls' code and rollbacks.
         if let Some(escape) = escape.as_ref().filter(|_| class.has_durable_methods) {
             return Err(EntityError::new(format!(
@@ -150,6 +154,13 @@ pub(crate) fn classify_classes(
 }
 
 impl ClassDescription {
+    /// Whether the class is exported as `name`, or it or a base class is declared with that name.
+    fn has_name(&self, name: &str) -> bool {
+        let is_separator = |character: char| character.is_whitespace() || character == '{';
+        let mut sources = self.chain.iter().filter_map(|link| link.class.as_ref());
+        self.name == name || sources.any(|source| source.text.split(is_separator).nth(1) == Some(name))
+    }
+
     fn contains_site(&self, site: &CallSite<'_>) -> bool {
         let mut sources = self.chain.iter().flat_map(|link| {
             link.class.iter().chain(link.members.iter().flat_map(|member| &member.functions))

@@ -61,3 +61,15 @@ async fn an_alarm_waits_for_the_new_code_beside_a_call_with_a_timer() {
     result.unwrap();
     assert_eq!(wait_for_log(&host, 1).await, [json!("new")]);
 }
+
+/// A known issue: the call waits like that of the previous test.
+#[tokio::test]
+#[should_panic(expected = "the call was ended")]
+async fn a_call_that_awaits_the_alarm_beside_a_timer_finishes() {
+    let host = start_durable_object(
+        &MEMBERS.replace("async add() {", "async add() { setTimeout(() => {}, 1e6);").replace("1500", "4000"),
+    );
+    let (result, ()) =
+        tokio::join!(call_method(&host, "a", "add"), interrupt_handler(&host, Interruption::Sql));
+    assert!(result.is_ok(), "the call was ended");
+}

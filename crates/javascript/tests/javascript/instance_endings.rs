@@ -34,11 +34,15 @@ const SOCKET_MEMBERS: &str = "released = Promise.withResolvers();
       return new Response(null, { status: 101, webSocket: client });
     }
     async webSocketMessage(socket, message) {
-      if (message === 'mark') this.append('marked');
-      if (message === 'reply') socket.send('started');
+      this.message = message;
+      if (message.startsWith('mark')) this.append('marked');
+      if (message.endsWith('reply')) socket.send('started');
+      if (message === 'random') socket.send(crypto.randomUUID());
       if (message !== 'ping' && !this.readLog().includes('released')) await this.released.promise;
       socket.send(message);
     }
+    undo() { return this.ctx.storage.transaction(async (inner) => { this.append(this.flag = 1); inner.rollback(); }); }
+    hasMessage() { return 'message' in this; }
     release() { this.append('released'); this.released.resolve(); }
     fail() { this.append('lost'); throw new Error(); }";
 
@@ -294,28 +298,63 @@ async fn socket_closes_only_if_an_sql_write_or_a_deploy_ends_its_handler() {
     }
 }
 
-/// A handler without an effect starts again.
+/// A handler without an effect starts again, and does not repeat its reply.
 #[tokio::test]
 async fn socket_with_a_waiting_handler_outlives_the_rollback_of_another_call() {
-    for (text, first_reply) in [("wait", "wait"), ("reply", "started")] {
+    for (text, replies) in [("wait", &["wait", "ping"][..]), ("reply", &["started", "reply", "ping"])] {
         let host = start_shared_class(SOCKET_MEMBERS);
         let (input, mut output) = open_socket(&host).await;
         let (delivery, ()) = tokio::join!(biased; input.deliver_message(create_message(text)), async {
             call_method(&host, "a", "fail").await.unwrap_err();
+            wait_for_restart(&host).await;
             call_method(&host, "a", "release").await.unwrap();
         });
         delivery.unwrap();
         input.deliver_message(create_message("ping")).await.unwrap();
-        for reply in [first_reply, "ping"] {
+        for reply in replies {
             assert_eq!(receive_frame(&mut output).await, WebSocketFrame::Message(create_message(reply)));
         }
     }
 }
 
+/// Waits until the current instance has received a message.
+async fn wait_for_restart(host: &TestHost) {
+    let deadline = std::time::Instant::now() + REPLY_TIMEOUT;
+    while call_read_only(host, "a", "hasMessage").await.unwrap() == false {
+        assert!(std::time::Instant::now() < deadline, "the handler has not started again");
+        tokio::time::sleep(Duration::from_millis(1)).await;
+    }
+}
+
+#[tokio::test]
+async fn socket_closes_if_its_restarted_handler_replies_differently() {
+    let host = start_shared_class(SOCKET_MEMBERS);
+    let (input, mut output) = open_socket(&host).await;
+    let (delivery, ()) = tokio::join!(biased; input.deliver_message(create_message("random")), async {
+        call_method(&host, "a", "fail").await.unwrap_err();
+        wait_for_restart(&host).await;
+        call_method(&host, "a", "release").await.unwrap();
+    });
+    assert_eq!(delivery.unwrap_err().outcome, Unknown);
+    assert!(matches!(receive_frame(&mut output).await, WebSocketFrame::Message(_)));
+    let frame = receive_frame(&mut output).await;
+    assert!(matches!(frame, WebSocketFrame::Close { code: 1013, .. }), "{frame:?}");
+}
+
+#[tokio::test]
+async fn socket_of_a_durable_object_closes_if_a_rollback_ends_its_handler() {
+    let host = start_durable_object(SOCKET_MEMBERS);
+    let (input, mut output) = open_socket(&host).await;
+    input.deliver_message(create_message("wait")).await.unwrap();
+    call_method(&host, "a", "undo").await.unwrap();
+    let frame = receive_frame(&mut output).await;
+    assert!(matches!(frame, WebSocketFrame::Close { code: 1012, .. }), "{frame:?}");
+}
+
 /// The connection closes the socket at a failed delivery.
 #[tokio::test]
-async fn delivery_fails_if_a_rollback_ends_a_socket_handler_that_has_not_replied_and_cannot_restart() {
-    for text in ["wait", "mark"] {
+async fn delivery_fails_if_a_rollback_ends_a_socket_handler_that_cannot_restart() {
+    for text in ["wait", "mark", "reply", "mark and reply"] {
         let host = start_shared_class(&format!(
             "{SOCKET_MEMBERS} broadcast() {{ this.ctx.getWebSockets()[0].send('news'); }}"
         ));
@@ -354,11 +393,4 @@ async fn flag_of_a_rolled_back_transaction_ends_once_its_instance_is_idle() {
             assert!(!has_stale_flag(transaction, work).await, "{transaction}; {work}");
         }
     }
-}
-
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "the flag is stale")]
-async fn flag_of_a_rolled_back_transaction_ends_on_a_busy_instance() {
-    assert!(!has_stale_flag("transactionSync", "setTimeout(() => {}, 1e6)").await, "the flag is stale");
 }

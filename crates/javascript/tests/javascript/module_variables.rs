@@ -1,4 +1,4 @@
-//! Module-level variables are outside every guarantee. A function in one runs as the code of the call that calls it.
+//! Module-level variables are outside every guarantee. A function in one runs in the turn of the call that calls it.
 
 use std::time::{Duration, Instant};
 
@@ -281,12 +281,74 @@ async fn call_in_a_module_level_queue_is_not_repeated_after_a_move_or_an_abort()
     }
 }
 
-/// A known issue: no key is durable before the job is queued.
+/// A neighbor runs the queued job of a keyed call, which appends to the log of `Test/bank`. `before_job` precedes that, and a
+/// failover follows it. Returns the number of payments after the call's retry.
+async fn count_payments(kind: InstanceKind, before_job: impl AsyncFnOnce(&mut TestHost)) -> usize {
+    let mut host = kind.start_host(&format!(
+        "{NEIGHBOR_MEMBERS}
+         pay() {{
+           const bank = this.env.Test.getByName('bank'), job = async () => {{ await null; await bank.append('paid'); }};
+           return this.readLog().length ? job() : new Promise(() => (globalThis.job = job));
+         }}
+         runJob() {{ return globalThis.job(); }}
+         commit() {{ this.append(1); }}"
+    ));
+    let (neighbor, runtime) = (add_busy_neighbor(&host).await, host.runtime.clone());
+    let (result, ()) = tokio::join!(biased; runtime.execute(create_keyed_request("pay")), async {
+        call_read_only(&host, "a", "readLog").await.unwrap();
+        before_job(&mut host).await;
+        call_method(&host, &neighbor, "runJob").await.unwrap();
+        host.fail_over();
+    });
+    result.unwrap_err();
+    host.run_sql("Test", "a", "INSERT INTO log VALUES ('go')").await.unwrap();
+    _ = host.execute_json(create_keyed_request("pay")).await;
+    call_method(&host, "bank", "readLog").await.unwrap().as_array().unwrap().len()
+}
+
 #[tokio::test]
-#[should_panic(expected = "the retry has run")]
-async fn call_in_a_module_level_queue_is_not_repeated_after_a_failover() {
-    let error_code = retry_queued_call(InstanceKind::Shared, async |host| host.fail_over()).await;
-    assert!(error_code.is_some(), "the retry has run");
+async fn job_that_a_neighbor_has_run_is_not_repeated_after_a_failover() {
+    for kind in InstanceKind::ALL {
+        assert_eq!(count_payments(kind, async |_| {}).await, 1, "{kind:?}");
+    }
+}
+
+/// A known issue: the call ends while no key can be stored, and its job stays in the queue.
+#[tokio::test]
+#[should_panic(expected = "the job has run twice")]
+async fn job_of_a_call_that_a_refused_commit_has_ended_is_not_repeated() {
+    let refuse_commit = async |host: &mut TestHost| {
+        set_backpressure(host, true);
+        call_method(host, "a", "commit").await.unwrap_err();
+        set_backpressure(host, false);
+    };
+    assert_eq!(count_payments(InstanceKind::Shared, refuse_commit).await, 1, "the job has run twice");
+}
+
+/// A known issue: only the holder's code can release the lock, and none of it runs after the rollback.
+#[tokio::test]
+#[should_panic(expected = "the waiter has not received the lock")]
+async fn call_that_waits_for_a_module_level_lock_outlives_the_rollback_of_its_holder() {
+    let host = start_shared_class(&format!(
+        "{NEIGHBOR_MEMBERS}
+         async runLocked(job) {{
+           const queue = (globalThis.queue ??= []);
+           if (queue.push(globalThis.last = Promise.withResolvers()) > 1) await globalThis.last.promise;
+           try {{ await job(); }} finally {{ queue.shift(); queue[0]?.resolve(); }}
+         }}
+         hold() {{ this.runLocked(() => scheduler.wait(1e6)); }}
+         wait() {{ return this.runLocked(() => {{}}); }}
+         fail() {{ this.append(1); throw new Error(); }}"
+    ));
+    let neighbor = add_busy_neighbor(&host).await;
+    call_method(&host, "a", "hold").await.unwrap();
+    let mut request = create_call_request("Test", &neighbor, "wait", &json!([]));
+    request.timeout_ms = Some(2000);
+    let (result, ()) = tokio::join!(biased; host.execute_json(request), async {
+        call_method(&host, &neighbor, "readLog").await.unwrap();
+        call_method(&host, "a", "fail").await.unwrap_err();
+    });
+    assert!(result.is_ok(), "the waiter has not received the lock");
 }
 
 /// The entry is an effect of the neighbor's call, which writes it.

@@ -275,16 +275,72 @@ async fn a_queued_job_has_the_permission_of_its_call_with_an_instance_per_call()
     }
 }
 
-/// A function that a call hands to another call through memory runs as that other call's code.
 #[tokio::test]
-async fn a_queued_job_has_the_permission_of_the_loop_on_a_shared_instance() {
+async fn a_queued_job_of_a_waiting_read_only_call_cannot_write() {
     for kind in InstanceKind::SHARED {
-        assert_eq!(queue_write(kind, true, "await").await, (None, json!([1])), "{kind:?}");
+        assert_eq!(
+            queue_write(kind, true, "await").await,
+            (Some(ErrorCode::Forbidden), json!([])),
+            "{kind:?}"
+        );
+    }
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the job has written")]
+async fn a_queued_job_of_an_answered_read_only_call_cannot_write() {
+    assert_eq!(queue_write(InstanceKind::Shared, true, "").await.1, json!([]), "the job has written");
+}
+
+#[tokio::test]
+async fn a_queued_job_cannot_write_in_the_loop_of_a_read_only_call() {
+    for kind in InstanceKind::SHARED {
         assert_eq!(
             queue_write(kind, false, "await").await,
             (Some(ErrorCode::Unavailable), json!([])),
             "{kind:?}"
         );
         assert_eq!(queue_write(kind, false, "").await, (None, json!([])), "{kind:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_helper_that_a_read_only_call_has_created_writes_for_other_calls() {
+    for (read, wait) in [
+        ("", "await scheduler.wait(1)"),
+        ("await this.waitForRelease()", "await scheduler.wait(1)"),
+        ("await new Promise((resolve) => (this.wake = resolve))", ""),
+    ] {
+        let host = start_shared_class(&format!(
+            "{TRANSFER_MEMBERS} get save() {{ return this.helper ??= (value) => this.append(value); }}
+             async read() {{ this.save; {read}; }}
+             async write() {{ {wait}; this.save(1); this.release(); this.wake?.(); }}"
+        ));
+        let results =
+            tokio::join!(biased; call_read_only(&host, "a", "read"), call_method(&host, "a", "write"));
+        assert_eq!((results.0.err(), results.1.err(), read_log(&host).await), (None, None, json!([1])));
+    }
+}
+
+#[tokio::test]
+async fn the_exception_of_a_queued_job_rolls_back_only_its_own_writes() {
+    for (job, expected) in [
+        ("async () => { this.append('debit'); throw new Error(); }", json!([])),
+        ("() => this.debit()", json!([])),
+        ("() => scheduler.wait(1).then(() => { this.append('debit'); throw new Error(); })", json!([])),
+        ("async () => { throw new Error(); }", json!(["next"])),
+    ] {
+        let host = start_shared_class(&format!(
+            "{QUEUE_MEMBERS} {TRANSFER_MEMBERS} startLoop() {{ return this.enqueue(() => this.waitForRelease()); }}
+             async debit() {{ await scheduler.wait(1); this.append('debit'); throw new Error(); }}
+             fail() {{ return this.enqueue({job}); }}
+             next() {{ return this.enqueue(async () => this.append('next')); }}"
+        ));
+        let [_, failure, next, _] = run_methods(&host, ["startLoop", "fail", "next", "release"]).await;
+        assert_eq!(failure.unwrap_err().code, ErrorCode::ApplicationError, "{job}");
+        // The next job may have been rolled back with the failed one, and its call may have started again.
+        let log = read_log(&host).await;
+        assert_eq!(log, if next.is_ok() { json!(["next"]) } else { expected }, "{job}");
     }
 }

@@ -258,24 +258,105 @@ async fn a_running_nested_step_neither_writes_nor_retries_after_the_last_timeout
     }
 }
 
-/// A known issue.
-#[tokio::test]
-#[should_panic(expected = "the failed attempt has written")]
-async fn code_that_outlives_the_callback_of_a_retried_attempt_cannot_write() {
-    let host = start_durable_class(
-        "async run() {
-          const { promise: finished, resolve } = Promise.withResolvers();
+/// Returns the log after `late_work`, which a failed attempt has started, has waited for the end of the step.
+async fn run_late_work(kind: InstanceKind, late_work: &str, max_attempts: u32) -> serde_json::Value {
+    let host = kind.start_host(&format!(
+        "static durableMethods = ['run'];
+        async reserve(finished) {{ await finished; await scheduler.wait(1); this.append('late'); }}
+        async run() {{
+          const {{ promise: finished, resolve }} = Promise.withResolvers();
           let lateWork;
-          const pay = () => {
+          const reserve = async () => {{ await finished; this.append('late'); }};
+          const pay = () => {{
             if (lateWork) return;
-            lateWork = finished.then(() => this.append('late'));
-            throw new Error('busy');
-          };
-          await this.ctx.step('pay', pay, { maxAttempts: 2, retryDelayMs: 1 });
+            lateWork = {late_work};
+            return Promise.all([lateWork, Promise.reject(new Error('busy'))]);
+          }};
+          await this.ctx.getCall().step('pay', () => pay(), {{ maxAttempts: {max_attempts}, retryDelayMs: 1 }}).catch(String);
           resolve();
           await lateWork.catch(String);
+        }}"
+    ));
+    call_method(&host, "a", "run").await.unwrap();
+    read_log(&host).await
+}
+
+#[tokio::test]
+async fn code_that_outlives_the_callback_of_a_failed_attempt_cannot_write() {
+    for late_work in ["finished.then(() => this.append('late'))", "this.reserve(finished)", "reserve()"] {
+        for (kind, max_attempts) in InstanceKind::PER_CALL.into_iter().zip([1, 2]) {
+            assert_eq!(run_late_work(kind, late_work, max_attempts).await, json!([]), "{late_work}");
+        }
+    }
+}
+
+/// A known issue: the code executes like the loop of `a_loop_that_a_failed_attempt_has_started_writes_for_later_steps`.
+#[tokio::test]
+#[should_panic(expected = "the failed attempt has written")]
+async fn code_that_outlives_a_failed_attempt_cannot_write_on_a_shared_instance() {
+    let log = run_late_work(InstanceKind::Shared, "this.reserve(finished)", 2).await;
+    assert_eq!(log, json!([]), "the failed attempt has written");
+}
+
+/// A known issue: the function executes like a job that the method has queued.
+#[tokio::test]
+#[should_panic(expected = "the failed attempt has written")]
+async fn code_that_outlives_a_failed_attempt_cannot_write_through_a_function_of_its_method() {
+    let log = run_late_work(InstanceKind::DeclaredPerCall, "finished.then(reserve)", 2).await;
+    assert_eq!(log, json!([]), "the failed attempt has written");
+}
+
+#[tokio::test]
+async fn a_loop_that_a_failed_attempt_has_started_writes_for_later_steps() {
+    let host = start_shared_class(
+        "static durableMethods = ['run']; entries = [];
+        async flush() { await scheduler.wait(1); while (this.entries.length < 2) await scheduler.wait(1); this.append(this.entries.length); }
+        run() {
+          const add = () => {
+            this.loop ??= this.flush();
+            if (this.entries.push(1) === 1) throw new Error('busy');
+            return this.loop;
+          };
+          return this.ctx.getCall().step('add', add, { maxAttempts: 2, retryDelayMs: 1 });
         }",
     );
     call_method(&host, "a", "run").await.unwrap();
-    assert_eq!(read_log(&host).await, json!([]), "the failed attempt has written");
+    assert_eq!(read_log(&host).await, json!([2]));
+}
+
+/// The queue starts the second job in the context of the first attempt, before that attempt's callback has settled.
+#[tokio::test]
+async fn a_job_that_starts_at_the_end_of_a_failed_or_overdue_attempt_writes() {
+    for (first_job, options) in [
+        ("async () => { await scheduler.wait(1); throw new Error('busy'); }", ""),
+        (
+            "() => new Promise((resolve) => signal.addEventListener('abort', () => setTimeout(resolve, 1)))",
+            "timeoutMs: 5",
+        ),
+    ] {
+        for kind in [InstanceKind::Shared, InstanceKind::DeclaredPerCall] {
+            let host = kind.start_host(&format!(
+                "static durableMethods = ['run'];
+                jobs = [];
+                addJob(job) {{
+                  return new Promise((resolve, reject) => {{
+                    const runJob = async () => {{
+                      try {{ resolve(await job()); }} catch (error) {{ reject(error); }}
+                      this.jobs.shift();
+                      this.jobs[0]?.();
+                    }};
+                    if (this.jobs.push(runJob) === 1) runJob();
+                  }});
+                }}
+                async write() {{ this.append('first'); await scheduler.wait(1); this.append('second'); }}
+                async run() {{
+                  const call = this.ctx.getCall();
+                  const first = call.step('first', (key, signal) => this.addJob({first_job}), {{ {options} }});
+                  await Promise.all([first.catch(String), call.step('second', () => this.addJob(() => this.write()))]);
+                }}"
+            ));
+            call_method(&host, "a", "run").await.unwrap();
+            assert_eq!(read_log(&host).await, json!(["first", "second"]), "{kind:?}: {options}");
+        }
+    }
 }

@@ -280,6 +280,28 @@ async fn rollbacks_of_other_calls_restart_the_steps_of_a_shared_instance_only_tw
     }
 }
 
+/// A known issue: the delay of events ends after 10 s.
+#[tokio::test]
+#[should_panic(expected = "the step was restarted")]
+async fn rollbacks_restart_a_step_of_over_ten_seconds_only_twice() {
+    let step = "async () => { this.append('run'); await scheduler.wait(25_000); }";
+    let members = format_payment(&format!("await step('a', {step})"))
+        + "fail() { this.append('lost'); throw new Error(); }";
+    let config = pindb_runtime::HostConfig { alarm_retry_delay_ms: 1, ..Default::default() };
+    let host = InstanceKind::Shared.start_host_with_config(&members, config);
+    let roll_back = async {
+        for run_count in 1..=3 {
+            wait_for_log(&host, run_count).await;
+            call_method(&host, "a", "fail").await.unwrap_err();
+        }
+    };
+    let restart = async {
+        roll_back.await;
+        wait_for_log(&host, 4).await;
+    };
+    tokio::select! { biased; _ = pay_order(&host, "a") => {}, () = restart => panic!("the step was restarted") }
+}
+
 /// A read of the default client would wait behind that client's delayed calls.
 async fn release_from_other_client(host: &TestHost) -> Result<Value, CallError> {
     let mut request = create_read_only_request("a", "release");

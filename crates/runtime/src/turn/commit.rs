@@ -9,7 +9,7 @@ use crate::gate::Output;
 use crate::idempotency::{Progress, finish_erasure};
 use crate::instance::CallKind;
 use crate::read_only::InstanceAccess;
-use crate::{CallError, EntityError};
+use crate::{CallError, EntityError, WebSocketFrame};
 
 impl ActiveTurn<'_> {
     /// Whether the open transaction sends anything that can have an effect outside the entity.
@@ -60,12 +60,36 @@ impl ActiveTurn<'_> {
         if has_alarm_change && let Some(alarm) = &mut self.activity.running_alarm {
             alarm.is_superseded = true;
         }
+        if self.has_outputs() && !self.store.has_committed {
+            self.exempt_replies();
+        }
         self.activity.effect_count += u64::from(self.store.has_committed || self.has_outputs());
         self.web_sockets.commit();
         let sequence = self.store.get_sequence();
         self.erase_older_results();
         self.send_effects();
         Ok(sequence)
+    }
+
+    /// Frames to its own socket are no effect of a message's handler, because a restarted one does not send them twice.
+    fn exempt_replies(&mut self) {
+        let activity = &mut *self.activity;
+        let Some(call) = activity.origin_call_id.and_then(|call_id| activity.calls.get_mut(&call_id)) else {
+            return;
+        };
+        let has_other_effect = |effect: &Effect| match effect {
+            Effect::WebSocketFrame(socket_id, WebSocketFrame::Message(_)) => {
+                call.kind != CallKind::WebSocketEvent(*socket_id)
+            }
+            Effect::WebSocketFrame(..) | Effect::Operation(..) => true,
+            Effect::ReadOnlyOperation(..) | Effect::Sync(..) => false,
+        };
+        if call.initial_effect_count == activity.effect_count
+            && !self.web_sockets.has_changes()
+            && !self.effects.iter().any(has_other_effect)
+        {
+            call.initial_effect_count += 1;
+        }
     }
 
     /// Keeps the effects of an instance that a read-only call has constructed from leaving it. Returns whether the
@@ -90,9 +114,16 @@ impl ActiveTurn<'_> {
             Effect::WebSocketFrame(socket_id, frame) => {
                 let origin_call =
                     self.activity.origin_call_id.and_then(|call_id| self.activity.calls.get(&call_id));
-                if origin_call.is_some_and(|call| call.kind == CallKind::WebSocketEvent(socket_id)) {
-                    self.web_sockets.sockets.record_reply(socket_id);
-                }
+                let frame = match (frame, origin_call) {
+                    (WebSocketFrame::Message(message), Some(call))
+                        if call.kind == CallKind::WebSocketEvent(socket_id) =>
+                    {
+                        let can_restart = call.has_other_effect.is_none()
+                            && !call.may_have_had_effect(self.activity.effect_count);
+                        self.web_sockets.sockets.convert_reply(socket_id, message, can_restart)?
+                    }
+                    (frame, _) => frame,
+                };
                 self.web_sockets.sockets.prepare_frame(socket_id, frame).map(Output::WebSocketFrame)
             }
         });

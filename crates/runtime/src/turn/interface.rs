@@ -11,10 +11,11 @@ use pindb_storage::{Session, SqlPermissions};
 use tokio::time::Instant;
 
 use super::operations::Effect;
-use super::{ActiveTurn, Savepoint};
+use super::{ActiveTurn, QueuedJob, Savepoint};
 use crate::durable::RESUME_MARKER;
 use crate::idempotency::begin_erasure;
 use crate::instance::OperationKind;
+use crate::job::Job;
 use crate::memory::TransferMemory;
 use crate::read_only::InstanceAccess;
 use crate::{
@@ -22,6 +23,9 @@ use crate::{
     StreamRouter, TaskOutput, TraceContext, Turn, WebSocketFrame, WebSocketId, WebSocketMessage,
     WebSocketState, migrations,
 };
+
+/// How long events wait for the handler of an instance that is closed to them.
+const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl ActiveTurn<'_> {
     /// Fails if the running code may call no entity.
@@ -193,6 +197,48 @@ impl Turn for ActiveTurn<'_> {
 
     fn keep_instance(&mut self) {
         self.activity.is_stale = false;
+    }
+
+    fn close_instance(&mut self) {
+        if self.activity.closing_deadline.is_none() {
+            let deadline = Instant::now() + CLOSING_TIMEOUT;
+            self.activity.closing_deadline = Some(deadline);
+            self.store.slot.enqueue_at(deadline, Job::CheckTimeouts);
+        }
+    }
+
+    fn is_call_waiting(&self, author: u32) -> bool {
+        let call = self.activity.find_call_by_author(author);
+        call.is_some_and(|(call_id, _)| !self.activity.has_operation_from(call_id))
+    }
+
+    fn enter_job(&mut self, author: u32, context_author: u32) {
+        // A call's first turn runs no queue of earlier calls, but it may use a helper that one of them has created.
+        let is_first_turn = self.new_call_id.is_some_and(|call_id| call_id.get_author() == context_author);
+        let read_only_call_id = (self.activity.find_call_by_author(author))
+            .filter(|(_, call)| call.is_read_only && self.read_only_call_id.is_none() && !is_first_turn)
+            .map(|(call_id, _)| call_id)
+            .filter(|call_id| !self.activity.has_operation_from(*call_id));
+        if read_only_call_id.is_some() {
+            self.set_read_only_call(read_only_call_id);
+        }
+        self.queued_job = Some(QueuedJob { author, is_restricted: read_only_call_id.is_some() });
+    }
+
+    fn exit_job(&mut self) {
+        if self.queued_job.take().is_some_and(|job| job.is_restricted) {
+            self.set_read_only_call(None);
+        }
+    }
+
+    fn publish_new_call(&mut self) {
+        if let Some(call_id) = self.new_call_id
+            && let Some(call) = self.activity.calls.get_mut(&call_id)
+            && (call.fingerprint.is_some() || call.delivery.is_some())
+        {
+            let (slot, calls) = (self.store.slot, &self.store.slot.get_host().instances.waiting_calls);
+            call.waiting_guard.get_or_insert_with(|| calls.insert_call(slot, call_id));
+        }
     }
 
     fn reset_after_rollback(&mut self) {

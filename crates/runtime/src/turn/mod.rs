@@ -32,6 +32,13 @@ struct Savepoint {
     steps: Vec<(CallId, String)>,
 }
 
+/// See [`Turn::enter_job`].
+struct QueuedJob {
+    author: u32,
+    /// Whether the turn is read-only only for this job.
+    is_restricted: bool,
+}
+
 pub(crate) struct ActiveTurn<'a> {
     pub store: Store<'a>,
     pub activity: &'a mut Activity,
@@ -42,6 +49,7 @@ pub(crate) struct ActiveTurn<'a> {
     trace: Option<TraceContext>,
     /// The call that began with this turn. Until it is claimed, its caller may abandon it.
     new_call_id: Option<CallId>,
+    queued_job: Option<QueuedJob>,
     effects: Vec<Effect>,
     savepoints: Vec<Savepoint>,
     /// Once set, nothing more commits, and the instance is dropped after the turn.
@@ -72,6 +80,7 @@ impl<'a> ActiveTurn<'a> {
             call_depth,
             trace: None,
             new_call_id,
+            queued_job: None,
             effects,
             savepoints,
             failure: None,

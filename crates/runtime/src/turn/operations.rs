@@ -67,7 +67,13 @@ impl ActiveTurn<'_> {
         operation: impl Future<Output = OperationOutput> + Send + 'static,
     ) -> Result<OperationId, EntityError> {
         let operation_id = self.allocate_operation_id()?;
-        let task = self.register_operation(operation_id, kind, operation);
+        let (slot, job) = (self.store.slot, self.queued_job.as_ref().filter(|_| !self.is_read_only()));
+        let task = match job
+            .and_then(|job| slot.get_host().instances.waiting_calls.find_other_call(slot, job.author))
+        {
+            Some(call) => self.register_operation(operation_id, kind, call.run_after_key(operation.boxed())),
+            None => self.register_operation(operation_id, kind, operation),
+        };
         let task = self.trace_quorum_wait(task);
         self.effects.push(match self.is_read_only() {
             true => Effect::ReadOnlyOperation(operation_id, task),

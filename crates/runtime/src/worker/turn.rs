@@ -200,6 +200,18 @@ impl Turn for Invocation {
 
     fn keep_instance(&mut self) {}
 
+    fn close_instance(&mut self) {}
+
+    fn is_call_waiting(&self, _: u32) -> bool {
+        false
+    }
+
+    fn enter_job(&mut self, _: u32, _: u32) {}
+
+    fn exit_job(&mut self) {}
+
+    fn publish_new_call(&mut self) {}
+
     fn set_web_socket_busy(&mut self, _: WebSocketId, _: bool) {}
 
     // Without a database there is nothing to commit or roll back.

@@ -61,11 +61,14 @@ export class Account extends DurableObject {
   /** Changes a field and the database, and then fails. */
   async fail(failure: Failure): Promise<void> {
     const change = (): void => this.#append(`change ${++this.#changeCount}`);
-    if (failure === "transaction")
+    if (failure === "transaction") {
+      // A change inside the callback would end the instance, unlike on workerd.
+      const value = `change ${++this.#changeCount}`;
       this.ctx.storage.transactionSync(() => {
-        change();
+        this.#append(value);
         throw new Error("failure");
       });
+    }
     if (failure === "block") {
       this.#changeCount++;
       await this.ctx.blockConcurrencyWhile(() => Promise.reject(new Error("failure")));

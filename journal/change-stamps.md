@@ -1,0 +1,30 @@
+# Fields that a rolled-back transaction has changed
+
+**Problem.** `transactionSync` undoes writes but no memory. Ending the instance at each explicit rollback would remove the documented way to refuse a call without failing the others,
+so a busy instance and a `DurableObject` kept a flag that described an undone write. Only a callback that changes a field needs the end.
+
+## Finding the change
+
+| Option | Result |
+|---|---|
+| Hash the fields before and after | [It costs](field-snapshots.md#cost) 30 to 300 µs in each successful transaction, and has a size limit. |
+| Analyze the callback's text | It cannot see through a field's methods, such as an ORM's. |
+| Stamp changed objects, and search from the instance after a rollback (chosen, and the only one built) | A store costs one comparison. The stamps occupy padding. The search runs only if the callback has written and has changed some older object. |
+
+Stores of the built-ins do not count, since they track handlers. The first version therefore missed `reverse`, `shift`, `sort` and `splice`, which a built-in wraps.
+Module-level variables, static fields, and state that built-ins keep, such as a `Headers` object's, are not covered. A cache that the callback fills counts like a flag.
+
+## Ending the instance
+
+| Option | Result |
+|---|---|
+| Fail the turn | A callback that fills a cache would fail at each refusal, since each new instance has a cold cache. |
+| Hold only new events | A call that already waits for a lock runs in the same turn, and trusts the flag. |
+| Let only the handler itself continue (chosen) | It can still return its refusal. Other handlers' jobs are withheld. If they ended the instance at once, an interval would starve the handler. |
+
+The first version committed that turn in any case. `random_programs` refused it at seed 110: another call had written in the turn, and its withheld job would have stored its step,
+so the step ran twice. A turn is now rolled back if a handler with a withheld job has run in it.
+
+## Checks
+
+`random_transactions_end_a_busy_instance_exactly_if_a_rolled_back_one_changes_a_field` nests transactions with and without changes. Without the assignment of `soleHandler` it fails at seed 0.

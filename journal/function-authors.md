@@ -1,0 +1,34 @@
+# Whose job a queue runs
+
+**Problem.** A queue like p-queue starts each job in the async context of the previous one. The job then had another call's permission and rollback, a failed attempt's context could not be
+refused its writes, and another entity could send a keyed call's payment. [No analysis can tell](rollbacks.md#what-a-node-cannot-know) a job from a helper that one call has cached for all.
+
+**Choice.** Each function and async activation keeps its *author*: the call or attempt whose code created it. That takes four bytes of padding and a comparison per call.
+63531bd1 [gave a step to such a call instead of the running one](bugs/queued_step_runs_twice.md), so a wrong guess was a wrong answer. Here the author only adds a duty, and the running handler keeps all of its own.
+
+| The function | Rule | If it was a cached helper |
+|---|---|---|
+| writes, and its call fails in that turn | The turn is rolled back. | Another call gets `unavailable`. |
+| writes, and its call is read-only and has no operation | It is refused, except in the first turn of the call that runs it. | The read gets `forbidden`, and the writer `unavailable`. |
+| sends a request in another entity, and its call has a key and no operation | The key becomes durable first. | A retry after a failover gets `call_interrupted`. |
+| writes after its attempt has failed, with an instance per call | It is refused. | The write throws. |
+
+Rolling back at any handler's failure [broke three tests](instance-endings.md#a-job-in-an-instances-queue). They pass here, since their failing calls have created no function that writes.
+
+## What stays open
+
+| Case | Why |
+|---|---|
+| The job of a call that is answered, or has a timer or request | It executes like a client that the first call has cached. Refusing that would fail all later calls; see `a_helper_that_a_read_only_call_has_created_writes_for_other_calls`. |
+| The job of a call that a refused commit has ended | No key can be stored. Refusing the functions of such calls would disable a cached client for the whole isolate, and new isolates start in the same overloads that refuse commits. |
+| A failed attempt's code on a shared instance | It executes like a batching loop that the attempt has started for all calls; see `a_loop_that_a_failed_attempt_has_started_writes_for_later_steps`. Delaying the retry until the attempt's operations end would wait for each leftover timeout. |
+| A failed attempt's write through a function of its method | It executes like a job that the method has queued. |
+| A plain `ctx.step` in old code | Moving the step to its author is 63531bd1. |
+
+## Failed calls that stay
+
+- **Waiters of a module-level lock.** Only the ended holder's code can release them, and X3 forbids it to run.
+- **A call that awaits the alarm beside a timer** waits like one that only awaits the timer, whose alarm must get the new code.
+- **A step of over 10 s.** A delay that doubles with the rollbacks would block the entity almost always if the step waits for a delayed call.
+- **The grace period of an enclosing step keeps doubling** although its nested steps finish. That is needed: a long step that reports progress in nested steps would otherwise
+  starve, [like one beside such steps](instance-endings.md#long-handlers). The period exceeds the step's duration after log2(T / 20) + 2 restarts, and ends with the step.
