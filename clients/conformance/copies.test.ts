@@ -161,6 +161,14 @@ testScenario(
   },
 );
 
+testScenario("a call leaves an owner whose proxy answers probes with 503", HTTP2, async (fixture) => {
+  const [owner, standby, driver] = await startRoute(fixture);
+  owner.handleCall = ignoreCall;
+  owner.getRequestStatus = 503;
+  assert.equal(await driver.runOperation({ timeout_ms: 60_000 }), 7);
+  assert.ok(standby.calls.length > 0);
+});
+
 testScenario("long calls do not delay the test of a failed path", HTTP2, async (fixture) => {
   const [owner, standby, driver] = await startRoute(fixture);
   standby.handleCall = (call) => call.name === "a" && succeed(call);

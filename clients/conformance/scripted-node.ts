@@ -94,6 +94,8 @@ export class ScriptedNode {
   batchStatus: number | undefined;
   /** Whether GET requests get no response, as from a proxy that cannot reach its node. */
   ignoresGetRequests = false;
+  /** The status of every GET request, as from a proxy that has marked its node as down. */
+  getRequestStatus: number | undefined;
   /** The bandwidth of each connection, in either direction. */
   bytesPerSecond = Infinity;
   /** A paused node accepts connections, as its kernel would, but reads and writes nothing. */
@@ -193,6 +195,7 @@ export class ScriptedNode {
     this.requestLines.push(`${method} ${path}`);
     if (method === "GET") {
       if (this.ignoresGetRequests) return;
+      if (this.getRequestStatus) return void response.writeHead(this.getRequestStatus).end("<html>");
       const { pathname, searchParams } = new URL(path, this.url);
       if (searchParams.get("probe_owner") === "true") {
         const location = this.probedOwner && createLocation(this.probedOwner);

@@ -21,7 +21,7 @@ pub(super) fn divide_long_lines(body: Body) -> Body {
 struct Queues {
     /// Runs of whole lines, of at most `MAX_PART_BYTES` each.
     short_lines: VecDeque<Bytes>,
-    /// The number and the unsent text of each long line, without its line break. They take turns.
+    /// The number and the unsent text of each long line, without its line break.
     long_lines: VecDeque<(usize, Bytes)>,
     next_number: usize,
 }
@@ -41,14 +41,16 @@ impl Queues {
         self.short_lines.extend((!chunk.is_empty()).then_some(chunk));
     }
 
+    /// The line with the least unsent text goes first. If they took turns, all would end late on a slow link.
     fn take_part(&mut self) -> Option<Bytes> {
-        let (number, mut line) = self.long_lines.pop_front()?;
+        let index = (0..self.long_lines.len()).min_by_key(|index| self.long_lines[*index].1.len())?;
+        let (number, mut line) = self.long_lines.remove(index)?;
         let is_character_start = |index: &usize| line.get(*index).is_none_or(|byte| byte & 0xc0 != 0x80);
         let length = (MAX_PART_BYTES.min(line.len())..).find(is_character_start)?;
         let text = line.split_to(length);
         let prefix = format!("{}{number} ", if line.is_empty() { '=' } else { '+' });
         if !line.is_empty() {
-            self.long_lines.push_back((number, line));
+            self.long_lines.push_front((number, line));
         }
         Some([prefix.as_bytes(), &text[..], b"\n"].concat().into())
     }
@@ -126,5 +128,15 @@ mod tests {
             }
             assert!(expected.is_empty() && parts.is_empty(), "seed {seed}");
         }
+    }
+
+    #[test]
+    fn long_lines_end_one_after_another_and_the_shortest_first() {
+        let mut queues = Queues::default();
+        for part_count in [3, 3, 2] {
+            queues.add_chunk(("x".repeat(part_count * MAX_PART_BYTES) + "\n").into());
+        }
+        let prefixes = Vec::from_iter(std::iter::from_fn(|| queues.take_part()).map(|part| part.slice(..2)));
+        assert_eq!(prefixes, ["+2", "=2", "+0", "+0", "=0", "+1", "+1", "=1"]);
     }
 }
