@@ -120,3 +120,5 @@ gives each seed a process, instead of teaching each service to end. Tests that c
 
 No random fault could catch the two R2 mutations, because both guard against the same damage on every relay that has a commit, and random faults damage at most two. `--relay-files` has that fault, with random settings and
 times. Of its first 40 seeds, 9 lose a commit under `R2SkipMirror` and 17 under `R2SkipAcknowledgedEnd`. With independent outcomes for each unsynced sector, none did under the first: one relay's record of its end sufficed.
+
+The mutation test then ran to its end, in 12 minutes, and caught each of the 16 rules. No seed below 1,000 caught `R7TrustAnyExitRecord` or `R9SkipReservation`, whose faults only their scripted scenarios have.

@@ -82,14 +82,17 @@ impl BatchPosition {
         (state.has_routed_call, state.calls[self.index].is_routed) = (true, true);
     }
 
-    /// Returns the order that the attempt must carry, unless the entity has no other pending call.
+    /// Returns the order that the attempt must carry, unless the entity has no other call that may be in transit.
     pub(super) fn begin_routed_attempt(&self, request: &Request) -> Option<CallOrder> {
         let calls = &mut self.batch.state.lock().calls;
         calls[self.index].is_writing = !request.operation.is_read_only();
         let predecessor = calls[..self.index].iter().rposition(|call| self.is_pending_call(call));
         let has_successor = || calls[self.index + 1..].iter().any(|call| self.is_pending_call(call));
+        // An earlier call that has ended without a reply can still reach the owner, which must then refuse it.
+        let follows_routed_call =
+            || calls[..self.index].iter().any(|call| call.is_routed && call.entity_hash == self.entity_hash);
         let to_number = |index: usize| index as u64 + 1;
-        (predecessor.is_some() || has_successor()).then(|| {
+        (predecessor.is_some() || has_successor() || follows_routed_call()).then(|| {
             CallOrder::new(
                 self.batch.id ^ self.entity_hash,
                 to_number(self.index),
@@ -199,6 +202,9 @@ mod tests {
         assert_eq!(third.begin_routed_attempt(&requests[3]), create_order(4, 3));
         drop(second);
         assert_eq!(third.begin_routed_attempt(&requests[3]), create_order(4, 1));
+        let expected_order = create_order(4, 0);
+        drop(first);
+        assert_eq!(third.begin_routed_attempt(&requests[3]), expected_order);
     }
 
     #[test]
