@@ -1,6 +1,6 @@
 # Placement during partial partitions
 
-Relay selection and elections took an unreachable node for an absent one. Six bugs shared that cause. The fleet simulation's partial_partitions.rs has each fault, with sites of 60 nodes.
+Relay selection and elections took an unreachable node for an absent one. Several bugs shared that cause. The fleet simulation's partial_partitions.rs has each fault, with sites of 60 nodes.
 
 ## The limit of relays in one site
 
@@ -30,7 +30,7 @@ A failed attempt to move to a nearer site used to forget the member that it was 
 | Option | Result |
 |---|---|
 | A coordinator that reaches no other site resigns | Rejected by reasoning. A site that is cut off would elect without end, and one failed link to one site would stay. |
-| A coordinator asks other members before it marks a node as down | Rejected by reasoning. The site would keep two coordinators, and in a single site one of them would get no routes. |
+| A coordinator asks other members before it marks a node as down | Not sufficient, by reasoning. The site would keep two coordinators, and in a single site one of them would get no routes. Pings through other sites serve only a site without a third node. |
 | **A member with strictly more links takes over** | Chosen. It needs no new message, so it also replaces a coordinator of 0.5.0. |
 
 The first version failed the cold start on a throttled object store, with 59 takeovers in 240 s: each winner had to discover its peers in the store again, and was replaced meanwhile.

@@ -94,3 +94,24 @@ At first any exhausted host could saturate a receiver. Six healthy hosts at abou
 did not clearly help (four moves, and one at a lower load). Such offers now need a sender that is 95% busy or has late calls, and two further runs moved nothing.
 
 **A full cluster gets no relief.** In the last run of the first row, the same rate took 80 to 91% of each core. No host accepted a partition until the load had ended, and holds took up to 22 s.
+
+## Bulk loads
+
+Six hosts with two cores of their own each created 175,000 to 325,000 flights, each in a closed loop of 512 calls. No host refused a call in any run. Each row has three runs.
+
+| Build | Moves | Partitions on a host at the end | The first host's end | The last host's end |
+|---|---|---|---|---|
+| 94a2147a | 13 to 17 | 25 to 39 | 12.7 to 13.7 s | 20.9 to 22.3 s |
+| The same with `cluster.saturation_percent = 100` | 0 | 32 | 11.8 to 12.9 s | 21.3 to 22.5 s |
+| With the rule for bulk loads, and without link-time optimization | 0 | 32 | 14.5 to 15.5 s | 26.5 to 27.3 s |
+
+The first two rows show that the moves gained about nothing. The third build is slower from its first host on, so only its moves are comparable.
+
+| Option | Result |
+|---|---|
+| Move only while calls are refused | Rejected by reasoning. A host that has lost CPU time can queue ordinary calls for 300 ms without a refusal. |
+| Back off after a round that left the host as busy | Rejected by reasoning. Each host's first round alone moves about half of its busy partitions. |
+| **Move nothing while a quarter of the calls create entities and none is refused** | Chosen. A closed loop over existing entities still moves partitions. |
+
+A first model in the fleet simulation had one closed loop for each site, which waits for its slowest host. There, moves shortened the load by 9 to 27%, with machines whose speeds differed by a tenth to a half.
+The rule gives that up. That model charged a move only its stall, and neither its downloads nor its forwarded calls.

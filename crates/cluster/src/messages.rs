@@ -80,6 +80,7 @@ define_requests! {
     GetHostReport on Control -> HostReport;
     ReserveClaims on Control -> ();
     ReserveUrgentCapacity on Control -> Result<Vec<bool>, NotAccepting>;
+    ForwardPing on Control -> Option<Arc<NodeRecord>>;
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -92,6 +93,12 @@ pub(crate) struct NotAccepting;
 /// Asks for the recipient's own record.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ping;
+
+/// Asks the recipient to send a `Ping` to `node_id`. The reply is `None` if that fails. It needs protocol version 5.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ForwardPing {
+    pub node_id: NodeId,
+}
 
 /// A position in the change feed of one coordinator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

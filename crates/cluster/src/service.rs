@@ -81,6 +81,12 @@ fn handle_request(
     let tasks = &membership.context.tasks;
     match request {
         Request::Ping(_) => send_reply::<messages::Ping>(responder, membership.get_own_record()),
+        Request::ForwardPing(request) => drop(tasks.spawn(async move {
+            let (context, config) = (&cluster.membership.context, &cluster.membership.config);
+            let timeout = config.get_heartbeat_interval();
+            let reply = messages::send_request(context, &request.node_id, messages::Ping, timeout).await;
+            send_reply::<messages::ForwardPing>(responder, reply.ok().flatten());
+        })),
         Request::Poll(poll) => {
             serve_poll::<messages::Poll, _>(&membership, sender, poll, responder, |_, reply| reply)
         }

@@ -215,6 +215,15 @@ pub struct CpuLoad {
     pub process_cores: f64,
 }
 
+/// What became of a host's requests in about the last second.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct RequestRates {
+    /// The entities that got their first commit.
+    pub creations_per_second: f64,
+    /// The requests that were refused because a queue was full or too slow.
+    pub refusals_per_second: f64,
+}
+
 /// Serves the entities of the partitions that a node owns.
 pub trait PartitionHost: Send + Sync + 'static {
     fn open_partition(&self, partition: OwnedPartition);
@@ -252,5 +261,9 @@ pub trait PartitionHost: Send + Sync + 'static {
     /// It follows a change sooner than [`Self::get_cpu_usage`]. All zero if the host does not measure it.
     fn get_cpu_load(&self) -> CpuLoad {
         CpuLoad::default()
+    }
+
+    fn get_request_rates(&self) -> RequestRates {
+        RequestRates::default()
     }
 }

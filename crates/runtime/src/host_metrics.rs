@@ -1,12 +1,46 @@
 //! The runtime's metrics.
 
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
 use metrics::{Counter, Gauge, counter, gauge};
+
+/// A counter whose recent rate the host itself can read.
+pub(crate) struct RateCounter {
+    counter: Counter,
+    recent_count: AtomicU64,
+    count_per_second: AtomicU64,
+}
+
+impl RateCounter {
+    fn new(counter: Counter) -> Self {
+        Self { counter, recent_count: AtomicU64::new(0), count_per_second: AtomicU64::new(0) }
+    }
+
+    pub fn increment(&self, count: u64) {
+        self.counter.increment(count);
+        self.recent_count.fetch_add(count, Relaxed);
+    }
+
+    /// `elapsed` is the time since the previous call.
+    pub fn measure_rate(&self, elapsed: Duration) {
+        let rate = self.recent_count.swap(0, Relaxed) as f64 / elapsed.as_secs_f64();
+        self.count_per_second.store(rate.ceil() as u64, Relaxed);
+    }
+
+    pub fn get_rate(&self) -> f64 {
+        self.count_per_second.load(Relaxed) as f64
+    }
+}
 
 pub(crate) struct HostMetrics {
     pub commits: Counter,
     pub commit_bytes: Counter,
     pub quorum_reads: Counter,
-    pub refused_requests: Counter,
+    pub refused_requests: RateCounter,
+    /// It is not exported.
+    pub created_entities: RateCounter,
     pub replayed_requests: Counter,
     pub restores: Counter,
     pub restore_failures: Counter,
@@ -37,7 +71,8 @@ impl HostMetrics {
             commits: counter!("pindb_host_commits_total"),
             commit_bytes: counter!("pindb_host_commit_bytes_total"),
             quorum_reads: counter!("pindb_host_quorum_reads_total"),
-            refused_requests: counter!("pindb_host_refused_requests_total"),
+            refused_requests: RateCounter::new(counter!("pindb_host_refused_requests_total")),
+            created_entities: RateCounter::new(Counter::noop()),
             replayed_requests: counter!("pindb_host_replayed_requests_total"),
             restores: counter!("pindb_host_restores_total"),
             restore_failures: counter!("pindb_host_restore_failures_total"),

@@ -73,6 +73,8 @@ fn run_round(runtime: &Runtime, round: usize, elapsed: Duration) {
     host.instances.check_timeouts();
     host.instances.measure_turnover(host.config.max_cached_instances);
     runtime.list_open_partitions().iter().for_each(|partition| measure_load(partition, elapsed));
+    host.metrics.created_entities.measure_rate(elapsed);
+    host.metrics.refused_requests.measure_rate(elapsed);
     let partitions = runtime.list_open_partitions();
     let mut entity_count = 0;
     for (index, partition) in partitions.iter().enumerate() {

@@ -14,6 +14,7 @@ use pindb_executor::Scheduler;
 use pindb_flow_control::MemoryBudget;
 use pindb_protocol::{
     CpuLoad, CpuUsage, EntityKey, LogEnded, LogId, OwnedPartition, PartitionHost, PartitionId, PartitionLoad,
+    RequestRates,
 };
 use pindb_storage::{Storage, StorageConfig};
 use pindb_transport::NodeContext;
@@ -391,6 +392,14 @@ impl PartitionHost for Runtime {
 
     fn get_cpu_load(&self) -> CpuLoad {
         *self.host.cpu_load.lock()
+    }
+
+    fn get_request_rates(&self) -> RequestRates {
+        let HostMetrics { created_entities, refused_requests, .. } = &self.host.metrics;
+        RequestRates {
+            creations_per_second: created_entities.get_rate(),
+            refusals_per_second: refused_requests.get_rate(),
+        }
     }
 }
 

@@ -315,6 +315,11 @@ impl Fleet {
         *self.bucket.median_latency.lock() = median_latency;
     }
 
+    pub fn set_store_failing(&self, is_failing: bool) {
+        self.bucket.are_gets_failing.store(is_failing, Ordering::Relaxed);
+        self.set_puts_failing(is_failing);
+    }
+
     pub fn set_puts_failing(&self, are_puts_failing: bool) {
         self.bucket.are_puts_failing.store(are_puts_failing, Ordering::Relaxed);
     }
@@ -385,6 +390,11 @@ impl Fleet {
     /// Sets the rate that the entity's host reports for it.
     pub fn set_call_rate(&self, key: &EntityKey, calls_per_second: f64) {
         self.registry.lock().get_entity(key).calls_per_second = calls_per_second;
+    }
+
+    /// Sets the fraction of all calls that hosts report as creations of entities.
+    pub fn set_creation_fraction(&self, fraction: f64) {
+        self.registry.lock().creation_fraction = fraction;
     }
 
     /// From now on, optional moves skip the entity's partition.

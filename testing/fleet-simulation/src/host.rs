@@ -8,7 +8,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use pindb_protocol::{
     CommitLog, CpuLoad, CpuUsage, EntityKey, EntityMetadata, Epoch, LogEnded, LogId, LogRecord,
-    OwnedPartition, PartitionHost, PartitionId, PartitionLoad, PlacementGroup, Sequence,
+    OwnedPartition, PartitionHost, PartitionId, PartitionLoad, PlacementGroup, RequestRates, Sequence,
 };
 use tokio::sync::RwLock;
 use tokio::time::Instant;
@@ -44,6 +44,8 @@ pub(crate) struct EntityRegistry {
     pub acknowledged_write_count: u64,
     pub opened_partition_count: usize,
     pub takeovers: Vec<Takeover>,
+    /// The fraction of all calls that hosts report as creations of entities.
+    pub creation_fraction: f64,
     /// The partitions whose owner has crashed, until they are served again.
     lost_partitions: BTreeSet<PartitionId>,
 }
@@ -121,6 +123,18 @@ impl SimulatedHost {
         {
             entity.appended_sequence = sequence;
         }
+    }
+
+    fn count_available_cores(&self) -> f64 {
+        CORE_COUNT * (1.0 - *self.stolen_fraction.lock())
+    }
+
+    fn sum_call_rates(&self) -> f64 {
+        let (partitions, mut registry) = (self.partitions.lock(), self.registry.lock());
+        let sum_rates = |&partition| {
+            registry.iter_partition(partition).map(|entity| entity.calls_per_second).sum::<f64>()
+        };
+        partitions.keys().map(sum_rates).sum()
     }
 
     fn clear_owner(&self, partition: PartitionId) {
@@ -201,14 +215,18 @@ impl PartitionHost for SimulatedHost {
     }
 
     fn get_cpu_load(&self) -> CpuLoad {
-        let (partitions, mut registry) = (self.partitions.lock(), self.registry.lock());
-        let sum_rates = |&partition| {
-            registry.iter_partition(partition).map(|entity| entity.calls_per_second).sum::<f64>()
-        };
-        let calls_per_second: f64 = partitions.keys().map(sum_rates).sum();
-        let available_cores = CORE_COUNT * (1.0 - *self.stolen_fraction.lock());
-        let process_cores = available_cores.min(calls_per_second * CALL_CORE_SECONDS);
+        let available_cores = self.count_available_cores();
+        let process_cores = available_cores.min(self.sum_call_rates() * CALL_CORE_SECONDS);
         let idle_cores = available_cores - process_cores;
         CpuLoad { core_count: CORE_COUNT, idle_cores, obtainable_cores: idle_cores, process_cores }
+    }
+
+    fn get_request_rates(&self) -> RequestRates {
+        let (offered_rate, max_rate) =
+            (self.sum_call_rates(), self.count_available_cores() / CALL_CORE_SECONDS);
+        RequestRates {
+            creations_per_second: offered_rate.min(max_rate) * self.registry.lock().creation_fraction,
+            refusals_per_second: (offered_rate - max_rate).max(0.0).floor(),
+        }
     }
 }

@@ -30,6 +30,7 @@ pub(crate) struct Bucket {
     environment: Arc<dyn Environment>,
     pub median_latency: Mutex<Duration>,
     pub is_hanging: AtomicBool,
+    pub are_gets_failing: AtomicBool,
     pub are_puts_failing: AtomicBool,
     pub are_epoch_puts_failing: AtomicBool,
     pub limits: Mutex<RequestLimits>,
@@ -42,6 +43,7 @@ impl Bucket {
             environment,
             median_latency: MEDIAN_LATENCY.into(),
             is_hanging: false.into(),
+            are_gets_failing: false.into(),
             are_puts_failing: false.into(),
             are_epoch_puts_failing: false.into(),
             limits: Mutex::default(),
@@ -102,7 +104,10 @@ impl NodeStore {
         }
         let half_latency = self.bucket.sample_latency() / 2;
         tokio::time::sleep(half_latency).await;
-        let is_failing = kind == RequestKind::Put && self.bucket.are_puts_failing.load(Ordering::Relaxed);
+        let is_failing = match kind {
+            RequestKind::Get => self.bucket.are_gets_failing.load(Ordering::Relaxed),
+            RequestKind::Put => self.bucket.are_puts_failing.load(Ordering::Relaxed),
+        };
         if is_failing
             || !self.bucket.limits.lock().try_admit(kind, path, self.bucket.environment.get_monotonic_time())
         {

@@ -8,16 +8,19 @@ use futures::future::join_all;
 use parking_lot::Mutex;
 use pindb_archive::Archive;
 use pindb_executor::TaskScope;
-use pindb_protocol::{NodeId, NodeInstance, SiteId};
+use pindb_protocol::{Mutation, NodeId, NodeInstance, ProtocolVersion, SiteId};
 
 use super::Membership;
 use super::change_feed::ChangeFeed;
 use super::peers::Peers;
 use crate::fact::Fact;
 use crate::messages::{
-    Notify, Ping, Poll, PollReply, Subscriber, Synchronize, SynchronizeReply, send_message, send_request,
+    ForwardPing, Notify, Ping, Poll, PollReply, Subscriber, Synchronize, SynchronizeReply, send_message,
+    send_request,
 };
 use crate::node_record::{NodeRecord, NodeState};
+
+const PING_FORWARDER_COUNT: usize = 2;
 
 pub(crate) struct Coordinator {
     term: u64,
@@ -140,16 +143,32 @@ impl Coordinator {
         loop {
             tokio::time::sleep(heartbeat_interval).await;
             let checks = self.find_silent_members(membership).into_iter().map(|record| async move {
-                match send_request(&membership.context, record.node_id(), Ping, heartbeat_interval).await {
-                    Ok(Some(current)) => {
+                match self.ping_member(membership, &record).await {
+                    Some(current) => {
                         self.member_times.lock().insert(record.node_id().clone(), membership.get_time());
                         (current != record).then_some(current)
                     }
-                    _ => Some(Arc::new(NodeRecord { state: NodeState::Down, ..(*record).clone() })),
+                    None => Some(Arc::new(NodeRecord { state: NodeState::Down, ..(*record).clone() })),
                 }
             });
             membership.publish_facts(join_all(checks).await.into_iter().flatten().map(Fact::Node).collect());
         }
+    }
+
+    /// Another coordinator of this site may lack only its link to this one, so the nearest other sites ping it too.
+    async fn ping_member(&self, membership: &Membership, record: &NodeRecord) -> Option<Arc<NodeRecord>> {
+        let (context, timeout) = (&membership.context, membership.config.get_heartbeat_interval());
+        let can_forward = record.is_coordinator
+            && context.network.accepted_peers().get_cluster_version() >= ProtocolVersion::V5
+            && !Mutation::SkipForwardedPings.is_active();
+        let mut forwarders = if can_forward { self.peers.list_connected_peers() } else { Vec::new() };
+        forwarders.sort_by_cached_key(|node_id| membership.get_reply_timeout(node_id));
+        let forwarded_pings = forwarders.iter().take(PING_FORWARDER_COUNT).map(|forwarder| {
+            send_request(context, forwarder, ForwardPing { node_id: record.node_id().clone() }, timeout)
+        });
+        let (reply, forwarded_replies) =
+            futures::join!(send_request(context, record.node_id(), Ping, timeout), join_all(forwarded_pings));
+        [reply].into_iter().chain(forwarded_replies).find_map(|reply| reply.ok()?)
     }
 
     fn find_silent_members(&self, membership: &Membership) -> Vec<Arc<NodeRecord>> {

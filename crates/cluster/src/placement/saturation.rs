@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::future::join_all;
-use pindb_protocol::{Mutation, NodeId};
+use pindb_protocol::{Mutation, NodeId, PartitionHost};
 
 use super::capacity::{
     HYSTERESIS_FRACTION, Reservations, Urgency, compute_excess_percent, compute_exhaustion_idle_fraction,
@@ -31,6 +31,8 @@ const EXHAUSTED_IDLE_CORES: f64 = 0.2;
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A host without idle cores compares itself with its relays at this interval.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
+/// The calls are a bulk load if at least this fraction of them creates an entity.
+const BULK_LOAD_CREATION_FRACTION: f64 = 0.25;
 
 /// Times a period in which too few of the host's cores are idle.
 #[derive(Default)]
@@ -79,6 +81,10 @@ pub(crate) async fn relieve_saturation(cluster: Arc<Cluster>, owned: Arc<OwnedLo
         let saturation_excess = compute_saturation_idle_fraction(config) - usage.idle_cores / load.core_count;
         let exhaustion_excess =
             compute_exhaustion_idle_fraction(config) - load.obtainable_cores / load.core_count;
+        if saturation_excess.max(exhaustion_excess) > 0.0 && is_keeping_up_with_bulk_load(&*owned.host) {
+            (saturation, exhaustion) = Default::default();
+            continue;
+        }
         saturation.handle_sample(now, saturation_excess);
         exhaustion.handle_sample(now, exhaustion_excess);
         // The first calls to claimed partitions keep a host busy only for a while.
@@ -106,6 +112,16 @@ pub(crate) async fn relieve_saturation(cluster: Arc<Cluster>, owned: Arc<OwnedLo
             exhaustion.finish_round(is_refused);
         }
     }
+}
+
+/// A bulk load without refusals waits for its answers, and so would saturate the host whatever partitions it kept.
+fn is_keeping_up_with_bulk_load(host: &dyn PartitionHost) -> bool {
+    let rates = host.get_request_rates();
+    let sum_call_rates = || host.get_partition_loads().iter().map(|load| load.calls_per_second).sum::<f64>();
+    (rates.refusals_per_second == 0.0 || Mutation::IgnoreBulkLoadRefusals.is_active())
+        && rates.creations_per_second > 0.0
+        && rates.creations_per_second >= BULK_LOAD_CREATION_FRACTION * sum_call_rates()
+        && !Mutation::MoveDuringBulkLoad.is_active()
 }
 
 /// Returns whether any host has accepted a partition.

@@ -273,3 +273,23 @@ async fn turns_that_wait_for_pages_leave_threads_for_cached_entities() {
     assert_eq!(tokio::join!(send_calls(&host, 120_000), call_cached_entity).0, []);
     assert_eq!(get_value(&host, "Counter", "19").await, 2);
 }
+
+#[tokio::test]
+async fn request_rates_count_creations_but_no_other_calls() {
+    use pindb_protocol::{PartitionHost, RequestRates};
+    let host = TestHost::start(create_application(create_counter_class()));
+    let add_one = async |name: &str| {
+        host.runtime.execute(create_call_request("Counter", name, "add", &json!([1]))).await.unwrap();
+    };
+    let mut names = (0..).map(|index: u32| index.to_string());
+    wait_until(async || {
+        add_one(&names.next().unwrap()).await;
+        host.runtime.get_request_rates().creations_per_second > 0.0
+    })
+    .await;
+    wait_until(async || {
+        add_one("0").await;
+        host.runtime.get_request_rates() == RequestRates::default()
+    })
+    .await;
+}

@@ -1,6 +1,7 @@
 //! Placement and failover in virtual time. The simulated hosts also assert, at every claim, that no
 //! acknowledged write is missing and that no other owner holds a lease.
 
+mod bulk_load;
 mod failover;
 mod group_manifests;
 mod membership;

@@ -163,7 +163,7 @@ fn coordinator_that_is_cut_off_from_the_start_is_replaced() {
 
 #[test]
 fn failed_link_between_a_coordinator_and_a_member_leaves_both_active() {
-    for site_sizes in [[LARGE_SITE].as_slice(), &[LARGE_SITE, 3, 3], &[3, 3, 3]] {
+    for site_sizes in [[LARGE_SITE].as_slice(), &[LARGE_SITE, 3, 3], &[3, 3, 3], &[2, 2, 2]] {
         run_in_virtual_time(async {
             let fleet = start_sites(site_sizes, 2, |_| {}).await;
             let coordinator = list_site_coordinators(&fleet, 0, 0)[0];
@@ -178,7 +178,9 @@ fn failed_link_between_a_coordinator_and_a_member_leaves_both_active() {
             };
             let down_time = fleet.wait_until(Duration::from_secs(20), has_down_node).await;
             assert_eq!(down_time, None, "a running node looks down");
-            assert_eq!(fleet.list_coordinators(member).len(), site_sizes.len());
+            // A site of two has no third node that could take over.
+            let expected_count = if site_sizes[0] == 2 { 2 } else { 1 };
+            assert_eq!(list_site_coordinators(&fleet, member, 0).len(), expected_count);
         });
     }
 }
@@ -201,10 +203,10 @@ fn cut_off_site_loses_its_partitions_despite_an_outage_of_the_object_store() {
     run_in_virtual_time(async {
         let mut fleet = start_sites(&[LARGE_SITE, 4, 4, 4, 4], 4, |_| {}).await;
         let expected = list_site_coordinators(&fleet, 0, 0);
-        fleet.set_puts_failing(true);
+        fleet.set_store_failing(true);
         cut_links(&fleet, |node, peer| node % 5 == 0 && peer % 5 != 0);
         sleep(Duration::from_secs(5)).await;
-        fleet.set_puts_failing(false);
+        fleet.set_store_failing(false);
         assert_partitions_leave_first_site(&fleet, 10, 1).await;
         sleep(Duration::from_secs(10)).await;
         assert_partitions_leave_first_site(&fleet, 0, 1).await;
@@ -227,8 +229,8 @@ fn cut_off_host_closes_a_log_that_the_other_sites_cannot() {
         let has_three_remote_relays =
             |fleet: &Fleet| count_site_relays(fleet, 0, 1) == 3 && is_converged(fleet);
         assert_within(&fleet, 8, "replacing the third site", has_three_remote_relays).await;
-        // The third site returns only for the second, whose hosts need it.
         let relay = fleet.get_relays(0).into_iter().find(|relay| relay % 3 == 1 && *relay > 5).unwrap();
+        // The third site returns only for the second, whose hosts need it.
         cut_links(&fleet, |node, peer| node % 3 == 0 && peer % 3 == 2);
         fleet.start_nodes([2, 5]).await;
         sleep(Duration::from_secs(25)).await;
@@ -241,11 +243,32 @@ fn cut_off_host_closes_a_log_that_the_other_sites_cannot() {
 }
 
 #[test]
+fn last_site_serves_again_once_the_lost_nodes_are_removed() {
+    run_in_virtual_time(async {
+        let mut fleet = start_sites(&[LARGE_SITE, 2, 2], 2, |_| {}).await;
+        let (keys, lost_nodes) = (list_owned_keys(&fleet, 0), [1, 2, 4, 5]);
+        lost_nodes.into_iter().for_each(|index| fleet.crash_node(index));
+        assert_within(&fleet, 20, "closing the log", |fleet| list_owned_keys(fleet, 0).is_empty()).await;
+        for index in lost_nodes {
+            fleet.get_cluster(0).remove_node(&fleet.get_node_id(index)).await.unwrap();
+        }
+        let is_served = |fleet: &Fleet| keys.iter().all(|key| fleet.get_owner(key).is_some());
+        assert_within(&fleet, 20, "serving the site's partitions", is_served).await;
+    });
+}
+
+#[test]
 fn no_host_loses_its_log_when_a_cut_off_site_returns() {
-    for cut_seconds in [3, 8, 25] {
+    for (outage_seconds, cut_seconds) in [(5, 10), (0, 3)] {
         run_in_virtual_time(async {
             let fleet = start_sites(&[LARGE_SITE, 4, 4, 4, 4], 4, Fleet::enable_handshakes).await;
+            // An idle log changes its ensemble with a single put, which can overtake its recovery.
+            fleet.set_writing(false);
+            sleep(Duration::from_secs(11)).await;
             cut_links(&fleet, |node, peer| node % 5 == 0 && peer % 5 != 0);
+            fleet.set_store_failing(true);
+            sleep(Duration::from_secs(outage_seconds)).await;
+            fleet.set_store_failing(false);
             sleep(Duration::from_secs(cut_seconds)).await;
             fleet.block_links(|_, _| false);
             assert_within(&fleet, 10, "rejoining", is_converged).await;
@@ -256,7 +279,7 @@ fn no_host_loses_its_log_when_a_cut_off_site_returns() {
             );
             assert_within(&fleet, 30, "the return", is_every_entity_at_home).await;
             sleep(Duration::from_secs(10)).await;
-            assert_eq!(fleet.get_cluster(1).list_failovers(), expected);
+            assert_eq!(fleet.get_cluster(1).list_failovers(), expected, "a host has lost its log");
         });
     }
 }
@@ -324,6 +347,13 @@ mod mutations {
     #[should_panic(expected = "a running node looks down")]
     fn site_that_keeps_two_coordinators_is_caught() {
         Mutation::set_active(Some(Mutation::KeepCutOffCoordinator));
+        failed_link_between_a_coordinator_and_a_member_leaves_both_active();
+    }
+
+    #[test]
+    #[should_panic(expected = "a running node looks down")]
+    fn coordinator_that_trusts_its_own_link_is_caught() {
+        Mutation::set_active(Some(Mutation::SkipForwardedPings));
         failed_link_between_a_coordinator_and_a_member_leaves_both_active();
     }
 

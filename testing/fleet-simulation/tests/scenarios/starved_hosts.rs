@@ -59,6 +59,17 @@ fn exhausted_host_is_relieved_by_saturated_ones_without_a_cascade() {
     });
 }
 
+/// A known issue. Each other host could take one partition and keep a tenth of its cores idle.
+#[test]
+#[should_panic(expected = "the relief took over")]
+fn exhausted_host_is_relieved_in_a_fleet_that_is_four_fifths_busy() {
+    run_scenario(HOST_COUNT, SITE_COUNT, async |fleet| {
+        load_fleet(fleet, 0.81).await;
+        fleet.set_stolen_fraction(5, 0.4);
+        assert_within(fleet, 30, "the relief", |fleet| fleet.get_idle_fraction(5) > 0.0).await;
+    });
+}
+
 #[test]
 fn exhausted_host_that_keeps_up_saturates_no_other() {
     run_scenario(HOST_COUNT, SITE_COUNT, async |fleet| {
