@@ -12,3 +12,6 @@ Only the chosen options were built.
 | Expired calls | **Also refuse requests with less time left than 1.5 times the latest restore** | They must have waited for half of their timeout, so that one slow restore cannot refuse new calls. A factor of 2 refused 4 of 100 calls that would have succeeded. |
 | Alarms | Never dispatch an alarm without a permit | Sixteen alarms that wait for the store would stop those of cached entities, and one slow class those of all others. |
 | Alarms | **A second queue before the partition's permits** | Due entities still get slots at up to 100 a second while they wait. |
+
+`no_random_backlog_of_restores_delays_a_later_call_or_loses_an_alarm` mixes bursts of expiring calls with a backlog of alarms. It catches three mutations: expired restores are kept, alarms share the calls' queue, and a
+call does not raise the priority of an alarm's restore.

@@ -2,6 +2,8 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
+use crate::Mutation;
+
 /// A claimant's `host.idempotency_lifetime_seconds`, with its cluster time after the previous owner's last commit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct KeyLifetime {
@@ -22,6 +24,7 @@ impl KeyExpiry {
     pub fn record_claim(&mut self, KeyLifetime { seconds, claim_time_ms }: KeyLifetime) {
         if let Some(previous_seconds) = self.lifetime_seconds.replace(seconds)
             && previous_seconds < seconds
+            && !Mutation::ForgetShorterKeyLifetime.is_active()
         {
             let expired_time_ms = claim_time_ms.saturating_sub(previous_seconds.saturating_mul(1000));
             self.floor_ms = self.floor_ms.max(expired_time_ms);

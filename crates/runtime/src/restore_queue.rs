@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use pindb_protocol::{EntityKey, Sequence};
+use pindb_protocol::{EntityKey, Mutation, Sequence};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
@@ -141,7 +141,10 @@ impl Slot {
             Job::Request(request) if request.responder.deadline < min_deadline => true,
             job => job.is_abandoned(),
         };
-        if state.deferred_jobs.iter().all(is_expiring) && self.queued_restore.lock().take().is_some() {
+        if state.deferred_jobs.iter().all(is_expiring)
+            && !Mutation::KeepExpiredRestores.is_active()
+            && self.queued_restore.lock().take().is_some()
+        {
             state.is_restoring = false;
             let error =
                 CallError::overloaded("the host gets more first calls than it can restore entities for");
@@ -157,7 +160,7 @@ impl EntityState {
     /// Starts a task for the queued restore, unless it has one with the priority of its waiting jobs.
     pub fn schedule_restore(&self, slot: &Arc<Slot>) {
         let is_background = |job: &Job| match job {
-            Job::Alarm(_) => true,
+            Job::Alarm(_) => !Mutation::RestoreAlarmsLikeCalls.is_active(),
             Job::Action(..) => slot.is_stepping_dispatcher(),
             _ => false,
         };
@@ -168,6 +171,7 @@ impl EntityState {
         };
         if let Some(restore) = &mut *slot.queued_restore.lock()
             && restore.priority < Some(priority)
+            && !(restore.priority.is_some() && Mutation::KeepRestorePriority.is_active())
         {
             restore.priority = Some(priority);
             slot.partition.tasks.spawn(run_restore(slot.clone(), priority, Instant::now()));

@@ -132,6 +132,14 @@ async fn no_timed_key_runs_twice_among_owners_with_random_lifetimes() {
     }
 }
 
+#[cfg(feature = "mutations")]
+#[tokio::test(start_paused = true)]
+async fn random_lifetimes_catch_a_forgotten_floor() {
+    pindb_protocol::Mutation::set_active(Some(pindb_protocol::Mutation::ForgetShorterKeyLifetime));
+    let result = check_random_lifetimes(0).await;
+    assert!(result.as_ref().is_err_and(|violation| violation.starts_with("repeated: ")), "{result:?}");
+}
+
 /// Runs random requests from clients with wrong clocks, between deletions, restores, erasures, failovers and jumps of time.
 /// Returns how many retries got `key_expired` within the keys' full lifetime, and after it.
 async fn check_random_history(seed: u64) -> [usize; 2] {

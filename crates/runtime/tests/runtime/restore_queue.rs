@@ -162,3 +162,19 @@ async fn no_random_backlog_of_restores_delays_a_later_call_or_loses_an_alarm() {
         assert_eq!(check_random_backlogs(seed).await, Ok(()), "seed {seed}");
     }
 }
+
+#[cfg(feature = "mutations")]
+#[tokio::test(start_paused = true)]
+async fn random_backlogs_catch_each_mutation_of_the_restore_queue() {
+    use pindb_protocol::Mutation;
+    for mutation in
+        [Mutation::KeepExpiredRestores, Mutation::RestoreAlarmsLikeCalls, Mutation::KeepRestorePriority]
+    {
+        Mutation::set_active(Some(mutation));
+        let result = check_random_backlogs(0).await;
+        assert!(
+            result.as_ref().is_err_and(|violation| violation.starts_with("latency: ")),
+            "{mutation:?}: {result:?}"
+        );
+    }
+}
