@@ -15,7 +15,7 @@ use crate::{CallError, ErrorCode, Runtime};
 pub enum QuarantineLevel {
     /// Calls, alarms, timers, WebSocket events and pending migrations.
     ApplicationCode,
-    /// SQL requests from clients, and the queueing of the entity's `ctx.send` timers. So its data no longer changes.
+    /// SQL requests from clients, and the delivery of the entity's messages and timers. So its data no longer changes.
     Sql,
     /// Changes of the message tables, such as receipts.
     InternalSql,
@@ -48,14 +48,16 @@ impl Host {
 }
 
 impl Runtime {
-    /// Applies `list` unless a later version is applied. The overdue alarms of released entities run at once.
+    /// Applies `list` unless a later version is applied. The overdue alarms and messages of released entities run at once.
     pub fn set_quarantine(&self, list: QuarantineList) {
         let list = Arc::new(list);
         let previous = (self.host.quarantine)
             .rcu(|current| if current.version > list.version { current.clone() } else { list.clone() });
-        let released_keys = previous.levels.keys().filter(|key| !list.levels.contains_key(key));
-        for slot in released_keys.filter_map(|key| self.get_slot(key).ok()) {
+        let released_entries =
+            previous.levels.iter().filter(|(key, level)| list.levels.get(key) < Some(level));
+        for slot in released_entries.filter_map(|(key, _)| self.get_slot(key).ok()) {
             slot.enqueue(Job::Alarm(None));
+            slot.open_outbox(None);
         }
         metrics::gauge!("pindb_host_quarantined_entities")
             .set(self.host.quarantine.load().levels.len() as f64);

@@ -136,6 +136,7 @@ impl Runtime {
         // The default timeout is too short to purge a large database.
         let max_duration_ms = timeout_ms.unwrap_or(u64::MAX).min(self.host.config.max_timeout_ms);
         let deadline = Instant::now() + Duration::from_millis(max_duration_ms);
+        slot.wait_for_suspended_dispatcher(deadline).await?;
         let read_policy = ReadPolicy { is_quorum_read, sender_time_ms };
         let confirmation = slot.submit_action(timeout_ms, read_policy, move |state, slot, responder| {
             let metadata = state.get_stored().metadata;

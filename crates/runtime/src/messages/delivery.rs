@@ -24,6 +24,8 @@ pub(super) struct Batch {
     pub messages: Arc<[Message]>,
     /// The used fraction of the sender's backlog limit.
     pub sender_fill: f64,
+    /// Whether the sender only asks which of `messages` an earlier delivery has run.
+    pub is_receipt_request: bool,
     pub _memory: TransferMemory,
 }
 
@@ -46,6 +48,7 @@ pub(super) struct Failure {
 
 pub(super) struct DeliveryReport {
     pub receiver: EntityKey,
+    pub is_receipt_request: bool,
     pub message_count: usize,
     pub delivered_count: usize,
     pub last_delivered_index: Option<i64>,
@@ -62,6 +65,9 @@ fn is_unanswered_run(error: &CallError) -> bool {
 
 impl Batch {
     pub async fn deliver(&self, host: &Host) -> DeliveryReport {
+        if self.is_receipt_request {
+            return self.create_report(self.settle(host, None).await, None);
+        }
         let (origin, messages) = (self.origin.clone(), self.messages.clone());
         let operation = match (host.get_cluster_version)() >= ProtocolVersion::V5 {
             true => Operation::Deliver(Box::new(Delivery::new(origin, messages, self.sender_fill))),
@@ -140,6 +146,7 @@ impl Batch {
         });
         DeliveryReport {
             receiver: self.receiver.clone(),
+            is_receipt_request: self.is_receipt_request,
             message_count: self.messages.len(),
             delivered_count,
             last_delivered_index: self.messages[..delivered_count]

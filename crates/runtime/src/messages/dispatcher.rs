@@ -40,9 +40,11 @@ pub(super) struct Stream {
 
 #[derive(Default)]
 pub(super) struct DispatcherState {
-    /// Each is in `ready_receivers`, in flight, in `reports` or waiting for a retry.
+    /// Each is in `ready_receivers`, in `suspended_receivers`, in flight, in `reports` or waiting for a retry.
     pub streams: BTreeMap<EntityKey, Stream>,
     pub ready_receivers: VecDeque<EntityKey>,
+    /// They wait for the end of the entity's quarantine. See [`super::suspension`].
+    pub suspended_receivers: Vec<EntityKey>,
     pub in_flight_count: usize,
     /// The finished deliveries that the outbox does not show yet.
     pub reports: Vec<DeliveryReport>,
@@ -51,6 +53,8 @@ pub(super) struct DispatcherState {
     pub needs_step: bool,
     /// Whether the task is waiting for a step that it has submitted.
     is_stepping: bool,
+    /// Whether the latest step has failed with an error that a retry does not end.
+    has_permanent_error: bool,
     /// How often the number of reports and timers in one step is halved, because its commit has exceeded a limit.
     pub step_halving_count: u32,
     pub timer_retries: TimerRetries,
@@ -62,6 +66,12 @@ pub(super) struct DispatcherState {
 }
 
 impl DispatcherState {
+    /// Whether the dispatcher changes the outbox no more until the end of the entity's quarantine.
+    pub fn is_suspended(&self) -> bool {
+        let is_idle = !self.needs_step && !self.is_stepping;
+        self.has_permanent_error || (is_idle && self.suspended_receivers.len() == self.streams.len())
+    }
+
     pub fn add_receivers(&mut self, receivers: Vec<EntityKey>) {
         for receiver in receivers {
             self.streams.entry(receiver).or_insert_with_key(|receiver| {
@@ -200,6 +210,8 @@ async fn run_dispatcher(slot: Arc<Slot>, dispatcher: Arc<Dispatcher>) {
         });
         let result = step.await;
         drop(permit);
+        dispatcher.state.lock().has_permanent_error =
+            result.as_ref().is_err_and(|error| !error.is_transient());
         let Err(error) = result else {
             failure_count = 0;
             tokio::time::sleep(STEP_INTERVAL).await;

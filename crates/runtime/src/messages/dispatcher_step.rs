@@ -21,7 +21,7 @@ use crate::gate::Output;
 use crate::slot::Slot;
 use crate::state::EntityState;
 use crate::store::Store;
-use crate::{CallError, ErrorCode, QuarantineLevel, TransferMemory};
+use crate::{CallError, ErrorCode, TransferMemory};
 
 const MAX_DELIVERIES_IN_FLIGHT: usize = 1024;
 const MAX_BATCH_BYTES: usize = 1 << 20;
@@ -78,7 +78,7 @@ impl Store<'_> {
             return Ok((state.backlog, state.next_timer_ms));
         }
         // A queued timer has a new position, so it would run again after the import of an earlier export.
-        if self.slot.check_quarantine(QuarantineLevel::Sql).is_err() {
+        if self.slot.suspends_deliveries() {
             return Ok((state.backlog, Some(now_ms + QUARANTINE_POLL_INTERVAL_MS)));
         }
         // Timers alone never slow their sender. A postponed one is in the backlog already, which only its retry shortens.
@@ -135,6 +135,10 @@ impl EntityState {
         state.needs_step |= !state.reports.is_empty();
         state.step_halving_count = state.step_halving_count.saturating_sub(1);
         state.timer_retries = retries;
+        if !slot.suspends_deliveries() {
+            let receivers = std::mem::take(&mut state.suspended_receivers);
+            state.ready_receivers.extend(receivers);
+        }
         drop(state);
         for (report, delay) in
             reports.into_iter().zip(delays.into_iter().chain(std::iter::repeat(Duration::ZERO)))
@@ -253,7 +257,10 @@ fn finish_delivery(slot: &Slot, dispatcher: &Arc<Dispatcher>, report: DeliveryRe
         stream.max_batch_count = report.message_count.div_ceil(4);
     }
     state.last_error = report.receiver_sequence.err().map(|error| format!("{receiver}: {error}"));
-    if delay.is_zero() {
+    let has_changed_outbox = report.delivered_count > 0 || report.failure.is_some();
+    if report.is_receipt_request && !has_changed_outbox && slot.suspends_deliveries() {
+        state.suspended_receivers.push(receiver);
+    } else if delay.is_zero() {
         state.ready_receivers.push_back(receiver);
     } else {
         dispatcher.schedule_retry(slot, receiver, delay);
@@ -288,7 +295,15 @@ fn read_batches(
         if !messages.is_empty() {
             state.in_flight_count += 1;
             let sender_fill = state.backlog.compute_fill(&slot.get_host().config);
-            batches.push(Batch { receiver, origin, messages: messages.into(), sender_fill, _memory: memory });
+            let (messages, is_receipt_request) = (messages.into(), slot.suspends_deliveries());
+            batches.push(Batch {
+                receiver,
+                origin,
+                messages,
+                sender_fill,
+                is_receipt_request,
+                _memory: memory,
+            });
         } else if has_memory {
             state.streams.remove(&receiver);
             state.needs_step |= state.timer_retries.end_stream(&receiver);

@@ -17,6 +17,7 @@ mod pause;
 mod receiver_deletion;
 mod receiving;
 mod sending;
+mod suspension;
 mod timer_retries;
 
 use std::collections::BTreeMap;

@@ -583,6 +583,75 @@ async fn the_repair_of_a_quarantined_entity_neither_loses_nor_repeats_a_message(
     }
 }
 
+/// Loses the receipts of deliveries, after a delay of 5 s, while its flag is set.
+struct ReceiptLosingRouter(Arc<Runtime>, Arc<std::sync::atomic::AtomicBool>);
+
+impl Router for ReceiptLosingRouter {
+    fn route_request(
+        &self,
+        request: Request,
+    ) -> futures::future::BoxFuture<'static, Result<Response, CallError>> {
+        let runtime = self.0.clone();
+        let is_lost = matches!(request.operation, Operation::Deliver(_))
+            && self.1.load(std::sync::atomic::Ordering::Relaxed);
+        Box::pin(async move {
+            let response = runtime.execute(request).await;
+            if is_lost {
+                tokio::time::sleep(Duration::from_secs(5)).await;
+                return Err(CallError::unknown(ErrorCode::Unavailable, "the receipt is lost"));
+            }
+            response
+        })
+    }
+}
+
+/// The quarantines begin while a delivery is in flight. A timer that fails and later messages are queued behind it.
+#[tokio::test(start_paused = true)]
+async fn a_repair_of_both_ends_in_any_order_runs_each_message_once() {
+    use std::sync::atomic::{AtomicBool, Ordering};
+
+    use pindb_runtime::{QuarantineLevel, QuarantineList};
+    // The letters are `q`uarantine, `e`xport, `d`elete, `i`mport and `r`elease, each followed by the entity's name.
+    for steps in [
+        "qa ea da ia ra",
+        "qa ea qb eb db ib rb da ia ra",
+        "qa ea qb eb da ia ra db ib rb",
+        "qa qb ea eb da db ia ib ra rb",
+        "qb eb qa ea db da ib ia rb ra",
+    ] {
+        let (host, loses_receipts) =
+            (start_mailboxes(HostConfig::default()), Arc::new(AtomicBool::new(true)));
+        host.runtime.set_router(Arc::new(ReceiptLosingRouter(host.runtime.clone(), loses_receipts.clone())));
+        set_refused_value(&host, 2).await;
+        for (value, delay_ms) in [(1, 0), (2, 1), (3, 0)] {
+            send_values(&host, &[value], delay_ms, None).await.unwrap();
+            host.environment.set_wall_clock_offset_ms(1000 * value);
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        loses_receipts.store(false, Ordering::Relaxed);
+        let (mut levels, mut images) = (std::collections::HashMap::new(), std::collections::HashMap::new());
+        for (step, version) in steps.split(' ').zip(1..) {
+            let (command, name) = step.split_at(1);
+            match command {
+                "q" => _ = levels.insert(get_key(name), QuarantineLevel::Sql),
+                "r" => _ = levels.remove(&get_key(name)),
+                "e" => _ = images.insert(name, export_file(&host, name).await),
+                "d" => assert_eq!(run_operation(&host, name, Operation::Delete).await["deleted"], true),
+                _ => _ = resume_file(&host, name, &images[name], true).await.unwrap(),
+            }
+            host.runtime.set_quarantine(QuarantineList { version, levels: levels.clone() });
+            if command != "q" {
+                tokio::time::sleep(Duration::from_secs(10)).await;
+            }
+        }
+        set_refused_value(&host, 0).await;
+        host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+        let mut values = read_final_log(&host, "b").await;
+        values.sort();
+        assert_eq!(values, [1, 2, 3], "{steps}");
+    }
+}
+
 /// Keeps a copy of each delivery.
 struct RecordingRouter(Arc<Runtime>, Arc<parking_lot::Mutex<Vec<Request>>>);
 
