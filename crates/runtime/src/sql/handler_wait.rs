@@ -7,6 +7,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::idempotency::Fingerprint;
+use crate::instance::{CallKind, PendingCall};
 use crate::job::{Job, RequestJob};
 use crate::responder::Responder;
 use crate::slot::Slot;
@@ -40,6 +41,8 @@ pub(crate) enum HandlerWait {
     Blocking,
     /// Only other writes wait behind it.
     Postponed,
+    /// The write's timeout has cut its blocking wait short, and it would end a handler that cannot start again.
+    Refused,
 }
 
 /// The writes that wait for the alarm or a durable call, in order. It is never empty.
@@ -52,6 +55,12 @@ fn compute_resume_time(responder: &Responder) -> Instant {
 
 fn compute_refusal_time(responder: &Responder) -> Instant {
     responder.deadline - responder.get_timeout() / REFUSAL_MARGIN_DIVISOR
+}
+
+/// The time by which a handler must finish if a write begins to block at `now`, unless the write cannot wait so long.
+fn compute_drain_deadline(responder: &Responder, now: Instant) -> Option<Instant> {
+    let deadline = now + SQL_DRAIN_TIMEOUT.min(responder.get_timeout() / 2);
+    (deadline <= compute_refusal_time(responder)).then_some(deadline)
 }
 
 fn get_responder(write: &Job) -> &Responder {
@@ -82,7 +91,15 @@ impl EntityState {
             Some(end_time) if now < end_time || can_postpone || self.postponed_writes.is_some() => {
                 Some(HandlerWait::Postponed)
             }
-            _ => (!has_blocked).then_some(HandlerWait::Blocking),
+            _ if !has_blocked => Some(HandlerWait::Blocking),
+            _ => {
+                let activity = &instance.activity;
+                let is_resumable =
+                    |call: &PendingCall| call.kind == CallKind::Alarm || call.durable_run.is_some();
+                let has_other_handler = activity.has_background_handler()
+                    || activity.calls.values().any(|call| !is_resumable(call));
+                (activity.is_sql_wait_short && has_other_handler).then_some(HandlerWait::Refused)
+            }
         }
     }
 
@@ -98,9 +115,16 @@ impl EntityState {
 
     pub fn wait_for_handlers(&mut self, slot: &Arc<Slot>, write: Job, wait: HandlerWait, is_resumed: bool) {
         let (responder, now) = (get_responder(&write), Instant::now());
+        if wait == HandlerWait::Refused {
+            let message = "too little of the SQL write's timeout is left to wait for the running calls of the \
+                           entity's shared instance, which it would end; retry it";
+            return write.refuse(&CallError::not_applied(ErrorCode::Unavailable, message));
+        }
         if wait == HandlerWait::Blocking {
-            let deadline = now + SQL_DRAIN_TIMEOUT.min((responder.deadline - now) / 2);
+            let drain_deadline = compute_drain_deadline(responder, now);
+            let deadline = drain_deadline.unwrap_or_else(|| now + (responder.deadline - now) / 2);
             let instance = self.instance.as_deref_mut().expect("the instance has a running handler");
+            instance.activity.is_sql_wait_short = drain_deadline.is_none();
             instance.activity.sql_wait_deadline = Some(deadline);
             slot.enqueue_at(deadline, Job::CheckTimeouts);
             return self.defer_job(write, is_resumed);

@@ -46,8 +46,10 @@ impl Entity for Account {
                 turn.set_alarm_time_ms(Some(1));
                 turn.respond(call_id, Ok("null".into()));
             }
-            Event::Call { call_id, method: "deposit", .. } => {
-                self.timers.insert(turn.start_timer(Duration::from_millis(50))?, (call_id, false));
+            Event::Call { call_id, method: "deposit", arguments } => {
+                let duration =
+                    Duration::from_millis(arguments.trim_matches(['[', ']']).parse().unwrap_or(50));
+                self.timers.insert(turn.start_timer(duration)?, (call_id, false));
             }
             Event::Call { call_id, .. } | Event::Alarm { call_id, .. } => {
                 if matches!(event, Event::Call { .. }) {
@@ -110,8 +112,9 @@ async fn run_random_writes(seed: u64) -> bool {
     let send_calls = async {
         while is_running() {
             let start_time = Instant::now();
-            // A write may end the call, but it holds it for 5 s at most.
-            _ = host.call_method("Account", "a", "deposit", json!([])).await;
+            // Each write waits longer than this call runs, and holds it for 5 s at most.
+            let result = host.call_method("Account", "a", "deposit", json!([])).await;
+            assert!(result.is_ok(), "seed {seed}: {result:?}");
             let elapsed_time = start_time.elapsed();
             assert!(elapsed_time < Duration::from_millis(5200), "seed {seed}: a call took {elapsed_time:?}");
             sleep(Duration::from_millis(500)).await;
@@ -143,5 +146,43 @@ async fn run_random_writes(seed: u64) -> bool {
 async fn random_sql_writes_are_kept_and_starve_neither_calls_nor_a_long_handler() {
     for seed in 0..40 {
         assert!(run_random_writes(seed).await, "seed {seed}");
+    }
+}
+
+/// The second write resumes at the end of the grace period of 20 s, with `timeout_ms` less 18 s left.
+#[tokio::test(start_paused = true)]
+async fn postponed_write_is_refused_if_it_cannot_wait_for_a_short_call() {
+    for (timeout_ms, expected) in [(21_000, Some(Outcome::NotApplied)), (34_000, None)] {
+        let long_handler = Arc::new(LongHandler { duration: Duration::from_secs(600), ..Default::default() });
+        let host = start_account_host(long_handler.clone());
+        let write = |timeout_ms| {
+            let mut request = create_sql_request(
+                "Account",
+                "a",
+                &json!([{ "sql": "UPDATE account SET balance = balance + 1" }]),
+            );
+            request.timeout_ms = Some(timeout_ms);
+            host.runtime.execute(request)
+        };
+        let wait_for_start = async |start_count| {
+            while long_handler.start_count.load(Relaxed) < start_count {
+                sleep(Duration::from_millis(10)).await;
+            }
+        };
+        let run_requests = async {
+            wait_for_start(1).await;
+            write(2000).await.unwrap();
+            let grace_start_time = Instant::now();
+            host.environment.set_wall_clock_offset_ms(60_000);
+            wait_for_start(2).await;
+            tokio::time::sleep_until(grace_start_time + Duration::from_secs(2)).await;
+            tokio::join!(write(timeout_ms), async {
+                tokio::time::sleep_until(grace_start_time + Duration::from_millis(19_700)).await;
+                host.call_method("Account", "a", "deposit", json!([3000])).await
+            })
+        };
+        let (_, (write, call)) =
+            tokio::join!(host.call_method("Account", "a", "run", json!([])), run_requests);
+        assert_eq!((write.err().map(|error| error.outcome), call.err()), (expected, None), "{timeout_ms}");
     }
 }
