@@ -238,13 +238,25 @@ fn step_of_a_helper_that_renames_ctx_is_located() {
     }
 }
 
-#[test]
-fn plain_step_of_a_package_is_located() {
+fn is_step_of_package_located(package_source: &str) -> bool {
     let class = format_class("static durableMethods = ['run']; cache = {}; run() { pay(this.ctx); }");
     let main = format!("import {{ pay }} from 'payments'; {class}");
-    let package = ("node_modules/payments/index.js", "export function pay(ctx) { ctx.step('a', f); }");
-    let location = load_test_class(&[("index.js", &main), package]).plain_step_location;
-    assert!(location.is_some(), "the package's step is not located");
+    let package = ("node_modules/payments/index.js", package_source);
+    load_test_class(&[("index.js", &main), package]).plain_step_location.is_some()
+}
+
+#[test]
+fn plain_step_of_a_package_is_located() {
+    assert!(is_step_of_package_located("export function pay(ctx) { ctx.step('a', f); }"));
+    assert!(!is_step_of_package_located("export function pay(ctx) { ctx.step(1); machine.step('a', f); }"));
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "the package's step is not located")]
+fn step_of_a_package_that_renames_ctx_is_located() {
+    let is_located = is_step_of_package_located("export function pay(state) { state.step('a', f); }");
+    assert!(is_located, "the package's step is not located");
 }
 
 #[test]

@@ -283,12 +283,16 @@ async fn call_in_a_module_level_queue_is_not_repeated_after_a_move_or_an_abort()
 
 /// A neighbor runs the queued job of a keyed call, which appends to the log of `Test/bank`. `before_job` precedes that, and a
 /// failover follows it. Returns the number of payments after the call's retry.
-async fn count_payments(kind: InstanceKind, before_job: impl AsyncFnOnce(&mut TestHost)) -> usize {
+async fn count_payments(
+    kind: InstanceKind,
+    wait: &str,
+    before_job: impl AsyncFnOnce(&mut TestHost),
+) -> usize {
     let mut host = kind.start_host(&format!(
         "{NEIGHBOR_MEMBERS}
          pay() {{
            const bank = this.env.Test.getByName('bank'), job = async () => {{ await null; await bank.append('paid'); }};
-           return this.readLog().length ? job() : new Promise(() => (globalThis.job = job));
+           return this.readLog().length ? job() : new Promise(() => {{ globalThis.job = job; {wait} }});
          }}
          runJob() {{ return globalThis.job(); }}
          commit() {{ this.append(1); }}"
@@ -309,8 +313,16 @@ async fn count_payments(kind: InstanceKind, before_job: impl AsyncFnOnce(&mut Te
 #[tokio::test]
 async fn job_that_a_neighbor_has_run_is_not_repeated_after_a_failover() {
     for kind in InstanceKind::ALL {
-        assert_eq!(count_payments(kind, async |_| {}).await, 1, "{kind:?}");
+        assert_eq!(count_payments(kind, "", async |_| {}).await, 1, "{kind:?}");
     }
+}
+
+/// A known issue: the job executes like a function that the call has cached.
+#[tokio::test]
+#[should_panic(expected = "the job has run twice")]
+async fn job_of_a_call_with_a_timer_is_not_repeated_after_a_failover() {
+    let payment_count = count_payments(InstanceKind::Shared, "setTimeout(() => {}, 1e6)", async |_| {}).await;
+    assert_eq!(payment_count, 1, "the job has run twice");
 }
 
 /// A known issue: the call ends while no key can be stored, and its job stays in the queue.
@@ -322,7 +334,7 @@ async fn job_of_a_call_that_a_refused_commit_has_ended_is_not_repeated() {
         call_method(host, "a", "commit").await.unwrap_err();
         set_backpressure(host, false);
     };
-    assert_eq!(count_payments(InstanceKind::Shared, refuse_commit).await, 1, "the job has run twice");
+    assert_eq!(count_payments(InstanceKind::Shared, "", refuse_commit).await, 1, "the job has run twice");
 }
 
 /// A known issue: only the holder's code can release the lock, and none of it runs after the rollback.
