@@ -15,6 +15,9 @@ refused its writes, and another entity could send a keyed call's payment. [No an
 
 Rolling back at any handler's failure [broke three tests](instance-endings.md#a-job-in-an-instances-queue). They pass here, since their failing calls have created no function that writes.
 
+Four alternating runs of `call_cost 60000` in the development profile, on reserved cores of a busy machine, took 20.0 to 26.8 µs per hot hold before this and [the change stamps](change-stamps.md), and
+21.0 to 25.8 µs after. On a shared instance they took 21.7 to 24.2 and 21.8 to 22.9 µs. That noise hides a cost of a few percent. No release build was measured.
+
 ## What stays open
 
 | Case | Why |
