@@ -63,6 +63,7 @@ pub enum Mutation {
     IgnoreHandshakeTime,
     KeepCutOffCoordinator,
     SkipForwardedPings,
+    CountDistanceAsCongestion,
     MergeEveryCommit,
     TrustLinkBlocks,
     ForgetDeletedNames,

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use pindb_archive::{Archive, ArchiveError};
-use pindb_protocol::NodeId;
+use pindb_protocol::{Mutation, NodeId};
 use pindb_transport::NodeContext;
 use tokio::sync::{Notify, watch};
 
@@ -66,6 +66,8 @@ pub(crate) struct Membership {
     contact_time: Mutex<Duration>,
     /// A moving average over this node's polls, queueing included.
     recent_round_trip: Mutex<Duration>,
+    /// The same without the distance to each poll's site.
+    recent_queue_time: Mutex<Duration>,
     /// Notified when a peer reports a later process with this node's id.
     successor_reported: Notify,
     is_superseded: watch::Sender<bool>,
@@ -86,6 +88,7 @@ impl Membership {
             version_watchers: Mutex::default(),
             contact_time: Mutex::default(),
             recent_round_trip: Mutex::default(),
+            recent_queue_time: Mutex::default(),
             successor_reported: Notify::new(),
             is_superseded: watch::Sender::new(false),
         }
@@ -282,17 +285,35 @@ impl Membership {
         is_superseded.wait_for(|&is_superseded| is_superseded).await.expect("self holds the sender");
     }
 
-    /// The time within which a running node answers a request that needs no I/O.
-    pub fn get_reply_timeout(&self, node_id: &NodeId) -> Duration {
+    /// The measured round trip to the node's site, or zero if it is unknown.
+    pub fn get_idle_round_trip(&self, node_id: &NodeId) -> Duration {
         let directory = self.directory.read();
         let site = directory.get_node(node_id).map(|entry| &entry.record.site);
-        let round_trip = site.and_then(|site| directory.site_view().round_trips.get(site));
+        site.and_then(|site| directory.site_view().round_trips.get(site)).copied().unwrap_or_default()
+    }
+
+    fn record_round_trip(&self, source: &NodeId, round_trip: Duration) {
+        let distance = match Mutation::CountDistanceAsCongestion.is_active() {
+            true => Duration::ZERO,
+            false => self.get_idle_round_trip(source).min(MAX_IDLE_ROUND_TRIP),
+        };
+        let queue_time = round_trip.saturating_sub(distance);
+        for (average, sample) in
+            [(&self.recent_round_trip, round_trip), (&self.recent_queue_time, queue_time)]
+        {
+            let mut average = average.lock();
+            *average = (3 * *average + sample) / 4;
+        }
+    }
+
+    /// The time within which a running node answers a request that needs no I/O.
+    pub fn get_reply_timeout(&self, node_id: &NodeId) -> Duration {
         // A first request also waits for the TCP and TLS handshakes.
-        let idle_timeout = MIN_REPLY_TIMEOUT + 4 * round_trip.copied().unwrap_or_default();
+        let idle_timeout = MIN_REPLY_TIMEOUT + 4 * self.get_idle_round_trip(node_id);
         idle_timeout.max(3 * *self.recent_round_trip.lock())
     }
 
-    /// Like [`Self::is_congested`], but the distance to other sites does not count.
+    /// Like [`Self::is_congested`], but it allows for the distance to the farthest site, whichever this node polls.
     pub fn is_overloaded(&self) -> bool {
         let idle_round_trip = self.directory.read().site_view().round_trips.values().max().copied();
         *self.recent_round_trip.lock()
@@ -301,6 +322,6 @@ impl Membership {
 
     /// Whether messages are so slow that a short silence says nothing about a node's health.
     pub fn is_congested(&self) -> bool {
-        *self.recent_round_trip.lock() > MIN_REPLY_TIMEOUT
+        *self.recent_queue_time.lock() > MIN_REPLY_TIMEOUT
     }
 }

@@ -82,10 +82,7 @@ impl<'a> Subscription<'a> {
         let reply = self.request_facts(PollWithVouchers(poll), timeout).await?;
         let round_trip = membership.get_time().saturating_sub(start_time).saturating_sub(reply.held_for);
         *membership.contact_time.lock() = membership.get_time();
-        {
-            let mut average = membership.recent_round_trip.lock();
-            *average = (3 * *average + round_trip.min(timeout)) / 4;
-        }
+        membership.record_round_trip(self.source, round_trip.min(timeout));
         self.cursor = reply.cursor;
         let has_changes = reply.site_view.is_some() || !reply.facts.is_empty();
         if let Some(view) = reply.site_view {

@@ -95,9 +95,7 @@ impl RelaySelector for DirectorySelector {
     }
 
     fn get_round_trip(&self, relay: &NodeId) -> Duration {
-        let directory = self.cluster.membership.read_directory();
-        let site = directory.get_node(relay).map(|entry| &entry.record.site);
-        site.and_then(|site| directory.site_view().round_trips.get(site)).copied().unwrap_or_default()
+        self.cluster.membership.get_idle_round_trip(relay)
     }
 
     /// An absent node counts as a relay, since its roles are unknown.

@@ -323,6 +323,22 @@ fn distant_host_connects_to_its_relays_and_gets_no_probation() {
     });
 }
 
+#[test]
+fn distant_coordinator_gets_standbys_after_its_restart() {
+    run_in_virtual_time(async {
+        let prepare = |fleet: &Fleet| fleet.set_site_distance(0, Duration::from_millis(270));
+        let mut fleet = start_sites(&[1, LARGE_SITE, 1, 1, 1], 1, prepare).await;
+        fleet.get_cluster(0).shut_down().await;
+        fleet.crash_node(0);
+        fleet.start_node(0).await;
+        assert_within(&fleet, 40, "the return", is_every_entity_at_home).await;
+        let has_standbys = |fleet: &Fleet| {
+            list_owned_keys(fleet, 0).iter().all(|key| fleet.get_cluster(1).get_standby(key).is_some())
+        };
+        assert_within(&fleet, 20, "choosing the standbys", has_standbys).await;
+    });
+}
+
 #[cfg(feature = "mutations")]
 mod mutations {
     use pindb_protocol::Mutation;
@@ -376,6 +392,13 @@ mod mutations {
     fn limit_that_leaves_vacancies_is_caught() {
         Mutation::set_active(Some(Mutation::CapEverySite));
         hosts_of_uneven_sites_have_five_relays();
+    }
+
+    #[test]
+    #[should_panic(expected = "choosing the standbys took over")]
+    fn distance_that_counts_as_congestion_is_caught() {
+        Mutation::set_active(Some(Mutation::CountDistanceAsCongestion));
+        distant_coordinator_gets_standbys_after_its_restart();
     }
 
     #[test]
