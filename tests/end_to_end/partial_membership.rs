@@ -90,7 +90,7 @@ async fn a_relay_of_unknown_hosts_is_not_reported_as_drained() {
     // After the failure timeout, the two nodes would close the other hosts' logs, and node-4 would really be drained.
     let cluster = start_partitioned_cluster(&["--set", "log.failure_timeout_ms=60000"]).await;
     let output = cluster.run_command(&["node", "drain", "node-4", "--timeout-seconds=1"]).await;
-    assert!(!output.is_success, "{output:?}");
+    output.expect_failure("draining needs another active host");
     let (_, body) =
         send_request(cluster.build_request("node-1", Method::GET, "/v1/nodes/node-4/drain")).await;
     assert!(body["relayed_log_count"].as_u64() >= Some(2), "{body}");

@@ -74,7 +74,6 @@ pub(crate) struct SharedState {
     pub transfers: Transfers,
     pub manifests: ManifestCache,
     pub version_bounds: VersionBounds,
-    pub are_replicas_unused: AtomicBool,
     /// Only a backup or a fork sets one.
     pub write_fence: parking_lot::Mutex<Option<WriteFence>>,
     /// Only a node has one.
@@ -141,7 +140,6 @@ impl Archive {
             transfers: Transfers::default(),
             manifests: ManifestCache::default(),
             version_bounds: VersionBounds::default(),
-            are_replicas_unused: AtomicBool::new(false),
             write_fence: Default::default(),
             cluster_version_source: OnceLock::new(),
             logs: LogRegistry::default(),

@@ -12,11 +12,9 @@ use crate::backup::SETTING_PATHS;
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 
-/// Follows the rise of the cluster's version past 3, after which no node uses a manifest's replica.
+/// Deletes what version 0.4.0 has left in a bucket.
 pub(crate) async fn delete_manifest_replicas(cluster: &Cluster, archive: &Archive) {
-    archive.ignore_manifest_replicas();
     loop {
-        // By then every node has seen the version, and stores nothing more among the replicas.
         tokio::time::sleep(RETRY_INTERVAL).await;
         if !cluster.is_first_running_node() {
             continue;

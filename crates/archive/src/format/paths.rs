@@ -109,10 +109,6 @@ pub(crate) fn parse_log_path(path: &str) -> Option<LogId> {
     parse_fields(path, LOG_DIRECTORY).map(|[log_id]| LogId(log_id))
 }
 
-pub(crate) fn format_replica_path(manifest_path: &str, version: u64, nonce: u64) -> String {
-    format!("{REPLICA_DIRECTORY}/{}/{version:012}-{nonce:016x}", manifest_path.replace('/', "-"))
-}
-
 fn parse_fields<const COUNT: usize>(path: &str, directory: &str) -> Option<[u64; COUNT]> {
     let fields = path.strip_prefix(directory)?.strip_prefix('/')?.split(['/', '-']);
     fields.map(|field| u64::from_str_radix(field, 16).ok()).collect::<Option<Vec<_>>>()?.try_into().ok()

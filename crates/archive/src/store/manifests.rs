@@ -42,9 +42,6 @@ pub(super) struct Envelope {
     nonces: Vec<u64>,
     /// CRC-32C of the text of `body`.
     checksum: u32,
-    /// Whether a node of protocol version 3 has stored a replica of this version.
-    #[serde(default, skip_serializing)]
-    is_replicated: bool,
     /// The path at which this version was written. Absent in a command's put, and below protocol version 5.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     path: Option<String>,
@@ -254,7 +251,6 @@ impl Archive {
             version: self.get_wall_time_ms(),
             nonces: vec![self.generate_random()],
             checksum: crc32c::crc32c(body.get().as_bytes()),
-            is_replicated: false,
             path: None,
             body,
         };
@@ -286,7 +282,6 @@ impl Archive {
             version: known.version + NONCE_COUNT as u64,
             nonces: Vec::new(),
             checksum: crc32c::crc32c(body.get().as_bytes()),
-            is_replicated: false,
             path: None,
             body,
         };
@@ -310,9 +305,6 @@ impl Archive {
         body: Box<RawValue>,
     ) -> Result<PutOutcome> {
         self.check_write_fence().await?;
-        if base.is_some_and(|base| base.envelope.is_replicated) {
-            self.invalidate_replicas(path).await?;
-        }
         let nonce = self.generate_random();
         let earlier_nonces = base.iter().flat_map(|base| base.envelope.nonces.iter().copied());
         let version = base.map_or(1, |base| base.envelope.version.saturating_add(1));
@@ -321,7 +313,6 @@ impl Archive {
             version,
             nonces: std::iter::once(nonce).chain(earlier_nonces).take(NONCE_COUNT).collect(),
             checksum: crc32c::crc32c(body.get().as_bytes()),
-            is_replicated: false,
             path: (self.get_cluster_version() >= ProtocolVersion::V5).then(|| path.to_string()),
             body,
         };

@@ -134,34 +134,6 @@ async fn a_version_record_and_an_upgrade_time_of_version_0_4_0_are_read() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_first_change_of_a_manifest_of_version_0_4_0_invalidates_its_replica_until_the_upgrade_ends() {
-    for is_upgrade_complete in [false, true] {
-        let store = load_bucket(&get_fixtures_directory().join("format-1-with-replicas/bucket")).await;
-        let archive = TestCluster::new(store.clone(), Default::default(), 1).create_archive();
-        if is_upgrade_complete {
-            archive.ignore_manifest_replicas();
-        }
-        let path = archive.list_paths("logs").await.unwrap().remove(0);
-        for _ in 0..3 {
-            let change = |log: &pindb_protocol::LogManifest| {
-                Ok::<_, ()>(pindb_protocol::LogManifest {
-                    failure_timeout_ms: log.failure_timeout_ms + 1,
-                    ..log.clone()
-                })
-            };
-            archive.update_manifest(&path, change).await.unwrap();
-        }
-        assert_eq!(store.state.lock().put_count, if is_upgrade_complete { 3 } else { 4 });
-        // 0.4.0 repairs only from the replica with the highest version, and only if that is a manifest.
-        let replicas = archive.list_paths(&format!("replicas/{}", path.replace('/', "-"))).await.unwrap();
-        let parse_version = |path: &&String| path.rsplit(['/', '-']).nth(1).unwrap().parse::<u64>().unwrap();
-        let latest =
-            archive.read_manifest::<serde_json::Value>(replicas.iter().max_by_key(parse_version).unwrap());
-        assert_eq!(latest.await.is_ok(), is_upgrade_complete);
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn the_epoch_records_of_version_0_4_0_are_read() {
     let store = load_bucket(&get_fixtures_directory().join("format-1-with-replicas/bucket")).await;
     let archive = TestCluster::new(store.clone(), Default::default(), 1).create_archive();
