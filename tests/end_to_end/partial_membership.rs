@@ -89,7 +89,10 @@ async fn cluster_time_follows_only_a_majority_of_the_registered_nodes() {
 async fn a_relay_of_unknown_hosts_is_not_reported_as_drained() {
     // After the failure timeout, the two nodes would close the other hosts' logs, and node-4 would really be drained.
     let cluster = start_partitioned_cluster(&["--set", "log.failure_timeout_ms=60000"]).await;
-    let output = cluster.run_command(&["node", "drain", "node-4", "--timeout-seconds=1"]).await;
+    // A node on the other side could not reach node-4, and would fail the command for that reason.
+    let mut command = pindb_test_support::create_command(&["node", "drain", "node-4", "--timeout-seconds=1"]);
+    command.args(["--url", &cluster.get_node("node-1").url, "--token", &cluster.file.token]);
+    let output = pindb_test_support::run_command(&mut command, "").await;
     output.expect_failure("draining needs another active host");
     let (_, body) =
         send_request(cluster.build_request("node-1", Method::GET, "/v1/nodes/node-4/drain")).await;
