@@ -44,8 +44,10 @@ A deletion drops the inbox. At first, a message whose receipt was lost then ran 
 So the deletion asks each sender first, and runs no new message meanwhile, or a busy sender would never be finished. Afterwards the name's sequence takes the place of the latest removal. The commit that creates the name again
 stores it in a new inbox. That costs one page, and only for a name that was deleted. Creating that row at the first message would have cost every receiver a round trip.
 
-The cost is that a deletion depends on up to about 4,000 senders. If one does not confirm, it fails with that sender's name, and `--force` keeps the earlier behaviour.
-`random_deletions_neither_lose_nor_repeat_a_message` loses receipts and replays deliveries in 30 seeds. With forced deletions, the same test finds repeats.
+The cost is that a deletion depends on up to about 4,000 senders. If one does not confirm, it fails with that sender's name.
+`random_deletions_neither_lose_nor_repeat_a_message` loses receipts and replays deliveries in 30 seeds.
+We argued that a forced deletion must forget a run. That was wrong: it now copies the inbox to the key store, whose rows expire, so no name keeps pages for ever. A receipt is three rows, because
+only `request_hash` is free, and a position in `sequence` would stall the expiry. A repeat remains if the inbox is damaged or the sender asks after the lifetime of keys, so an ordinary deletion still waits.
 On four nodes, eight deletions of a receiver with up to 1,200 busy senders all succeeded, and 5,027 messages ran once each. They took 0.2 to 2.2 s. The earlier build took 0.4 to 2.1 s, since that receiver also sends, and a deletion waits 2 s for that.
 
 Forks of a backup are the subject of [message-cut.md](message-cut.md).

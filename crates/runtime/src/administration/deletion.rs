@@ -39,6 +39,8 @@ pub(crate) enum DeletionScope {
 enum Step {
     StoreKeys(Cursor),
     DiscardKeys,
+    /// With the number of senders whose receipts are stored.
+    StoreReceipts(i64),
     EraseKeyStoreResults(Cursor),
     EraseDatabaseResults(Cursor),
     DeleteDatabase,
@@ -49,6 +51,8 @@ pub(crate) struct Deletion {
     responder: Responder,
     scope: DeletionScope,
     next_step: Step,
+    /// Whether the senders may lack their receipts. Unlike `scope`, it does not change after damage.
+    is_forced: bool,
     /// Whether the entity had a database when the request began.
     has_database: bool,
     /// The undelivered messages that the deletion discards.
@@ -78,13 +82,17 @@ impl Deletion {
             Step::StoreKeys(cursor) => {
                 let next_cursor =
                     slot.keys.lock().store_deleted_keys(slot, &stored.database, next_sequence, cursor)?;
-                Some(next_cursor.map_or(Step::EraseKeyStoreResults(Cursor::default()), Step::StoreKeys))
+                Some(next_cursor.map_or(Step::StoreReceipts(0), Step::StoreKeys))
             }
             Step::DiscardKeys => {
                 let mut keys = slot.keys.lock();
                 keys.discard_keys(slot, stored.metadata.commit_time_ms);
                 keys.store_deletion_marker(slot, next_sequence)?;
-                Some(Step::EraseKeyStoreResults(Cursor::default()))
+                Some(Step::StoreReceipts(0))
+            }
+            Step::StoreReceipts(offset) => {
+                let next_offset = if self.is_forced { stored.keep_receipts(slot, offset)? } else { None };
+                Some(next_offset.map_or(Step::EraseKeyStoreResults(Cursor::default()), Step::StoreReceipts))
             }
             Step::EraseKeyStoreResults(cursor) => {
                 self.responder.claim()?;
@@ -180,6 +188,7 @@ impl EntityState {
                 responder,
                 scope,
                 next_step,
+                is_forced: scope == DeletionScope::DamagedEntity,
                 has_database,
                 message_count,
                 progress_time: Instant::now(),
@@ -215,6 +224,7 @@ impl EntityState {
                 responder,
                 scope: DeletionScope::DamagedEntity,
                 next_step: Step::EraseKeyStoreResults(Cursor::default()),
+                is_forced: true,
                 has_database: metadata.exists(),
                 message_count: 0,
                 progress_time: Instant::now(),

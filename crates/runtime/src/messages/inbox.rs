@@ -26,6 +26,24 @@ pub(super) struct InboxRow {
     pub state: RunState,
 }
 
+impl InboxRow {
+    /// The columns `epoch`, `position` and `state`.
+    pub fn encode(self) -> [i64; 3] {
+        [self.position.epoch, self.position.index, self.state as i64]
+    }
+
+    pub fn decode([epoch, index, number]: [i64; 3]) -> Result<Self> {
+        let states = [RunState::Finished, RunState::Unfinished, RunState::Skipped];
+        let state = (states.into_iter().find(|state| *state as i64 == number))
+            .ok_or(rusqlite::Error::IntegralValueOutOfRange(2, number))?;
+        Ok(Self { position: Position { epoch, index }, state })
+    }
+
+    fn read(row: &rusqlite::Row<'_>) -> Result<Self> {
+        Self::decode([row.get(0)?, row.get(1)?, row.get(2)?])
+    }
+}
+
 /// The row without a sender. It has these fields in its columns `position` and `sequence`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct InboxHeader {
@@ -57,12 +75,14 @@ pub(super) fn write_header(session: &Session, header: InboxHeader) -> Result<()>
 
 pub(super) fn read_row(session: &Session, sender: &EntityKey) -> Result<Option<InboxRow>> {
     const SELECT: &str = "SELECT epoch, position, state FROM _pindb_inbox WHERE sender = ?";
-    let row = session.prepare_internal(SELECT)?.query_row([encode_key(sender)], |row| row.try_into());
-    let Some((epoch, index, number)): Option<(_, _, i64)> = row.optional()? else { return Ok(None) };
-    let states = [RunState::Finished, RunState::Unfinished, RunState::Skipped];
-    let state = (states.into_iter().find(|state| *state as i64 == number))
-        .ok_or(rusqlite::Error::IntegralValueOutOfRange(2, number))?;
-    Ok(Some(InboxRow { position: Position { epoch, index }, state }))
+    session.prepare_internal(SELECT)?.query_row([encode_key(sender)], InboxRow::read).optional()
+}
+
+/// Lists up to `count` rows in the order of their senders, after the first `offset`.
+pub(super) fn list_rows(session: &Session, offset: i64, count: i64) -> Result<Vec<(EntityKey, InboxRow)>> {
+    const SELECT: &str = "SELECT epoch, position, state, sender FROM _pindb_inbox WHERE sender > x'' ORDER BY sender LIMIT ?, ?";
+    let read_entry = |row: &rusqlite::Row<'_>| Ok((read_key(row, 3)?, InboxRow::read(row)?));
+    session.prepare_internal(SELECT)?.query_map([offset, count], read_entry)?.collect()
 }
 
 /// Writes the row of `sender` in the commit with `sequence`. Returns the number of senders if this one is new.

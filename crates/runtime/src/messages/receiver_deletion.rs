@@ -3,6 +3,9 @@
 //! A deletion removes every row of the inbox, by the rules of [`super::inbox_cleanup`]. It waits until each sender has
 //! confirmed its receipts. Afterwards the name's sequence is the `removal_sequence`: while the name has no database, and
 //! in the inbox with which its next database is created.
+//!
+//! A forced deletion does not wait. It keeps the rows with the name's idempotency keys, where a sender that the next
+//! inbox lacks finds its receipt.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,9 +15,10 @@ use futures::{StreamExt, stream};
 use pindb_protocol::{EntityKey, Sequence};
 use pindb_storage::Session;
 
-use super::inbox::{self, InboxHeader};
+use super::inbox::{self, InboxHeader, InboxRow};
 use super::inbox_cleanup::MAX_CONCURRENT_REQUESTS;
-use super::{Origin, Position};
+use super::{Origin, Position, Receipt, encode_key};
+use crate::idempotency::find_internal_values;
 use crate::job::Job;
 use crate::responder::Responder;
 use crate::slot::Slot;
@@ -23,6 +27,8 @@ use crate::store::StoredEntity;
 use crate::{CallError, ErrorCode};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+/// Each takes three rows of the key store.
+const RECEIPTS_PER_COMMIT: i64 = 128;
 
 /// What the senders have confirmed to one deletion.
 #[derive(Default)]
@@ -42,8 +48,44 @@ impl StoredEntity {
         self.exists() || self.metadata.sequence <= origin.receiver_sequence
     }
 
+    /// Commits the inbox's rows from `offset` on to the key store, and returns the next offset if more may follow.
+    pub(crate) fn keep_receipts(&self, slot: &Arc<Slot>, offset: i64) -> Result<Option<i64>, CallError> {
+        let list_rows = |session: &_| inbox::list_rows(session, offset, RECEIPTS_PER_COMMIT);
+        let rows = match self.read_table(slot, inbox::TABLE_NAME, list_rows) {
+            Err(error) if error.is_damage() => {
+                tracing::warn!(entity = %slot.key, %error, "cannot keep the receipts of a deleted receiver");
+                return Ok(None);
+            }
+            result => result?.unwrap_or_default(),
+        };
+        if rows.is_empty() {
+            return Ok(None);
+        }
+        let entries = rows.iter().map(|(sender, row)| (create_receipt_name(slot, sender), row.encode()));
+        slot.keys.lock().store_internal_values(slot, entries, self.metadata.sequence.next())?;
+        Ok(Some(offset + RECEIPTS_PER_COMMIT))
+    }
+
     pub(super) fn is_deletion_waiting(&self) -> bool {
         self.messages.pause_guard.strong_count() > 0
+    }
+}
+
+/// It includes the receiver, because a fork copies the keys to another name.
+fn create_receipt_name(receiver: &Slot, sender: &EntityKey) -> Vec<u8> {
+    [encode_key(&receiver.key), encode_key(sender)].join(&0xff)
+}
+
+/// Returns the row of `sender` that a forced deletion has kept. `session` is `None` for a name without a database.
+pub(super) fn find_kept_receipt(
+    slot: &Slot,
+    session: Option<&Session>,
+    sender: &EntityKey,
+) -> Result<Receipt, CallError> {
+    match find_internal_values(slot, session, &create_receipt_name(slot, sender)) {
+        // Damaged keys must not stop the messages of every new sender.
+        Err(error) if error.is_damage() => Ok(None),
+        values => values?.map(InboxRow::decode).transpose().map_err(CallError::from_damage),
     }
 }
 
@@ -106,8 +148,8 @@ impl UnconfirmedSenders {
             let unconfirmed = senders.iter().find(|(sender, position)| receipts.positions.get(sender) != Some(position));
             let error = unconfirmed.map(|(sender, _)| {
                 let message = format!(
-                    "{sender} has not confirmed the receipts of its messages, which could run again after the deletion; \
-                     retry, or accept that (--force, or force=true)"
+                    "{sender} has not confirmed the receipts of its messages; retry, or delete the entity and keep \
+                     those receipts only as long as idempotency keys (--force, or force=true)"
                 );
                 CallError::not_applied(ErrorCode::Unavailable, message)
             });

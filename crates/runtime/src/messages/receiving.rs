@@ -4,12 +4,13 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use pindb_protocol::{CommitFlags, EntityKey, Mutation};
+use pindb_protocol::{CommitFlags, EntityKey, Mutation, Sequence};
 use pindb_storage::Session;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use super::inbox::{self, InboxRow, RunState};
+use super::receiver_deletion::find_kept_receipt;
 use super::{Message, Origin, Position, Receipt, has_table};
 use crate::durable::DurableRun;
 use crate::error::SqlResult;
@@ -20,7 +21,7 @@ use crate::job::{Job, RequestJob};
 use crate::responder::{CallResult, Responder};
 use crate::slot::Slot;
 use crate::state::EntityState;
-use crate::store::Store;
+use crate::store::{Store, StoredEntity};
 use crate::{CallError, ErrorCode, Event, Operation, Response};
 
 /// A delivery runs ahead of its receiver's other requests for as long as it has waited for them, but at most this long.
@@ -116,9 +117,8 @@ impl Delivery {
             return Ok(None);
         }
         let (receipt, is_new) = match has_inbox {
-            true => check_position(&store.session, &self.origin, self.get_position())
-                .map_sql_error(&store.session)?,
-            false => (None, store.stored.accepts_first_message(&self.origin)),
+            true => check_position(store.slot, &store.session, &self.origin, self.get_position())?,
+            false => check_first_position(store.slot, store.stored, &self.origin, self.get_position())?,
         };
         let is_paused = store.stored.is_deletion_waiting() && self.origin.sender != store.slot.key;
         Ok((!is_new || is_paused).then(|| Ok(create_response(store, receipt))))
@@ -173,17 +173,35 @@ fn check_no_running_message(activity: &Activity, sender: &EntityKey) -> Result<(
 
 /// Returns the sender's receipt, and whether the message at `position` is proven not to have run.
 fn check_position(
+    slot: &Slot,
     session: &Session,
     origin: &Origin,
     position: Position,
-) -> rusqlite::Result<(Receipt, bool)> {
-    let receipt = inbox::read_row(session, &origin.sender)?;
-    let is_new = match receipt {
-        Some(row) => row.position < position,
-        None if Mutation::TrustUnknownSenders.is_active() => true,
-        None => inbox::read_header(session)?.removal_sequence <= origin.receiver_sequence,
-    };
-    Ok((receipt, is_new))
+) -> Result<(Receipt, bool), CallError> {
+    if let Some(row) = inbox::read_row(session, &origin.sender).map_sql_error(session)? {
+        return Ok((Some(row), row.position < position));
+    }
+    let removal_sequence = inbox::read_header(session).map_sql_error(session)?.removal_sequence;
+    if removal_sequence == Sequence(0) || Mutation::TrustUnknownSenders.is_active() {
+        return Ok((None, true));
+    }
+    let receipt = find_kept_receipt(slot, Some(session), &origin.sender)?;
+    Ok((receipt, removal_sequence <= origin.receiver_sequence && precedes_position(receipt, position)))
+}
+
+/// Like [`check_position`], for an entity without an inbox.
+fn check_first_position(
+    slot: &Slot,
+    stored: &StoredEntity,
+    origin: &Origin,
+    position: Position,
+) -> Result<(Receipt, bool), CallError> {
+    let receipt = if stored.exists() { None } else { find_kept_receipt(slot, None, &origin.sender)? };
+    Ok((receipt, stored.accepts_first_message(origin) && precedes_position(receipt, position)))
+}
+
+fn precedes_position(receipt: Receipt, position: Position) -> bool {
+    receipt.is_none_or(|row| row.position < position)
 }
 
 impl Store<'_> {
@@ -242,9 +260,10 @@ impl EntityState {
         if let Some(instance) = &self.instance {
             check_no_running_message(&instance.activity, &origin.sender)?;
         }
-        let check = |session: &_| check_position(session, origin, skipped_position.unwrap_or_default());
+        let position = skipped_position.unwrap_or_default();
+        let check = |session: &_| Ok(check_position(slot, session, origin, position));
         let (mut receipt, is_new) = (self.read_table(slot, inbox::TABLE_NAME, check)?)
-            .unwrap_or_else(|| (None, self.get_stored().accepts_first_message(origin)));
+            .unwrap_or_else(|| check_first_position(slot, self.get_stored(), origin, position))?;
         if let Some(position) = skipped_position.filter(|_| is_new) {
             let row = *receipt.insert(InboxRow { position, state: RunState::Skipped });
             if self.get_stored().exists() {
