@@ -234,6 +234,23 @@ test("a collector that fails or hangs costs spans, and no call", async () => {
   collector.status = 200;
 });
 
+test("the public can force at most 100 traces a second", async () => {
+  const [, node] = await selectNodes("Order/outage");
+  await cluster.destroyNode(node);
+  node.command.push("--set=tracing.sample_fraction=0");
+  await cluster.restartNode(node);
+  const { traceparent } = createTrace();
+  const sendRequests = (): Promise<string[]> =>
+    Promise.all(
+      Array.from({ length: 150 }, async () => {
+        const url = `${node.public_url}/echo?url=${encodeURIComponent(ECHO_URL)}`;
+        return (await fetch(url, { headers: { traceparent } })).text();
+      }),
+    );
+  assert.ok((await sendRequests()).some((header) => header !== ""));
+  await waitUntil("a request is not traced", async () => (await sendRequests()).includes(""));
+});
+
 test("a node with a sample fraction of 0 follows only sampled parents, and exports them before it stops", async () => {
   const [, node] = await selectNodes("Order/outage");
   await cluster.destroyNode(node);

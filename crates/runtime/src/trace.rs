@@ -14,6 +14,8 @@ use crate::ErrorCode;
 /// The finished spans that may wait for their export. Further ones are dropped.
 const MAX_QUEUED_SPANS: usize = 16_384;
 const SAMPLED_FLAG: u8 = 1;
+/// Further requests without a token cannot choose to be traced.
+const MAX_PUBLIC_PARENTS_PER_SECOND: u32 = 100;
 
 static TRACER: OnceLock<Tracer> = OnceLock::new();
 
@@ -22,6 +24,22 @@ struct Tracer {
     sample_fraction: f64,
     finished_spans: mpsc::Sender<SpanRecord>,
     dropped_spans: metrics::Counter,
+    /// A Unix time in seconds, and the number of requests without a token that had a sampled parent in it.
+    public_parent_count: parking_lot::Mutex<(u64, u32)>,
+}
+
+impl Tracer {
+    /// Returns true with the probability `tracing.sample_fraction`.
+    fn draw_sample(&self) -> bool {
+        ((self.environment.generate_random() >> 11) as f64 / (1_u64 << 53) as f64) < self.sample_fraction
+    }
+
+    fn admit_public_parent(&self) -> bool {
+        let now_seconds = self.environment.get_wall_time_ms() / 1000;
+        let (time_seconds, count) = &mut *self.public_parent_count.lock();
+        (*time_seconds, *count) = (now_seconds, if *time_seconds == now_seconds { *count + 1 } else { 1 });
+        *count <= MAX_PUBLIC_PARENTS_PER_SECOND || self.draw_sample()
+    }
 }
 
 /// Turns tracing on for the process, and returns the queue of finished spans.
@@ -31,7 +49,8 @@ struct Tracer {
 pub fn install_tracer(environment: Arc<dyn Environment>, sample_fraction: f64) -> mpsc::Receiver<SpanRecord> {
     let (finished_spans, receiver) = mpsc::channel(MAX_QUEUED_SPANS);
     let dropped_spans = metrics::counter!("pindb_trace_dropped_spans_total");
-    let tracer = Tracer { environment, sample_fraction, finished_spans, dropped_spans };
+    let public_parent_count = Default::default();
+    let tracer = Tracer { environment, sample_fraction, finished_spans, dropped_spans, public_parent_count };
     assert!(TRACER.set(tracer).is_ok(), "a process has one tracer");
     receiver
 }
@@ -47,10 +66,9 @@ pub struct TraceContext {
 impl TraceContext {
     /// Begins a trace, with the probability `tracing.sample_fraction`.
     pub fn sample_new_trace() -> Option<Self> {
-        let Tracer { environment, sample_fraction, .. } = TRACER.get()?;
-        let fraction = (environment.generate_random() >> 11) as f64 / (1_u64 << 53) as f64;
-        (fraction < *sample_fraction).then(|| {
-            let [high, low] = [(); 2].map(|()| u128::from(environment.generate_random().max(1)));
+        let tracer = TRACER.get()?;
+        tracer.draw_sample().then(|| {
+            let [high, low] = [(); 2].map(|()| u128::from(tracer.environment.generate_random().max(1)));
             Self { trace_id: (high << 64 | low).to_be_bytes(), span_id: 0 }
         })
     }
@@ -101,6 +119,14 @@ impl TraceParent {
             Self::Absent => TraceContext::sample_new_trace(),
             Self::Unsampled => None,
             Self::Sampled(context) => Some(context),
+        }
+    }
+
+    /// Like [`Self::select_trace`], for a request without a token.
+    pub(crate) fn select_public_trace(self) -> Option<TraceContext> {
+        match self {
+            Self::Sampled(_) if !TRACER.get()?.admit_public_parent() => None,
+            parent => parent.select_trace(),
         }
     }
 }

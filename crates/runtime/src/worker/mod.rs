@@ -93,7 +93,7 @@ impl Runtime {
         };
         let WorkerRequest { method, url, headers, body, client_id } = request;
         let find_traceparent = || Some(headers.iter().find(|(name, _)| name == "traceparent")?.1.as_str());
-        let trace = TraceParent::from_header(find_traceparent).select_trace();
+        let trace = TraceParent::from_header(find_traceparent).select_public_trace();
         let span = Span::start_call(trace, SpanKind::Server, WORKER_CLASS, "fetch")
             .map(|span| span.with_http_method(&method));
         let arguments = serde_json::to_string(&(&method, url, headers)).map_err(EntityError::from)?;

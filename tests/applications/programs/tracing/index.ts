@@ -58,7 +58,9 @@ export class Gate extends Entity {
 }
 
 export default {
-  async fetch(_: Request, env: Env): Promise<Response> {
+  async fetch(request: Request, env: Env): Promise<Response> {
+    const echoUrl = new URL(request.url).searchParams.get("url");
+    if (echoUrl !== null) return fetch(echoUrl);
     await new Promise((resolve) => setTimeout(resolve, 1));
     return new Response(await env.Order.getByName("private-name").writeValue("private argument"), {
       status: 201,
