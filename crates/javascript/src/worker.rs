@@ -4,35 +4,18 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use croner::Cron;
-use croner::parser::{CronParser, Seconds, Year};
 use pindb_protocol::EntityKey;
 use pindb_runtime::{Entity, EntityError, Worker};
 
+use crate::cron::Schedule;
 use crate::isolate::{Isolate, Program};
 use crate::pool::{Instance, IsolatePool};
 
 pub(crate) struct JavaScriptWorker {
     has_fetch_handler: bool,
-    crons: BTreeMap<String, Cron>,
+    crons: BTreeMap<String, Schedule>,
     /// Apart from the entities' pool, so that no entity waits for a public request's code or is reset with it.
     pool: Arc<IsolatePool>,
-}
-
-/// Follows Cloudflare, whose weekdays are 1 (Sunday) to 7. A sixth field, for seconds, may precede the others.
-fn parse_cron(expression: &str) -> Result<Cron, EntityError> {
-    let builder = CronParser::builder().seconds(Seconds::Optional).year(Year::Disallowed);
-    let cron = builder.alternative_weekdays(true).sloppy_ranges(true).build().parse(expression);
-    let cron =
-        cron.and_then(|cron| cron.find_next_occurrence(&chrono::DateTime::UNIX_EPOCH, true).map(|_| cron));
-    cron.map_err(|error| {
-        EntityError::new(format!("triggers.crons has the invalid expression {expression:?}: {error}"))
-    })
-}
-
-fn find_previous_tick(cron: &Cron, time_ms: u64) -> Option<u64> {
-    let time = chrono::DateTime::from_timestamp((time_ms / 1000) as i64, 0)?;
-    cron.find_previous_occurrence(&time, true).ok()?.timestamp_millis().try_into().ok()
 }
 
 impl JavaScriptWorker {
@@ -48,7 +31,8 @@ impl JavaScriptWorker {
         if !expressions.is_empty() && !has_scheduled_handler {
             return Err(EntityError::new("triggers.crons is set, but the default export has no scheduled()"));
         }
-        let crons = expressions.iter().map(|expression| Ok((expression.clone(), parse_cron(expression)?)));
+        let crons =
+            expressions.iter().map(|expression| Ok((expression.clone(), Schedule::parse(expression)?)));
         let crons: BTreeMap<_, _> = crons.collect::<Result<_, EntityError>>()?;
         if !has_fetch_handler && crons.is_empty() {
             return Ok(None);
@@ -69,49 +53,17 @@ impl Worker for JavaScriptWorker {
     }
 
     fn list_previous_ticks(&self, time_ms: u64) -> BTreeMap<String, u64> {
-        let find_tick = |(expression, cron): (&String, &Cron)| {
-            (expression.clone(), find_previous_tick(cron, time_ms).unwrap_or(0))
+        let find_tick = |(expression, cron): (&String, &Schedule)| {
+            (expression.clone(), cron.find_previous_tick(time_ms).unwrap_or(0))
         };
         self.crons.iter().map(find_tick).collect()
     }
 
     fn find_next_tick(&self, time_ms: u64) -> Option<u64> {
-        let time = chrono::DateTime::from_timestamp((time_ms / 1000) as i64, 0)?;
-        let ticks = self.crons.values().filter_map(|cron| cron.find_next_occurrence(&time, false).ok());
-        ticks.min()?.timestamp_millis().try_into().ok()
+        self.crons.values().filter_map(|cron| cron.find_next_tick(time_ms)).min()
     }
 
     fn create_instance(&self, key: &EntityKey) -> Box<dyn Entity> {
         Box::new(Instance::new(&self.pool, key))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn cron_expressions_follow_cloudflare() {
-        let parse_time = |text: &str| text.parse::<jiff::Timestamp>().unwrap().as_millisecond() as u64;
-        // A Wednesday.
-        let time_ms = parse_time("2026-04-15T10:07:30.500Z");
-        for (expression, expected_time) in [
-            ("* * * * *", "2026-04-15T10:07:00Z"),
-            ("*/5 * * * *", "2026-04-15T10:05:00Z"),
-            ("2/4 * * * *", "2026-04-15T10:06:00Z"),
-            ("0 17 * * 1", "2026-04-12T17:00:00Z"),
-            ("0 17 * * sun", "2026-04-12T17:00:00Z"),
-            ("10 11 * * 2-6", "2026-04-14T11:10:00Z"),
-            ("0 18 * * 6L", "2026-03-27T18:00:00Z"),
-            ("59 23 LW * *", "2026-03-31T23:59:00Z"),
-            ("0 0 29 feb *", "2024-02-29T00:00:00Z"),
-            ("* * * * * *", "2026-04-15T10:07:30Z"),
-        ] {
-            let tick_ms = find_previous_tick(&parse_cron(expression).unwrap(), time_ms);
-            assert_eq!(tick_ms, Some(parse_time(expected_time)), "{expression}");
-        }
-        for expression in ["", "* * * *", "60 * * * *", "0 0 * * 0", "0 0 30 2 *", "daily"] {
-            assert!(parse_cron(expression).is_err(), "{expression}");
-        }
     }
 }
