@@ -19,5 +19,4 @@ Wrong guesses:
 
 ICU4C would give V8's results for everything, but it is a C++ library with tens of megabytes of data, and was not tried.
 
-A model that had not written this compared 69 further probes with workerd, and found no wrong offset. Three differences remain: British and Irish summer time before
-1970 is named by its offset, `Duration.toLocaleString` of @js-temporal/polyfill gives ISO text without `Intl.DurationFormat`, and `Date.parse` differs on 4 of 47 non-standard strings.
+A model that had not written this compared 69 further probes with workerd, and found no wrong offset. One difference remains: `Duration.toLocaleString` of @js-temporal/polyfill gives ISO text without `Intl.DurationFormat`.

@@ -81,3 +81,41 @@ test("every zone has V8's canonical name and offsets", async () => {
 
 test("the first and the last time value have offsets", () =>
   compareLibrary("Intl", TIME_ZONES, [-8.64e15, 8.64e15]));
+
+/** The names of these zones differ between workerd and Node.js, whose names pindb has. */
+const DISPUTED_ZONES =
+  /Almaty|Aqtau|Aqtobe|Colombo|Coyhaique|Dublin|Guam|Guernsey|Isle_of_Man|Jersey|London|Macau|Punta_Arenas|Qyzylorda|Saipan/;
+
+test("every zone has V8's names, also under its former rules", async () => {
+  const zones = await workerd.callMethod<string[]>("Calendar/a", "listTimeZones");
+  const times = [1960, 1975, 1990, 2000, 2012, 2026].flatMap((year) =>
+    [0, 6].map((month) => Date.UTC(year, month, 15)),
+  );
+  await compareLibrary(
+    "all zone names",
+    [...zones.filter((zone) => !DISPUTED_ZONES.test(zone)), "UTC", "+00:00"],
+    times,
+  );
+});
+
+test("Date.parse reads text that is not in the ISO 8601 format as V8 does", async () => {
+  const parts = [
+    ["", "Fri, ", "due ", "due", "(a (b)) ", "-"],
+    `2027-03-05|2027/3/5|3/5/27|3-5-99|13/5/2027|5.3.2027|March 5|5 Mar|Mar 2027|5-Mar-2027|2027 Mar 5|Sept. 31, 1999|Marble 5|0|5|45|2027|1/2/3/4|March 5th, 2027|0050 Mar 5|012027-03-05`.split(
+      "|",
+    ),
+    ` 10:00| 1:5:7| 10:00:00.5| 10:00:00.123456| 24:00| 24:01| 10:60| 12:30 am| 0:30 PM| 13:00 pm| 10 pm|, 10:00pm| 10::| 10:00:00:5| at 10:00|`.split(
+      "|",
+    ),
+    `Z| GMT| utc+2| GMT-0800| +05:30|-530| +12345| EST| PDT (Pacific)| GMT+1 2027| (open|)| x|`.split("|"),
+  ];
+  const texts = parts.reduce((prefixes, suffixes) =>
+    prefixes.flatMap((prefix) => suffixes.map((suffix) => prefix + suffix)),
+  );
+  const [expected, actual] = await callBoth<string[]>("parseDates", texts);
+  assert.ok(expected.filter((result) => result !== "NaN").length > 5000);
+  const mismatches = texts.flatMap((text, index) =>
+    actual[index] === expected[index] ? [] : [[text, expected[index], actual[index]]],
+  );
+  assert.deepEqual(mismatches.slice(0, 20), []);
+});

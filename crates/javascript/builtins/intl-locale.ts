@@ -27,7 +27,7 @@ export interface LocaleHost {
   canonicalizeTimeZone(name: string): string;
   listTimeZones(): string[];
   getOffsetSeconds(timeZone: string, timeMs: number): number;
-  formatTimeZone(tag: string, field: string, timeZone: string, timeMs: number): string;
+  listTimeZoneNames(timeZone: string): string[];
 }
 
 export type Options = Record<string, unknown>;

@@ -139,6 +139,7 @@ async fn date_parses_sql_timestamps() {
         ("2027-03-04 10:00:00.5-03:30", Some("2027-03-04T13:30:00.500Z")),
         ("2027-03-04 10:00Z", Some("2027-03-04T10:00:00.000Z")),
         ("2027-03-04 GMT-0800", Some("2027-03-04T08:00:00.000Z")),
+        ("2027-03-04 10:00 CEST", Some("2027-03-04T08:00:00.000Z")),
         ("2027-00-10", None),
     ] {
         assert_eq!(evaluate_body(&format!("return new Date('{text}');")).await, json!(expected), "{text}");
@@ -159,6 +160,16 @@ async fn time_zone_names_are_those_of_v8() {
           new Intl.DateTimeFormat("en-US", { timeZone, timeZoneName }).formatToParts(Date.UTC(2027, 0, 15)).at(-1).value;
         return [getName("Pacific/Honolulu", "long"), getName("Pacific/Apia", "long"), getName("Europe/London", "short")];"#;
     let expected = json!(["Hawaii-Aleutian Standard Time", "Samoa Standard Time", "GMT"]);
+    assert_eq!(evaluate_body(body).await, expected);
+}
+
+#[tokio::test]
+async fn past_times_have_the_zone_names_of_their_day() {
+    let body = r#"
+        const getName = (timeZone, year) =>
+          new Intl.DateTimeFormat("en-US", { timeZone, timeZoneName: "long" }).formatToParts(Date.UTC(year, 6, 15)).at(-1).value;
+        return [getName("Europe/Moscow", 2000), getName("Europe/London", 1960), getName("Europe/Dublin", 1960)];"#;
+    let expected = json!(["Moscow Summer Time", "British Summer Time", "Irish Standard Time"]);
     assert_eq!(evaluate_body(body).await, expected);
 }
 

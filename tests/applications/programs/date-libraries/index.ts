@@ -64,6 +64,12 @@ const OBSERVERS: Record<string, Observer> = {
     DateTime.fromMillis(timeMs, { zone: timeZone }).toFormat("ZZZZ, ZZZZZ"),
     tzName(timeZone, new Date(timeMs)),
   ],
+  "all zone names": (timeZone, timeMs) =>
+    ["en-US", "en-GB", "en-CA"].flatMap((locale) =>
+      (["short", "long"] as const).map((timeZoneName) =>
+        new Intl.DateTimeFormat(locale, { timeZone, timeZoneName }).format(timeMs),
+      ),
+    ),
   "unassigned languages": (timeZone, timeMs) =>
     ["default", "FullWide", ["default"], ["fullwide", "de"]].map((locales) => [
       new Date(timeMs).toLocaleString(locales, { timeZone, month: "long" }),
@@ -81,6 +87,10 @@ const OBSERVERS: Record<string, Observer> = {
 export class Calendar extends DurableObject {
   listTimeZones(): string[] {
     return Intl.supportedValuesOf("timeZone");
+  }
+
+  parseDates(texts: string[]): string[] {
+    return texts.map((text) => `${Date.parse(text)}`);
   }
 
   observeLibrary(library: string, timeZone: string, times: number[]): unknown[] {

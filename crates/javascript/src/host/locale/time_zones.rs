@@ -1,25 +1,22 @@
-//! Time zones for `Intl.DateTimeFormat`: their offsets from `jiff`, and their names from ICU4X.
+//! Time zones for `Intl.DateTimeFormat`: their offsets from `jiff`, and their names from V8.
 
-use icu_calendar::Gregorian;
-use icu_datetime::fieldsets::enums::ZoneFieldSet;
-use icu_datetime::pattern::{DateTimePattern, FixedCalendarDateTimeNames};
 use icu_time::TimeZone;
-use icu_time::zone::{UtcOffset, ZoneNameTimestamp};
 use rquickjs::{Ctx, Exception, Result};
-use writeable::TryWriteable;
 
-use super::{check, parse_locale};
+use super::check;
 use crate::host::HostObject;
 
 /// Each line has one of V8's canonical names, followed by its aliases that the IANA database lacks, such as `PST`.
 /// `tests/applications/generate-locale-data.ts` writes it.
 const TIME_ZONES: &str = include_str!("../../../intl-data/time-zones.txt");
+/// `tests/applications/generate-time-zone-names.ts` writes it, and describes its fields.
+const TIME_ZONE_NAMES: &str = include_str!("../../../intl-data/time-zone-names.tsv");
 
 pub(super) fn install_functions(host: &HostObject<'_>) -> Result<()> {
     host.define("canonicalizeTimeZone", canonicalize_time_zone)?;
     host.define("listTimeZones", || Vec::from_iter(list_canonical_names()))?;
     host.define("getOffsetSeconds", get_offset_seconds)?;
-    host.define("formatTimeZone", format_time_zone)
+    host.define("listTimeZoneNames", list_time_zone_names)
 }
 
 fn list_canonical_names() -> impl Iterator<Item = &'static str> {
@@ -67,56 +64,9 @@ fn canonicalize_time_zone(ctx: Ctx<'_>, name: String) -> Result<String> {
     Ok(candidate.map(|(_, name)| name).or(zone.iana_name()).unwrap_or(&name).to_owned())
 }
 
-/// The English zone names that differ between ICU4X's data (CLDR 49) and V8's (CLDR 48).
-const RENAMED_ZONES: [(&str, &str); 5] = [
-    ("American Samoa Time", "American Samoa Standard Time"),
-    ("French Southern Territories Time", "French Southern & Antarctic Time"),
-    ("Hawaii Time", "Hawaii-Aleutian Standard Time"),
-    ("West Samoa Daylight Time", "Samoa Daylight Time"),
-    ("West Samoa Standard Time", "Samoa Standard Time"),
-];
-
-/// Whether V8's data has only an offset for `zone`, at a time for which ICU4X's has a name.
-fn is_unnamed_in_v8(zone: TimeZone, time_ms: i64, offset_seconds: i32) -> bool {
-    let is_zone = |iana_id| zone == TimeZone::from_iana_id(iana_id);
-    is_zone("Asia/Urumqi")
-        // CLDR assigns names to zones from 1970 on.
-        || (time_ms < 0 && !is_zone("UTC"))
-        // These left Chile's time on 2016-12-03 and 2025-03-20.
-        || (is_zone("America/Punta_Arenas") && time_ms >= 1_480_806_000_000)
-        || (is_zone("America/Coyhaique") && time_ms >= 1_742_439_600_000)
-        || (offset_seconds != 0 && ["Europe/Guernsey", "Europe/Isle_of_Man", "Europe/Jersey"].into_iter().any(is_zone))
-}
-
-/// Formats a UTS 35 time zone field, such as `z`.
-fn format_time_zone(
-    ctx: Ctx<'_>,
-    tag: String,
-    field: String,
-    time_zone: String,
-    time_ms: i64,
-) -> Result<String> {
-    let offset_seconds = get_offset_seconds(ctx.clone(), time_zone.clone(), time_ms)?;
-    let zone = TimeZone::from_iana_id(if time_zone == "+00:00" { "GMT" } else { &time_zone })
-        .with_offset(Some(check(&ctx, UtcOffset::try_from_seconds(offset_seconds))?))
-        .with_zone_name_timestamp(ZoneNameTimestamp::from_epoch_seconds(time_ms / 1000));
-    let preferences = parse_locale(&ctx, &tag)?.into();
-    let mut names = check(&ctx, FixedCalendarDateTimeNames::<Gregorian, ZoneFieldSet>::try_new(preferences))?;
-    let mut format_field = |field: &str| -> Result<String> {
-        let pattern: DateTimePattern = check(&ctx, field.parse())?;
-        let formatted = check(&ctx, names.include_for_pattern(&pattern))?.format(&zone);
-        Ok(check(&ctx, formatted.try_write_to_string())?.into_owned())
-    };
-    if is_unnamed_in_v8(zone.id(), time_ms, offset_seconds) {
-        return format_field(if field == "z" { "O" } else { "OOOO" });
-    }
-    let name = format_field(&field)?;
-    // ICU4X finds no abbreviation for the zones of the British Isles, which have their own summer names.
-    if name == "GMT+0" && format_field("zzzz")? == "Greenwich Mean Time" {
-        return Ok("GMT".to_owned());
-    }
-    let renamed_zone = RENAMED_ZONES.iter().find(|(icu_name, _)| *icu_name == name);
-    Ok(renamed_zone.map_or(name, |(_, v8_name)| (*v8_name).to_owned()))
+/// Returns the lines of `TIME_ZONE_NAMES` for the canonical name `time_zone`, without their first field.
+fn list_time_zone_names(time_zone: String) -> Vec<&'static str> {
+    TIME_ZONE_NAMES.lines().filter_map(|line| line.strip_prefix(&time_zone)?.strip_prefix('\t')).collect()
 }
 
 fn get_offset_seconds(ctx: Ctx<'_>, time_zone: String, time_ms: i64) -> Result<i32> {
