@@ -53,16 +53,20 @@ export class EntityId {
 
 export class EntityNamespace {
   readonly #className: string;
+  /** As on workerd, any value can then be a name, except that `undefined` counts as a missing argument. */
+  readonly #isDurableObject: boolean;
 
-  constructor(className: string) {
+  constructor(className: string, isDurableObject: boolean) {
     this.#className = className;
+    this.#isDurableObject = isDurableObject;
   }
 
   idFromName(name: string): EntityId {
-    return new EntityId(this.#className, name);
+    return new EntityId(this.#className, this.#isDurableObject && name !== undefined ? `${name}` : name);
   }
 
   idFromString(hex: string): EntityId {
+    if (typeof hex === "object") hex = String(hex);
     if (!/^([0-9a-f]{2})+$/i.test(hex))
       throw new TypeError(`"${hex}" is not the result of an id's toString()`);
     return this.idFromName(host.createDecoder("utf-8", true, true)(Uint8Array.fromHex(hex), true));

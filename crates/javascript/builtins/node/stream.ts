@@ -46,14 +46,17 @@ function createWebSourceReadable(
 }
 
 /** The package iterates over a web source, so it would notice an abort or a failure only at the next chunk. */
-function adaptWebSource(parameters: unknown[]): unknown[] {
+function adaptWebSource(parameters: unknown[], signal: unknown): unknown[] {
   const [source, next, ...rest] = parameters;
   if (Array.isArray(source) && parameters.length <= 2 && !isDestination(next))
-    return [adaptWebSource(source), ...parameters.slice(1)];
+    return [adaptWebSource(source, signal), ...parameters.slice(1)];
   const readable = source instanceof TransformStream ? source.readable : source;
-  // A web destination accepts `null`, which a `Readable` cannot carry.
-  if (!(readable instanceof ReadableStream) || !isDestination(next) || !("pipe" in next)) return parameters;
-  return [createWebSourceReadable(readable, { objectMode: true, highWaterMark: 1 }, true), next, ...rest];
+  if (!(readable instanceof ReadableStream)) return parameters;
+  if (isDestination(next) && "pipe" in next)
+    return [createWebSourceReadable(readable, { objectMode: true, highWaterMark: 1 }, true), next, ...rest];
+  // Any other destination accepts `null`, which a `Readable` cannot carry.
+  if (!(signal instanceof AbortSignal)) return parameters;
+  return [readable.pipeThrough(new TransformStream(), { signal }), next, ...rest];
 }
 
 /** Whether `value` is a Node.js stream, a `WritableStream` or a `TransformStream`. */
@@ -67,7 +70,10 @@ function isDestination(value: unknown): value is object {
 
 for (const owner of [Stream, promises]) {
   const startPipeline = owner.pipeline as (...parameters: unknown[]) => unknown;
-  const pipeline = (...parameters: unknown[]): unknown => startPipeline(...adaptWebSource(parameters));
+  const pipeline = (...parameters: unknown[]): unknown =>
+    startPipeline(
+      ...adaptWebSource(parameters, (parameters.at(-1) as { signal?: unknown } | undefined)?.signal),
+    );
   // This keeps the function that `util.promisify` returns.
   Reflect.set(owner, "pipeline", Object.setPrototypeOf(pipeline, startPipeline));
 }

@@ -123,6 +123,19 @@ export function observeStreamAdapters(): Promise<Observations> {
       }),
     abortAdapter: () => useIdleSource((source, pull) => abortPipeline(Readable.fromWeb(source), pull)),
     abortSource: () => useIdleSource(abortPipeline),
+    abortWebDestinations: () =>
+      Promise.all(
+        [
+          [new WritableStream()],
+          [new TransformStream(), new WritableStream()],
+          [new TransformStream(), new Writable()],
+        ].map((destinations) => {
+          const controller = new AbortController();
+          const source = new ReadableStream({ pull: () => controller.abort() }, { highWaterMark: 0 });
+          const streams = [source, ...destinations] as unknown as [Readable, Writable];
+          return pipeline(...streams, { signal: controller.signal }).catch((error: Error) => error.name);
+        }),
+      ),
     abortTransform: () =>
       abortPipeline(new TransformStream() as never, Promise.resolve()).catch((error: Error) => error.name),
     tuning: () =>

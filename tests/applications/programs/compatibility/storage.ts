@@ -133,3 +133,21 @@ export async function deleteAllData({ storage }: DurableObjectState): Promise<un
 export async function setAlarmWithoutHandler({ storage }: DurableObjectState): Promise<unknown[]> {
   return [await catchError(() => storage.setAlarm(Date.now() + 1_000)), await storage.getAlarm()];
 }
+
+export function convertSqlArguments({ storage: { sql } }: DurableObjectState): unknown[] {
+  const selectValue = (value: unknown): unknown => sql.exec("SELECT ?1, typeof(?1)", value as null).one();
+  const values = [
+    new Date(0),
+    {},
+    [1, "a"],
+    new URL("http://a/"),
+    Object(3),
+    new DataView(new ArrayBuffer(1)),
+  ];
+  return [
+    ...values.map(selectValue),
+    selectValue({ toString: () => JSON.stringify(sql.exec("SELECT 7").one()) }),
+    catchError(() => selectValue({ toString: () => JSON.parse("{") as string })),
+    sql.exec({ toString: () => "SELECT ?" } as string, "a").one(),
+  ];
+}

@@ -100,3 +100,14 @@ export async function inspectStubResponse(_ctx: DurableObjectState, { PLAIN }: E
     await response.text(),
   ];
 }
+
+export function convertNames(_: DurableObjectState, { PEER }: Env): unknown[] {
+  const id = PEER.idFromName("a");
+  return [
+    ...[42, 5n, true, null, new URL("http://a/"), [1, "a"]].map(
+      (name) => PEER.getByName(name as never).id.name,
+    ),
+    PEER.idFromName(42 as never).equals(PEER.idFromName("42")),
+    PEER.idFromString(id as never).equals(id),
+  ];
+}
