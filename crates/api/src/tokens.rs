@@ -61,6 +61,11 @@ impl Permissions {
         self.scopes.iter().any(grants_required)
     }
 
+    /// A token that can only call may be public, so its errors omit the application's stack trace.
+    pub(crate) fn hides_stack(&self) -> bool {
+        self.scopes.iter().all(|scope| *scope == Scope::Call)
+    }
+
     pub(crate) fn require_scope(&self, required: Scope) -> Result<(), CallError> {
         if self.has_scope(required) {
             return Ok(());

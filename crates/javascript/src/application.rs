@@ -39,8 +39,8 @@ enum Migration {
     },
 }
 
-/// A class's name, methods, durable methods and migrations.
-type RegisteredClass = (String, BTreeSet<String>, BTreeSet<String>, Vec<Migration>);
+/// A class's name, methods, private methods, durable methods and migrations.
+type RegisteredClass = (String, BTreeSet<String>, BTreeSet<String>, BTreeSet<String>, Vec<Migration>);
 
 impl Application for JavaScriptApplication {
     fn list_classes(&self) -> &[ClassDefinition] {
@@ -92,7 +92,7 @@ fn evaluate_program(mut program: Program, bundle: &Bundle) -> Result<JavaScriptA
     let (isolate, classes_json) = Isolate::create(&program)?;
     let startup_duration = start_time.elapsed();
     let mut classes = Vec::new();
-    for (name, methods, durable_methods, migrations) in
+    for (name, methods, private_methods, durable_methods, migrations) in
         serde_json::from_str::<Vec<RegisteredClass>>(&classes_json)?
     {
         EntityKey::new(&name, "name")?;
@@ -110,6 +110,7 @@ fn evaluate_program(mut program: Program, bundle: &Bundle) -> Result<JavaScriptA
         classes.push(ClassDefinition {
             name,
             methods,
+            private_methods,
             durable_methods,
             migrations,
             compatible_migrations,

@@ -15,6 +15,8 @@ pub struct ClassDefinition {
     pub name: String,
     /// The methods that clients and other entities may call.
     pub methods: BTreeSet<String>,
+    /// Those of `methods` that only entities may call or send messages to.
+    pub private_methods: BTreeSet<String>,
     /// The methods whose calls are resumed after an interruption, and may use [`crate::Turn::begin_step`].
     pub durable_methods: BTreeSet<String>,
     /// SQL scripts. Each runs once per entity, in order and atomically, before the entity's next event.
@@ -152,11 +154,13 @@ impl Class {
         Err(CallError::not_applied(ErrorCode::MigrationFailed, message))
     }
 
-    pub fn check_method(&self, method: &str) -> Result<(), CallError> {
-        if self.definition.methods.contains(method) {
-            return Ok(());
-        }
-        let message = format!("class {} has no method {method:?}", self.definition.name);
+    pub fn check_method(&self, method: &str, is_from_entity: bool) -> Result<(), CallError> {
+        let ClassDefinition { name, methods, private_methods, .. } = &self.definition;
+        let message = match methods.contains(method) {
+            true if is_from_entity || !private_methods.contains(method) => return Ok(()),
+            true => format!("the method {method:?} of class {name} is private or protected"),
+            false => format!("class {name} has no method {method:?}"),
+        };
         Err(CallError::not_applied(ErrorCode::UnknownMethod, message))
     }
 }

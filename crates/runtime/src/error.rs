@@ -181,6 +181,12 @@ impl CallError {
         self.split_message().0
     }
 
+    /// Returns the description up to its first stack frame.
+    pub fn get_description_without_stack(&self) -> &str {
+        let description = self.get_description();
+        description.split_once("\n    at ").map_or(description, |(text, _)| text)
+    }
+
     /// Returns the argument of [`EntityError::with_exception`].
     pub fn get_exception_json(&self) -> Option<&str> {
         self.split_message().1

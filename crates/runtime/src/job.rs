@@ -114,6 +114,12 @@ impl Job {
         }
     }
 
+    /// Whether the job is an entity's call or message. The Worker calls as a client.
+    pub fn is_from_entity(&self) -> bool {
+        matches!(self, Self::Request(request)
+            if request.call_depth > 0 || matches!(request.operation, Operation::Deliver(_)))
+    }
+
     /// The argument of [`crate::Entity::poll_reserve`], if the job delivers an event to application code.
     pub fn get_handler_name(&self) -> Option<&str> {
         match self {

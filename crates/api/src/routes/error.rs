@@ -24,6 +24,8 @@ pub(crate) struct ApiError {
     pub owner: Option<OwnerLocation>,
     /// Present if the time in an idempotency key was refused, so that a client can correct its next key.
     pub cluster_time_ms: Option<u64>,
+    /// Whether the response omits the application's stack trace. The log always has it.
+    pub hides_stack: bool,
 }
 
 #[derive(Serialize)]
@@ -41,7 +43,7 @@ impl ApiError {
 
 impl From<CallError> for ApiError {
     fn from(error: CallError) -> Self {
-        Self { error, owner: None, cluster_time_ms: None }
+        Self { error, owner: None, cluster_time_ms: None, hides_stack: false }
     }
 }
 
@@ -121,7 +123,10 @@ impl ApiError {
         ErrorFields {
             status: None,
             code: self.error.get_client_code(),
-            message: self.error.get_description(),
+            message: match self.hides_stack {
+                true => self.error.get_description_without_stack(),
+                false => self.error.get_description(),
+            },
             outcome,
             reason: self.error.is_damage().then_some("damaged_data"),
             retry_after_ms,
@@ -145,8 +150,12 @@ impl ApiError {
 
     /// Returns `None` unless this is an `overloaded` error without further fields.
     fn read_encoded_refusal<T>(&self, read: impl FnOnce(&EncodedRefusal) -> T) -> Option<T> {
-        let Self { error: CallError { code: ErrorCode::Overloaded, .. }, owner: None, cluster_time_ms: None } =
-            self
+        let Self {
+            error: CallError { code: ErrorCode::Overloaded, .. },
+            owner: None,
+            cluster_time_ms: None,
+            ..
+        } = self
         else {
             return None;
         };

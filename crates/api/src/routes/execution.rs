@@ -24,6 +24,7 @@ pub(crate) struct PreparedRequest {
     pub forwarding: Forwarding,
     pub is_timing_requested: bool,
     pub has_staleness_bound: bool,
+    pub hides_stack: bool,
 }
 
 impl PreparedRequest {
@@ -46,7 +47,11 @@ impl PreparedRequest {
         method_metrics
             .counts
             .record_call(timings.total_duration, result.as_ref().err().map(|error| error.code));
-        (result.map_err(|error| add_error_details(node, &self.request.key, error)), timings)
+        let convert_error = |error| ApiError {
+            hides_stack: self.hides_stack,
+            ..add_error_details(node, &self.request.key, error)
+        };
+        (result.map_err(convert_error), timings)
     }
 
     /// The response has no extensions for the log. A successful `result` becomes its body's `field`.

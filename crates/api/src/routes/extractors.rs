@@ -220,6 +220,7 @@ impl EntityTarget {
             forwarding: self.forwarding,
             is_timing_requested: self.is_timing_requested,
             has_staleness_bound: self.max_staleness_ms.is_some(),
+            hides_stack: self.permissions.hides_stack(),
         }
     }
 

@@ -38,12 +38,9 @@ pub(super) async fn forward_to_owner(
     next: Next,
 ) -> ApiResult<Response> {
     let is_replacement = !has_deadline(&request);
-    route_request(node, &target, request, next).await.map_err(|ApiError { error, owner, cluster_time_ms }| {
-        ApiError {
-            error: if is_replacement { target.include_earlier_requests(error) } else { error },
-            owner,
-            cluster_time_ms,
-        }
+    route_request(node, &target, request, next).await.map_err(|failure| match is_replacement {
+        true => ApiError { error: target.include_earlier_requests(failure.error), ..failure },
+        false => failure,
     })
 }
 

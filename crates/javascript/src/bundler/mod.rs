@@ -10,6 +10,7 @@ mod literal_keys;
 mod manifest;
 mod moved_initializers;
 mod namespaces;
+mod private_methods;
 mod raw_templates;
 mod transpile;
 mod tsconfig;

@@ -19,6 +19,7 @@ use super::initializers::{add_placeholders, remove_placeholders};
 use super::literal_keys::compute_literal_keys;
 use super::moved_initializers::check_moved_initializers;
 use super::namespaces::qualify_members;
+use super::private_methods::add_private_method_lists;
 use super::raw_templates::print_program;
 use super::tsconfig::CompilerOptions;
 use super::unsupported_syntax::{DecoratorMode, check_syntax};
@@ -221,6 +222,7 @@ fn transform_module(
 ) -> Result<BundleModule, BundleError> {
     let allocator = Allocator::default();
     let mut program = parse_script(&allocator, name, text, SourceType::ts().with_module(true))?.program;
+    add_private_method_lists(&allocator, &mut program);
     let semantic = SemanticBuilder::new_compiler().with_enum_eval(true).build(&program);
     check_diagnostics(name, text, &semantic.diagnostics)?;
     let scoping = semantic.semantic.into_scoping();
