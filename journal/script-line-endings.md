@@ -15,3 +15,5 @@ One file is ambiguous: statements joined with CRLF in binary mode, whose values 
 dump whose values have LF, and it is read as that one. An LF at its end keeps its bytes.
 
 The shell gets lines from its editor, which reads a pasted CRLF as LF.
+
+The ambiguous file is a limit of the design, since no reader can tell two files with the same bytes apart. The shell of SQLite 3.40 also stores LF for a CRLF inside a literal.

@@ -1,10 +1,18 @@
 // The build scripts on a machine that has only the given programs.
 
 import assert from "node:assert/strict";
-import { spawnSync, type SpawnSyncReturns } from "node:child_process";
-import { mkdtempSync, rmSync, symlinkSync, writeFileSync } from "node:fs";
+import { execFileSync, spawnSync, type SpawnSyncReturns } from "node:child_process";
+import {
+  existsSync,
+  mkdtempSync,
+  readdirSync,
+  readFileSync,
+  rmSync,
+  symlinkSync,
+  writeFileSync,
+} from "node:fs";
 import { tmpdir } from "node:os";
-import { join } from "node:path";
+import { dirname, join } from "node:path";
 import { test } from "node:test";
 
 import { REPOSITORY_ROOT } from "./cluster.ts";
@@ -33,4 +41,24 @@ test("build-release names a missing make", () => {
   const { status, stderr } = runScript("build-release", ["cargo", "cc"]);
   assert.equal(status, 1);
   assert.match(stderr, /make is missing/);
+});
+
+test("the manual of a release has no dead link", (context) => {
+  const directory = mkdtempSync(join(tmpdir(), "pindb-manual-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  execFileSync(join(REPOSITORY_ROOT, "scripts/copy-manual"), [directory]);
+  const pages = readdirSync(directory, { recursive: true, encoding: "utf8" }).filter((path) =>
+    path.endsWith(".md"),
+  );
+  const targets = pages.flatMap((page) =>
+    Array.from(
+      readFileSync(join(directory, page), "utf8").matchAll(/\]\(([^):#]+)(?:#[^)]*)?\)/g),
+      ([, path]) => join(dirname(page), path),
+    ),
+  );
+  assert.ok(targets.length > 300);
+  assert.deepEqual(
+    targets.filter((path) => !existsSync(join(directory, path))),
+    [],
+  );
 });

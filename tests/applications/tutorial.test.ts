@@ -1,4 +1,4 @@
-// Follows docs/tutorial.md: saves each `ts` block as index.ts, and runs each command of each `console` block.
+// Follows docs/tutorial.md: saves each `ts` block as index.ts and the `js` block as the test, and runs each command of each `console` block.
 
 import assert from "node:assert/strict";
 import { execFileSync, spawn, spawnSync } from "node:child_process";
@@ -29,6 +29,11 @@ test("the tutorial's commands print what it shows", async (context) => {
       await waitUntil("the application is reloaded", () => clusterLog.includes("reloaded"));
       continue;
     }
+    if (language === "js") {
+      rmSync(join(directory, "test/counter.test.mts"));
+      writeFileSync(join(directory, "test/flight.test.mts"), code);
+      continue;
+    }
     for (const step of code.split(/^\$ /m).slice(1)) {
       const [command, ...expectedLines] = step.split("\n");
       if (command.startsWith("pindb dev")) {
@@ -44,4 +49,10 @@ test("the tutorial's commands print what it shows", async (context) => {
     }
   }
   assert.ok(commandCount > 5);
+
+  execFileSync("npm", ["install", "--no-audit", "--no-fund", "--loglevel=error"], options);
+  const env = { ...options.env, NODE_TEST_CONTEXT: undefined };
+  const { status, stdout } = spawnSync("npm", ["test"], { ...options, env, encoding: "utf8" });
+  assert.equal(status, 0, stdout);
+  assert.match(stdout, /pass 1/);
 });
