@@ -132,13 +132,14 @@ async fn anonymous_http2_handshakes_are_charged_for_their_headers() {
     // The preface, and an empty SETTINGS frame.
     let mut frames = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0".to_vec();
     for stream_id in (1..2 * STREAM_COUNT).step_by(2) {
-        let mut block =
-            b"\x02\x07CONNECT\x86\x01\x01a\x04\x1d/v1/entities/Room/a/websocket\0\x09:protocol\x09websocket"
-                .to_vec();
-        if stream_id == 1 {
-            // A header with 3,000 bytes enters the dynamic table, at the index 0xbe.
-            block.extend([&b"\x40\x05x-pad\x7f\xb9\x16"[..], &[b'a'; 3000]].concat());
-        }
+        // The first request's fields enter the dynamic table, so that one read of the node has many requests.
+        let mut block = if stream_id == 1 {
+            let fields = b"\x42\x07CONNECT\x86\x41\x01a\x44\x1d/v1/entities/Room/a/websocket\x40\x09:protocol\x09websocket";
+            // A header with 3,000 bytes gets the index 0xbe.
+            [&fields[..], b"\x40\x05x-pad\x7f\xb9\x16", &[b'a'; 3000]].concat()
+        } else {
+            b"\xc2\x86\xc1\xc0\xbf".to_vec()
+        };
         block.extend([0xbe; 16]);
         let length = (block.len() as u32).to_be_bytes();
         frames.extend([&length[1..], &[HEADERS, 4], &stream_id.to_be_bytes(), &block].concat());

@@ -16,7 +16,7 @@ use http_body_util::BodyExt;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use pindb_executor::permit_combined_wakeups;
 use pindb_flow_control::MemoryBudget;
-use pindb_runtime::CallError;
+use pindb_runtime::{CallError, ErrorCode};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
@@ -146,7 +146,12 @@ impl HttpServer {
         Connection::new(client_id, self.node.memory.clone(), self.anonymous_memory.clone(), handoff_delay)
     }
 
+    /// A request that fails this uses the anonymous budget. `/metrics` needs no token, and must work while the request
+    /// share is full, so its token is ignored.
     fn authenticate<B>(&self, request: &Request<B>) -> ApiResult<Caller> {
+        if request.uri().path() == "/metrics" {
+            return Err(ApiError::new(ErrorCode::Unauthorized, "the route takes no token"));
+        }
         Caller::authenticate(request.headers(), &self.node)
     }
 
@@ -163,9 +168,10 @@ impl HttpServer {
             result = stream.read_exact(&mut prefix) => result.map(drop)?,
             _ = self.wait_for_closure(&connection) => return Ok(()),
         }
-        let stream = MeteredStream {
+        let mut stream = MeteredStream {
             inner: stream,
             prefix: Bytes::copy_from_slice(&prefix),
+            max_read_bytes: usize::MAX,
             connection: connection.clone(),
             _permit: Some(permit),
         };
@@ -177,6 +183,7 @@ impl HttpServer {
                 )
                 .await;
         } else {
+            stream.max_read_bytes = self.node.connection_limits.get_max_read_bytes();
             connection
                 .run_until_stalled(self.idle_timeout, self.serve_http1(stream, &connection).boxed())
                 .await;

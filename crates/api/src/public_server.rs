@@ -7,13 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use hyper::Request;
 use hyper::body::Incoming;
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::rt::TokioIo;
 use pindb_runtime::{Application, CallError};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio_rustls::TlsAcceptor;
@@ -27,19 +28,14 @@ use crate::node_queries::NodeQuery;
 
 mod chunked_body;
 mod exchange;
+mod http2;
 mod quota;
 mod request_limits;
 mod resettable_socket;
 mod revocable_body;
 
-const MAX_CONCURRENT_STREAMS: u32 = 128;
-/// The unread request body of one HTTP/2 stream.
-const STREAM_WINDOW_BYTES: u32 = 128 << 10;
-/// The streams of a connection share this. The h2 crate also derives from it how many unread DATA frames below 256 bytes
-/// a connection may have, which is about 16,000.
-const CONNECTION_WINDOW_BYTES: u32 = 64 * STREAM_WINDOW_BYTES;
-/// The unsent data of one HTTP/2 response.
-const MAX_SEND_BUFFER_BYTES: usize = 256 << 10;
+/// The start of HTTP/2's connection preface. Without the space, it could begin a method of the Worker.
+const HTTP2_PREFIX: [u8; 4] = *b"PRI ";
 
 pub(crate) struct PublicServer {
     node: Arc<Node>,
@@ -132,7 +128,7 @@ impl PublicServer {
 
     async fn serve_connection(
         self: &Arc<Self>,
-        stream: MeteredStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
+        mut stream: MeteredStream<impl AsyncRead + AsyncWrite + Unpin + Send + 'static>,
         address: IpAddr,
         has_unframed_response: Arc<AtomicBool>,
     ) {
@@ -143,36 +139,56 @@ impl PublicServer {
             request_count: watch::Sender::new(0),
             has_unframed_response,
         });
-        let (server, mut request_counts) = (self.clone(), client.request_count.subscribe());
-        let head_timer = HeadTimer::default();
-        let mut builder = hyper_util::server::conn::auto::Builder::new(TokioExecutor::new());
-        builder.http1().max_buf_size(MAX_HEADER_BYTES).timer(head_timer.clone());
+        let mut request_counts = client.request_count.subscribe();
+        let idle_timeout = Duration::from_millis(self.node.http_config.idle_timeout_ms);
+        let shutdown = self.node.connection_limits.shutdown.child_token();
+        let session = async {
+            let mut prefix = [0; HTTP2_PREFIX.len()];
+            let Some(Ok(_)) = shutdown.run_until_cancelled(stream.read_exact(&mut prefix)).await else {
+                return;
+            };
+            stream.prefix = Bytes::copy_from_slice(&prefix);
+            match prefix {
+                HTTP2_PREFIX => _ = self.serve_http2(stream, client, shutdown.cancelled()).boxed().await,
+                _ => {
+                    stream.max_read_bytes = self.node.connection_limits.get_max_read_bytes();
+                    self.serve_http1(stream, client, shutdown.cancelled()).boxed().await
+                }
+            }
+        };
+        let exchange = async {
+            tokio::select! {
+                biased;
+                () = session => {}
+                () = wait_until_idle(&mut request_counts, self.get_read_timeout(), idle_timeout) => {}
+            }
+        };
+        connection.run_until_stalled(idle_timeout, exchange).await;
+    }
+
+    /// Once `shutdown` is ready, only the request in progress is answered.
+    async fn serve_http1(
+        self: &Arc<Self>,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        client: Arc<Client>,
+        shutdown: impl Future<Output = ()>,
+    ) {
+        let (server, head_timer) = (self.clone(), HeadTimer::default());
+        let mut builder = hyper::server::conn::http1::Builder::new();
+        builder.max_buf_size(MAX_HEADER_BYTES).timer(head_timer.clone());
         let service = hyper::service::service_fn(move |request: Request<Incoming>| {
             server
                 .clone()
                 .serve_request(head_timer.wrap_request(request), client.clone())
                 .map(Ok::<_, Infallible>)
         });
-        (builder.http2().timer(TokioTimer::new()))
-            .enable_connect_protocol()
-            .max_concurrent_streams(MAX_CONCURRENT_STREAMS)
-            .max_header_list_size(MAX_HEADER_BYTES as u32)
-            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
-            .initial_stream_window_size(STREAM_WINDOW_BYTES)
-            .max_send_buf_size(MAX_SEND_BUFFER_BYTES);
-        let mut session = pin!(builder.serve_connection_with_upgrades(TokioIo::new(stream), service));
-        let idle_timeout = Duration::from_millis(self.node.http_config.idle_timeout_ms);
-        let shutdown = self.node.connection_limits.shutdown.child_token();
-        let exchange = async {
-            tokio::select! {
-                biased;
-                _ = &mut session => return,
-                () = wait_until_idle(&mut request_counts, self.get_read_timeout(), idle_timeout) => return,
-                () = shutdown.cancelled() => session.as_mut().graceful_shutdown(),
-            }
-            _ = session.await;
-        };
-        connection.run_until_stalled(idle_timeout, exchange).await;
+        let mut session = pin!(builder.serve_connection(TokioIo::new(stream), service).with_upgrades());
+        tokio::select! {
+            biased;
+            _ = &mut session => return,
+            () = shutdown => session.as_mut().graceful_shutdown(),
+        }
+        _ = session.await;
     }
 }
 

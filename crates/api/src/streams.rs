@@ -30,8 +30,10 @@ const MESSAGE_VERSION: u8 = 1;
 const POLL_TIMEOUT: Duration = Duration::from_secs(10);
 /// A watch that is dropped within this time reads nothing from the other node.
 const WATCH_DELAY: Duration = Duration::from_millis(20);
-/// A body's chunks are split to this size, so that each fits into a message.
-const MAX_CHUNK_BYTES: usize = 256 << 10;
+/// A body's chunks are split to this size, which is also that of a small batch.
+const MAX_CHUNK_BYTES: usize = 64 << 10;
+/// The memory of a chunk besides its data.
+const CHUNK_OVERHEAD_BYTES: usize = 64;
 
 #[derive(Serialize, Deserialize)]
 enum Message {
@@ -48,6 +50,11 @@ enum Message {
     Renew {
         stream_id: u64,
     },
+    /// Like `Read`, for at most `MAX_CHUNK_BYTES` or one chunk. It requires `ProtocolVersion::V5`.
+    ReadSmallBatch {
+        stream_id: u64,
+        batch_index: u64,
+    },
 }
 
 impl Message {
@@ -61,6 +68,11 @@ impl Message {
 struct Batch {
     chunks: Vec<Bytes>,
     end: Option<Result<(), String>>,
+}
+
+/// The memory of `chunks`.
+fn count_chunk_bytes<'a>(chunks: impl IntoIterator<Item = &'a Bytes>) -> usize {
+    chunks.into_iter().map(|chunk| CHUNK_OVERHEAD_BYTES + chunk.len()).sum()
 }
 
 pub(crate) struct Streams {

@@ -45,4 +45,25 @@ fn a_statement_cannot_exceed_its_memory_limit() {
     drop(other_charge);
     assert_eq!(execute(&format!("SELECT {blob}, {blob}")), Ok(()));
     assert_eq!(budget.get_used_bytes(), 0);
+
+    // Each thread holds a row of 1 MB at the same time, as when it waits for a page.
+    const THREAD_COUNT: usize = 40;
+    let barrier = std::sync::Barrier::new(THREAD_COUNT);
+    let hold_row = || {
+        let session = storage.open(&storage.create_empty()).unwrap();
+        session.begin().unwrap();
+        let mut statement = session.prepare("SELECT randomblob(1000000)").unwrap();
+        let mut rows = statement.raw_query();
+        let has_row = rows.next().is_ok();
+        barrier.wait();
+        has_row
+    };
+    for _ in 0..2 {
+        let row_count = std::thread::scope(|scope| {
+            let threads = Vec::from_iter((0..THREAD_COUNT).map(|_| scope.spawn(hold_row)));
+            threads.into_iter().map(|thread| usize::from(thread.join().unwrap())).sum::<usize>()
+        });
+        // 16 grants are reserved, and the budget has space for 6.
+        assert_eq!(row_count, 22);
+    }
 }

@@ -32,6 +32,8 @@ pub(crate) struct Connection {
     pub(super) handoff_delay: HandoffDelay,
     /// Whether the node is behind with reading the connection or with encoding its responses.
     pub(super) is_delayed: AtomicBool,
+    /// Whether an HTTP/2 request has had a valid token.
+    pub(super) is_authenticated: AtomicBool,
     read_bytes: AtomicUsize,
     written_bytes: AtomicUsize,
     is_write_blocked: AtomicBool,
@@ -56,6 +58,7 @@ impl Connection {
             first_request: SetOnce::new(),
             handoff_delay,
             is_delayed: AtomicBool::new(false),
+            is_authenticated: AtomicBool::new(false),
             read_bytes: AtomicUsize::new(0),
             written_bytes: AtomicUsize::new(0),
             is_write_blocked: AtomicBool::new(false),
@@ -137,6 +140,7 @@ pub(crate) struct MeteredStream<S> {
     pub inner: S,
     /// What was read from `inner` to detect the protocol.
     pub prefix: Bytes,
+    pub max_read_bytes: usize,
     pub connection: Arc<Connection>,
     /// The stream holds it, because an upgraded stream outlives the task of its connection.
     pub _permit: Option<ConnectionPermit>,
@@ -151,6 +155,7 @@ impl<S> MeteredStream<S> {
         Self {
             inner,
             prefix: Bytes::new(),
+            max_read_bytes: usize::MAX,
             connection: Connection::new(0, memory.clone(), memory, HandoffDelay::default()),
             _permit: permit,
         }
@@ -169,7 +174,14 @@ impl<S: AsyncRead + Unpin> AsyncRead for MeteredStream<S> {
             return Poll::Ready(Ok(()));
         }
         let initial_bytes = buffer.filled().len();
-        ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
+        if buffer.remaining() > self.max_read_bytes {
+            let mut part = ReadBuf::new(buffer.initialize_unfilled_to(self.max_read_bytes));
+            ready!(Pin::new(&mut self.inner).poll_read(context, &mut part))?;
+            let byte_count = part.filled().len();
+            buffer.advance(byte_count);
+        } else {
+            ready!(Pin::new(&mut self.inner).poll_read(context, buffer))?;
+        }
         let byte_count = buffer.filled().len() - initial_bytes;
         self.connection.read_bytes.fetch_add(byte_count, Relaxed);
         Poll::Ready(Ok(()))
@@ -210,6 +222,20 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for MeteredStream<S> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn only_the_first_connections_of_a_node_fill_a_large_read_buffer() {
+        let limits = super::super::ConnectionLimits::new(64);
+        let (mut streams, mut large_read_count) = (Vec::new(), 0);
+        while let Some(permit) = limits.admit_client() {
+            let mut stream = MeteredStream::new(tokio::io::repeat(1), MemoryBudget::new(0), Some(permit));
+            stream.max_read_bytes = limits.get_max_read_bytes();
+            let byte_count = tokio::io::AsyncReadExt::read(&mut stream, &mut [0; 16 << 10]).await.unwrap();
+            large_read_count += usize::from(byte_count == 16 << 10);
+            streams.push(stream);
+        }
+        assert_eq!((streams.len(), large_read_count), (64, 4));
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_connection_that_waits_for_the_node_is_stalled_only_if_its_socket_is_full() {

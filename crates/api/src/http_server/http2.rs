@@ -62,6 +62,8 @@ const CONNECTION_WINDOW_BYTES: u32 = 8 << 20;
 const READ_QUOTA_BYTES: usize = 4 << 10;
 /// Replaces `READ_QUOTA_BYTES` after a read without a new request, which has continued a large body.
 const BODY_READ_QUOTA_BYTES: usize = 16 << 10;
+/// A connection without a valid token reads this much in a turn, because h2's table of unread frames never shrinks.
+const ANONYMOUS_READ_QUOTA_BYTES: usize = 1 << 10;
 /// Responses wait this long for those that are still to be encoded. A client takes a long pause for a failure.
 const MAX_WRITE_DELAY: Duration = Duration::from_millis(30);
 
@@ -128,7 +130,10 @@ impl HttpServer {
             if has_turn {
                 TURN_LAG.with(|lag| lag.set(reader.lock().lag.get_lag(start_time)));
             }
-            let (mut quota_bytes, mut is_cut_short) = (if has_turn { READ_QUOTA_BYTES } else { 0 }, false);
+            let is_authenticated = || connection.is_authenticated.load(Relaxed);
+            let first_quota_bytes =
+                if is_authenticated() { READ_QUOTA_BYTES } else { ANONYMOUS_READ_QUOTA_BYTES };
+            let (mut quota_bytes, mut is_cut_short) = (if has_turn { first_quota_bytes } else { 0 }, false);
             loop {
                 stream.set_read_quota(quota_bytes);
                 let (mut has_requests, mut has_new_exchanges) = (false, false);
@@ -155,8 +160,11 @@ impl HttpServer {
                     break;
                 }
                 has_backlog = !exchanges.advance(end_time, context);
-                let can_continue =
-                    quota_bytes > 0 && is_cut_short && !has_backlog && Instant::now() < end_time;
+                let can_continue = quota_bytes > 0
+                    && is_cut_short
+                    && !has_backlog
+                    && is_authenticated()
+                    && Instant::now() < end_time;
                 quota_bytes = match (can_continue, has_requests) {
                     (true, true) => READ_QUOTA_BYTES,
                     (true, false) => BODY_READ_QUOTA_BYTES,
@@ -233,6 +241,9 @@ impl HttpServer {
         const REQUEST_BYTES: usize = MemoryBudget::REQUEST_OVERHEAD_BYTES;
         let caller = self.authenticate(&request);
         let (is_anonymous, is_read) = (caller.is_err(), is_repeatable(&request));
+        if !is_anonymous {
+            connection.is_authenticated.store(true, Relaxed);
+        }
         let is_refused = !is_anonymous
             && (connection.output.is_backlogged()
                 || (is_read && !connection.reads.has_read_space(REQUEST_BYTES)));

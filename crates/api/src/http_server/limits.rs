@@ -11,6 +11,10 @@ use tokio_util::task::task_tracker::TaskTrackerToken;
 
 /// WebSockets are never evicted, so one in this many connections is reserved for requests.
 const REQUEST_RESERVE_DIVISOR: usize = 8;
+/// One in this many client connections may have large read buffers.
+const LARGE_BUFFER_DIVISOR: usize = 16;
+/// hyper doubles an HTTP/1.1 connection's read buffer when a read fills it, and an idle connection keeps that size.
+const SMALL_READ_BYTES: usize = (16 << 10) - 1;
 
 pub(crate) struct ConnectionLimits {
     max_clients: usize,
@@ -52,6 +56,12 @@ impl ConnectionLimits {
 
     pub fn get_max_clients(&self) -> usize {
         self.max_clients
+    }
+
+    /// Returns the largest read of a new HTTP/1.1 connection.
+    pub fn get_max_read_bytes(&self) -> usize {
+        let client_count = self.max_clients - self.clients.available_permits();
+        if client_count <= self.max_clients / LARGE_BUFFER_DIVISOR { usize::MAX } else { SMALL_READ_BYTES }
     }
 
     /// Spawns a task for which the server's shutdown waits.

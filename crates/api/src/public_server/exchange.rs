@@ -11,22 +11,23 @@ use axum::http::{HeaderMap, HeaderName, HeaderValue, Method, Request, StatusCode
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt};
+use h2::ext::Protocol;
 use http_body_util::{BodyExt, LengthLimitError, Limited};
-use hyper::body::Body as _;
-use hyper::ext::{Protocol, ReasonPhrase};
+use hyper::ext::ReasonPhrase;
 use hyper::upgrade::OnUpgrade;
+use hyper_util::rt::TokioIo;
 use pindb_flow_control::MemoryCharge;
 use pindb_runtime::{
     BodyError, CallError, ErrorCode, MessageBody, WorkerRequest, WorkerResponse, detach_small_chunk,
 };
 use tokio::time::{Instant, timeout};
 
-use super::chunked_body::RequestBody;
+use super::http2::{STREAM_WINDOW_BYTES, TunnelReceiver};
 use super::quota::QuotaShare;
 use super::request_limits::{check_head_size, read_small_body};
 use super::revocable_body::{BodyGuard, create_revocable_body};
-use super::{Client, PublicServer, STREAM_WINDOW_BYTES};
-use crate::draining_body::DrainingBody;
+use super::{Client, PublicServer};
+use crate::draining_body::{ClientBody, DrainingBody};
 use crate::method_metrics::REQUEST_DURATION;
 use crate::routes::{count_error, create_upgrade_headers, spawn_web_socket};
 
@@ -88,10 +89,10 @@ struct RequestProperties {
 }
 
 /// A valid WebSocket handshake.
-struct Upgrade {
-    connection: OnUpgrade,
-    /// `Sec-WebSocket-Key`, which HTTP/2 does not have.
-    key: Option<HeaderValue>,
+enum Upgrade {
+    /// With the `Sec-WebSocket-Key`.
+    Http1(OnUpgrade, HeaderValue),
+    Http2(TunnelReceiver),
 }
 
 /// The response to a request that the Worker has not answered. It says no more than its status.
@@ -130,7 +131,7 @@ fn find_failure_code(status: StatusCode) -> Option<ErrorCode> {
 impl PublicServer {
     pub(super) async fn serve_request(
         self: Arc<Self>,
-        request: Request<RequestBody>,
+        request: Request<impl ClientBody>,
         client: Arc<Client>,
     ) -> Response {
         let start_time = Instant::now();
@@ -152,7 +153,7 @@ impl PublicServer {
 
     async fn run_worker(
         &self,
-        request: Request<DrainingBody<RequestBody>>,
+        request: Request<impl ClientBody>,
         mut active_request: ActiveRequest,
     ) -> Result<Response, StatusCode> {
         let (node, address) = (&self.node, active_request.client.address);
@@ -226,7 +227,7 @@ impl PublicServer {
 
     async fn convert_request_body(
         &self,
-        body: DrainingBody<RequestBody>,
+        body: impl ClientBody,
         version: Version,
         is_too_large: Arc<AtomicBool>,
     ) -> Result<MessageBody, StatusCode> {
@@ -321,19 +322,23 @@ impl PublicServer {
                 }
             }
             MessageBody::WebSocket(connection) => {
-                let Upgrade { connection: upgrade, key } = upgrade
+                let upgrade = upgrade
                     .ok_or_else(|| reject_response("it has a webSocket, but the request is no upgrade"))?;
                 let permit =
                     self.node.connection_limits.admit_web_socket().map_err(|error| select_status(&error))?;
-                spawn_web_socket(
-                    self.node.clone(),
-                    upgrade,
-                    *connection,
-                    permit.with_attachment(active_request),
-                    None::<std::future::Pending<_>>,
-                );
-                let Some(key) = key else { return Ok((StatusCode::OK, response).into_response()) };
-                return Ok((create_upgrade_headers(&key), response).into_response());
+                let (node, permit) = (self.node.clone(), permit.with_attachment(active_request));
+                let token_end = None::<std::future::Pending<_>>;
+                return Ok(match upgrade {
+                    Upgrade::Http1(upgrade, key) => {
+                        let stream = upgrade.map(|result| result.ok().map(TokioIo::new));
+                        spawn_web_socket(node, stream, *connection, permit, token_end);
+                        (create_upgrade_headers(&key), response).into_response()
+                    }
+                    Upgrade::Http2(receiver) => {
+                        spawn_web_socket(node, receiver.receive_tunnel(), *connection, permit, token_end);
+                        (StatusCode::OK, response).into_response()
+                    }
+                });
             }
         }
         Ok(response)
@@ -373,12 +378,13 @@ fn take_upgrade(parts: &mut Parts) -> Result<Option<Upgrade>, StatusCode> {
         return Ok(None);
     }
     headers.insert(header::UPGRADE, HeaderValue::from_static("websocket"));
-    let key = headers.get(header::SEC_WEBSOCKET_KEY).filter(|_| !is_http2).cloned();
     let is_valid = *method == Method::GET
-        && (is_http2 || key.is_some())
         && headers.get(header::SEC_WEBSOCKET_VERSION).is_some_and(|version| version == "13");
-    let connection = extensions.remove().filter(|_| is_valid).ok_or(StatusCode::BAD_REQUEST)?;
-    Ok(Some(Upgrade { connection, key }))
+    let upgrade = match headers.get(header::SEC_WEBSOCKET_KEY) {
+        _ if is_http2 => extensions.remove().map(Upgrade::Http2),
+        key => extensions.remove().zip(key.cloned()).map(|(upgrade, key)| Upgrade::Http1(upgrade, key)),
+    };
+    upgrade.filter(|_| is_valid).ok_or(StatusCode::BAD_REQUEST).map(Some)
 }
 
 /// HTTP/2 splits the `Cookie` header, whose parts must be joined with a semicolon and not with a comma.

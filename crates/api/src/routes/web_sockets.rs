@@ -70,7 +70,7 @@ async fn open_web_socket(
     }
     spawn_web_socket(
         node,
-        connection,
+        async { connection.await.ok().map(TokioIo::new) },
         WebSocketConnection { input: Box::new(input), output },
         permit,
         Some(token_end),
@@ -82,13 +82,13 @@ async fn open_web_socket(
 /// without a token is not told the causes of failures.
 pub(crate) fn spawn_web_socket(
     node: Arc<Node>,
-    upgrade: OnUpgrade,
+    upgrade: impl Future<Output = Option<impl AsyncRead + AsyncWrite + Unpin + Send>> + Send + 'static,
     WebSocketConnection { input, output }: WebSocketConnection,
     permit: ConnectionPermit,
     token_end: Option<impl Future<Output = &'static str> + Send + 'static>,
 ) {
     tokio::spawn(async move {
-        let Ok(stream) = upgrade.await else { return };
+        let Some(stream) = upgrade.await else { return };
         let shutdown = node.connection_limits.shutdown.child_token();
         let is_public = token_end.is_none();
         let interruption = async {
@@ -100,7 +100,7 @@ pub(crate) fn spawn_web_socket(
                 }
             }
         };
-        let stream = MeteredStream::for_web_socket(TokioIo::new(stream), output.memory.clone());
+        let stream = MeteredStream::for_web_socket(stream, output.memory.clone());
         let connection = stream.connection.clone();
         connection
             .run_until_stalled(

@@ -14,31 +14,41 @@ use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::imports::RENEWAL_INTERVAL;
-use super::{Batch, MESSAGE_VERSION, Message, POLL_TIMEOUT};
+use super::{Batch, MAX_CHUNK_BYTES, MESSAGE_VERSION, Message, POLL_TIMEOUT, count_chunk_bytes};
 
 /// A stream is dropped once its reader has neither asked for a batch nor renewed the lease for this long. A reader may
 /// pause for two minutes, and reports the end of that pause up to `RENEWAL_INTERVAL` later.
 pub(super) const LEASE_DURATION: Duration = Duration::from_secs(120).saturating_add(RENEWAL_INTERVAL);
 /// A stream is read ahead up to this size, which is what one round trip can carry.
 pub(super) const MAX_BATCH_BYTES: usize = 1 << 20;
-/// The memory of a chunk besides its data.
-const CHUNK_OVERHEAD_BYTES: usize = 64;
 
 enum ReaderRequest {
-    /// With the batch's index.
-    Read(u64, Responder),
+    Read { batch_index: u64, is_small: bool, responder: Responder },
     Renew,
 }
 
 pub(super) struct Exports {
     pub context: NodeContext,
-    memory: Arc<MemoryBudget>,
+    pub memory: Arc<MemoryBudget>,
     streams: Mutex<HashMap<u64, mpsc::UnboundedSender<ReaderRequest>>>,
 }
 
 fn reject_read(responder: Responder) {
     let end = Some(Err("the stream has expired, or has already been read".to_owned()));
     responder(encode_versioned(MESSAGE_VERSION, &Batch { chunks: Vec::new(), end }));
+}
+
+/// Takes the first chunk of `batch`, and the next ones while they fit into `MAX_CHUNK_BYTES`.
+fn take_small_batch(batch: &mut Batch) -> Batch {
+    let mut byte_count = 0;
+    let is_excess = |(index, chunk)| {
+        byte_count += count_chunk_bytes([chunk]);
+        index > 0 && byte_count > MAX_CHUNK_BYTES
+    };
+    match batch.chunks.iter().enumerate().position(is_excess) {
+        Some(chunk_count) => Batch { chunks: batch.chunks.drain(..chunk_count).collect(), end: None },
+        None => std::mem::take(batch),
+    }
 }
 
 impl Exports {
@@ -56,7 +66,7 @@ impl Exports {
             exports.answer_reads(stream, &mut reads).await;
             exports.cancel_stream(stream_id);
             while let Some(request) = reads.recv().await {
-                if let ReaderRequest::Read(_, responder) = request {
+                if let ReaderRequest::Read { responder, .. } = request {
                     reject_read(responder);
                 }
             }
@@ -69,11 +79,15 @@ impl Exports {
     }
 
     pub fn handle_message(&self, message: Message, responder: Option<Responder>) {
+        let is_small = matches!(message, Message::ReadSmallBatch { .. });
         match (message, responder) {
-            (Message::Read { stream_id, batch_index }, Some(responder)) => {
+            (
+                Message::Read { stream_id, batch_index } | Message::ReadSmallBatch { stream_id, batch_index },
+                Some(responder),
+            ) => {
                 let streams = self.streams.lock();
                 match streams.get(&stream_id) {
-                    Some(reads) => drop(reads.send(ReaderRequest::Read(batch_index, responder))),
+                    Some(reads) => drop(reads.send(ReaderRequest::Read { batch_index, is_small, responder })),
                     None => reject_read(responder),
                 }
             }
@@ -88,8 +102,10 @@ impl Exports {
     }
 
     async fn answer_reads(&self, mut stream: BodyStream, reads: &mut mpsc::UnboundedReceiver<ReaderRequest>) {
+        let mut batch = Batch::default();
         for next_index in 0.. {
-            let (mut batch, mut charge) = (Batch::default(), self.memory.charge_bytes(0));
+            let (mut charge, mut is_small_read) =
+                (self.memory.charge_bytes(count_chunk_bytes(&batch.chunks)), false);
             let (mut responder, mut deadline) = (None, Instant::now() + LEASE_DURATION);
             loop {
                 let (byte_count, is_empty) = (charge.get_byte_count(), batch.chunks.is_empty());
@@ -102,17 +118,20 @@ impl Exports {
                 tokio::select! {
                     biased;
                     read = reads.recv() => match read {
-                        Some(ReaderRequest::Read(index, reader)) if index == next_index && responder.is_none() => {
+                        Some(ReaderRequest::Read { batch_index, is_small, responder: reader })
+                            if batch_index == next_index && responder.is_none() =>
+                        {
+                            is_small_read = is_small;
                             (responder, deadline) = (Some(reader), Instant::now() + POLL_TIMEOUT);
                         }
-                        Some(ReaderRequest::Read(_, reader)) => reject_read(reader),
+                        Some(ReaderRequest::Read { responder, .. }) => reject_read(responder),
                         Some(ReaderRequest::Renew) if responder.is_none() => deadline = Instant::now() + LEASE_DURATION,
                         Some(ReaderRequest::Renew) => {}
                         None => return responder.into_iter().for_each(reject_read),
                     },
                     item = stream.next(), if has_space && batch.end.is_none() => match item {
                         Some(Ok(chunk)) => {
-                            charge.add_bytes(CHUNK_OVERHEAD_BYTES + chunk.len());
+                            charge.add_bytes(count_chunk_bytes([&chunk]));
                             batch.chunks.push(chunk);
                         }
                         Some(Err(error)) => batch.end = Some(Err(error.to_string())),
@@ -123,8 +142,9 @@ impl Exports {
                 }
             }
             let Some(responder) = responder else { return };
-            responder(encode_versioned(MESSAGE_VERSION, &batch));
-            if batch.end.is_some() {
+            let reply = if is_small_read { take_small_batch(&mut batch) } else { std::mem::take(&mut batch) };
+            responder(encode_versioned(MESSAGE_VERSION, &reply));
+            if reply.end.is_some() {
                 return;
             }
         }

@@ -12,8 +12,8 @@ use pindb_transport::{Lane, RequestError, Service};
 use tokio::sync::oneshot;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::exports::Exports;
-use super::{Batch, MESSAGE_VERSION, Message, POLL_TIMEOUT};
+use super::exports::{Exports, MAX_BATCH_BYTES};
+use super::{Batch, MAX_CHUNK_BYTES, MESSAGE_VERSION, Message, POLL_TIMEOUT, count_chunk_bytes};
 
 const READ_TIMEOUT: Duration = POLL_TIMEOUT.saturating_mul(2);
 pub(super) const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
@@ -33,6 +33,8 @@ struct Reader {
     stream_id: u64,
     batch_index: u64,
     has_ended: bool,
+    /// Whether the latest batch was so large that more may be ready. An idle stream thus reserves no memory.
+    is_busy: bool,
     renewal: Renewal,
     /// False during the read of a batch, which holds the lease itself.
     needs_renewal: Arc<AtomicBool>,
@@ -74,7 +76,14 @@ impl Reader {
 
     async fn read_batch(&mut self) -> Result<Batch, String> {
         self.needs_renewal.store(false, Relaxed);
-        let message = Message::Read { stream_id: self.stream_id, batch_index: self.batch_index };
+        let (stream_id, batch_index, memory) = (self.stream_id, self.batch_index, &self.exports.memory);
+        let reservation = (self.is_busy && memory.has_spare_space(MAX_BATCH_BYTES))
+            .then(|| memory.charge_bytes(MAX_BATCH_BYTES));
+        let version = self.exports.context.network.accepted_peers().get_cluster_version();
+        let message = match reservation {
+            None if version >= ProtocolVersion::V5 => Message::ReadSmallBatch { stream_id, batch_index },
+            _ => Message::Read { stream_id, batch_index },
+        };
         let reply = if self.is_local() {
             let (sender, receiver) = oneshot::channel();
             self.exports.handle_message(message, Some(Box::new(|reply| drop(sender.send(reply)))));
@@ -88,6 +97,7 @@ impl Reader {
         let reply = reply.map_err(|error| format!("the stream's source was lost: {error}"))?;
         let batch: Batch = decode_versioned(MESSAGE_VERSION, &reply).map_err(|error| error.to_string())?;
         (self.batch_index, self.has_ended) = (self.batch_index + 1, batch.end.is_some());
+        self.is_busy = count_chunk_bytes(&batch.chunks) >= MAX_CHUNK_BYTES / 2;
         if !self.has_ended {
             self.start_renewals();
         }
@@ -116,6 +126,7 @@ pub(super) fn import_stream(
         stream_id,
         batch_index: 0,
         has_ended: false,
+        is_busy: false,
         renewal,
         needs_renewal: needs_renewal.clone(),
         renewal_task: None,
@@ -128,9 +139,12 @@ pub(super) fn import_stream(
         let batch = reader.read_batch().await;
         let Batch { chunks, end } =
             batch.unwrap_or_else(|error| Batch { chunks: Vec::new(), end: Some(Err(error)) });
+        let charge = reader.exports.memory.charge_bytes(count_chunk_bytes(&chunks));
         let next_reader = end.is_none().then_some(reader);
         let failure = end.and_then(Result::err).map(|message| Err(BodyError::new(message)));
-        Some((futures::stream::iter(chunks.into_iter().map(Ok).chain(failure)), next_reader))
+        // The chunks may share one allocation, so the charge lasts until the next batch is requested.
+        let items = chunks.into_iter().map(Ok).chain(failure).inspect(move |_| _ = &charge);
+        Some((futures::stream::iter(items), next_reader))
     };
     let chunks = futures::stream::unfold(Some(reader), read_items).flatten();
     chunks.inspect(move |_| needs_renewal.store(true, Relaxed)).boxed()

@@ -136,3 +136,32 @@ async fn a_reader_that_needs_longer_than_the_lease_for_a_batch_gets_every_chunk(
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn paused_readers_hold_large_batches_only_within_their_budget() {
+    const BUDGET_BYTES: usize = 32 << 20;
+    let (network, memory) = (MemoryNetwork::new(), MemoryBudget::new(BUDGET_BYTES));
+    let [source, reader] = start_nodes(&network, &MemoryBudget::new(1 << 30));
+    let reader = Streams { exports: Exports::new(reader.exports.context.clone(), memory.clone()), ..reader };
+    let (mut streams, mut held_bytes) = (Vec::new(), 0);
+    for _ in 0..100 {
+        let body = futures::stream::repeat(Ok(Bytes::from(vec![0; MAX_CHUNK_BYTES])));
+        let mut stream = reader.import_body(&source.export_body(body.boxed()));
+        for _ in 0..2 {
+            stream.next().await.unwrap().unwrap();
+        }
+        streams.push(stream);
+    }
+    let charged_bytes = memory.get_used_bytes();
+    // A chunk that is ready without a round trip was in the reader's memory.
+    for stream in &mut streams {
+        while let Some(chunk) = stream.next().now_or_never() {
+            held_bytes += chunk.unwrap().unwrap().len();
+        }
+    }
+    assert!(
+        held_bytes > MAX_BATCH_BYTES && held_bytes < charged_bytes,
+        "{held_bytes} of {charged_bytes} bytes"
+    );
+    assert!(charged_bytes < BUDGET_BYTES / 2, "{charged_bytes} bytes");
+}

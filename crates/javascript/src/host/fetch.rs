@@ -17,6 +17,7 @@ use tokio::time::timeout;
 use tokio_util::io::{ReaderStream, StreamReader};
 
 use self::destinations::DestinationFilter;
+use self::pool_quota::{IDLE_TIMEOUT, PoolQuota, PoolReservation};
 use self::streamed_response::{ChunkForwarder, OpenResponses, ResponseCounter, STREAM_WINDOW_BYTES};
 use super::body::{BodySource, HostBody};
 use super::scope::{count_outgoing_message, with_turn};
@@ -25,13 +26,12 @@ use super::{HostObject, copy_strings};
 use crate::JavaScriptConfig;
 
 mod destinations;
+mod pool_quota;
 mod redirects;
 mod streamed_response;
 
 /// Large, so that unread responses do not block the others of an HTTP/2 connection.
 const CONNECTION_WINDOW_BYTES: u32 = 1 << 30;
-/// One server's idle connections may have this fraction of the clients' file descriptors, on top of those.
-const IDLE_CONNECTION_DIVISOR: usize = 64;
 /// The memory of a request in progress, beyond its URL, headers and body.
 const REQUEST_OVERHEAD_BYTES: usize = 12 << 10;
 /// A response that declares at most this length arrives with its body, so that reading the body ends no turn.
@@ -80,9 +80,13 @@ enum ResponseBody {
     Streamed(BodySource),
 }
 
+/// What a request holds for as long as it uses its connection.
+type ConnectionPermits = (Vec<OwnedSemaphorePermit>, Option<PoolReservation>);
+
 pub(crate) struct FetchClient {
-    /// The clients that do not and that do follow redirects. Each is created on first use.
-    clients: [OnceLock<reqwest::Client>; 2],
+    /// By whether they follow redirects, and then by whether they keep idle connections. Each is created on first use.
+    clients: [[OnceLock<reqwest::Client>; 2]; 2],
+    pool_quota: Arc<PoolQuota>,
     timeout: Duration,
     max_response_mib: usize,
     filter: DestinationFilter,
@@ -152,6 +156,7 @@ impl FetchClient {
     pub fn new(config: &JavaScriptConfig) -> Self {
         Self {
             clients: Default::default(),
+            pool_quota: PoolQuota::from_config(config),
             timeout: Duration::from_millis(config.fetch_timeout_ms),
             max_response_mib: config.max_fetch_response_mib,
             filter: DestinationFilter { allows_link_local: config.fetch_allows_link_local },
@@ -159,13 +164,16 @@ impl FetchClient {
     }
 
     /// A failure is not cached, because its cause, such as a lack of file descriptors, may end.
-    fn get_client(&self, follows_redirects: bool) -> reqwest::Result<&reqwest::Client> {
-        let cached_client = &self.clients[usize::from(follows_redirects)];
+    fn get_client(&self, follows_redirects: bool, is_pooled: bool) -> reqwest::Result<&reqwest::Client> {
+        let cached_client = &self.clients[usize::from(follows_redirects)][usize::from(is_pooled)];
         if let Some(client) = cached_client.get() {
             return Ok(client);
         }
         let policy = if follows_redirects {
-            redirects::protect_uploads(self.filter.create_redirect_policy())
+            redirects::extend_policy(
+                self.filter.create_redirect_policy(),
+                is_pooled.then(|| self.pool_quota.clone()),
+            )
         } else {
             Policy::none()
         };
@@ -173,7 +181,8 @@ impl FetchClient {
             .redirect(policy)
             .referer(false)
             .dns_resolver(self.filter)
-            .pool_max_idle_per_host(DESCRIPTOR_BUDGET.descriptor_count.div_ceil(IDLE_CONNECTION_DIVISOR))
+            .pool_max_idle_per_host(if is_pooled { self.pool_quota.max_count_per_server } else { 0 })
+            .pool_idle_timeout(IDLE_TIMEOUT)
             .http2_initial_stream_window_size(STREAM_WINDOW_BYTES)
             .http2_initial_connection_window_size(CONNECTION_WINDOW_BYTES);
         let client = builder.user_agent("pindb").build()?;
@@ -186,7 +195,6 @@ impl FetchClient {
         memory: TransferMemory,
         counter: ResponseCounter,
     ) -> Result<FetchResponse, TaskError> {
-        let client = self.get_client(request.follows_redirects).map_err(|error| describe_causes(&error))?;
         let method = request.method.parse().map_err(|error| describe_causes(&error))?;
         let url = reqwest::Url::parse(&request.url).map_err(|error| describe_causes(&error))?;
         self.filter.check_url(&url).map_err(str::to_owned)?;
@@ -194,6 +202,9 @@ impl FetchClient {
             message: "the request was not sent, because fetch has used its share of the node's file descriptors".into(),
             is_overloaded: true,
         })?;
+        let reservation = self.pool_quota.try_reserve_connection(&url);
+        let client = (self.get_client(request.follows_redirects, reservation.is_some()))
+            .map_err(|error| describe_causes(&error))?;
         let mut builder = client.request(method, url);
         for header in request.headers {
             // The body alone determines the framing.
@@ -218,11 +229,14 @@ impl FetchClient {
         };
         let receive_response = async {
             let posts_stream = request.is_body_from_stream && request.method == "POST";
-            let response = redirects::send_request(builder, posts_stream).await.map_err(describe_failure)?;
+            let (response, reservation) = redirects::send_request(builder, posts_stream, reservation)
+                .await
+                .map_err(describe_failure)?;
             if request.follows_redirects {
                 redirects::check_final_response(&response, is_streamed).map_err(str::to_owned)?;
             }
-            self.receive_response(response, request.keeps_encoding, memory, permits, counter).await
+            self.receive_response(response, request.keeps_encoding, memory, (permits, reservation), counter)
+                .await
         };
         timeout(self.timeout, receive_response).await.map_err(|_| create_timeout_error(self.timeout))?
     }
@@ -232,7 +246,7 @@ impl FetchClient {
         mut response: reqwest::Response,
         keeps_encoding: bool,
         memory: TransferMemory,
-        permits: Vec<OwnedSemaphorePermit>,
+        permits: ConnectionPermits,
         counter: ResponseCounter,
     ) -> Result<FetchResponse, TaskError> {
         let (url, status, length) = (response.url().clone(), response.status(), response.content_length());

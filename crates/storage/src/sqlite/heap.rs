@@ -6,6 +6,8 @@
 use std::alloc::{self, Layout};
 use std::cell::Cell;
 use std::ffi::{c_int, c_void};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once, OnceLock};
 
 use pindb_flow_control::{MemoryBudget, MemoryCharge};
@@ -16,15 +18,21 @@ use crate::StorageError;
 /// Each allocation starts with its size. SQLite needs no stricter alignment than this.
 const HEADER_BYTES: usize = 8;
 const UNLIMITED_BYTES: i64 = i64::MAX / 2;
-/// A statement gets its memory in steps of at least this size. All but the first count against `MEMORY_BUDGET`.
+/// A statement's first memory counts against no budget. Each of the hundreds of threads that wait for pages may hold it.
+const UNCOUNTED_BYTES: i64 = 128 << 10;
+/// A statement gets the rest of its memory in steps of at least this size.
 const GRANT_BYTES: i64 = 2 << 20;
+/// This many statements at once get their first step outside `MEMORY_BUDGET`, so that they also run while that is full.
+const RESERVED_GRANT_COUNT: usize = 16;
 
 static MEMORY_BUDGET: OnceLock<Arc<MemoryBudget>> = OnceLock::new();
+static USED_RESERVED_GRANTS: AtomicUsize = AtomicUsize::new(0);
 
 thread_local! {
     /// The part of the limit that has not been added to `REMAINING_BYTES`.
     static UNGRANTED_BYTES: Cell<i64> = const { Cell::new(0) };
     static CHARGE: Cell<Option<MemoryCharge>> = const { Cell::new(None) };
+    static HAS_RESERVED_GRANT: Cell<bool> = const { Cell::new(false) };
     static HAS_SHORTAGE: Cell<bool> = const { Cell::new(false) };
     static REMAINING_BYTES: Cell<i64> = const { Cell::new(UNLIMITED_BYTES) };
     static LIMIT_COUNT: Cell<u32> = const { Cell::new(0) };
@@ -47,7 +55,7 @@ impl HeapLimit {
     pub fn new(limit_bytes: u64) -> Self {
         if LIMIT_COUNT.replace(LIMIT_COUNT.get() + 1) == 0 {
             let limit_bytes = limit_bytes.min(UNLIMITED_BYTES as u64) as i64;
-            REMAINING_BYTES.set(limit_bytes.min(GRANT_BYTES));
+            REMAINING_BYTES.set(limit_bytes.min(UNCOUNTED_BYTES));
             UNGRANTED_BYTES.set(limit_bytes - REMAINING_BYTES.get());
         }
         Self(std::marker::PhantomData)
@@ -59,6 +67,9 @@ impl Drop for HeapLimit {
         if LIMIT_COUNT.replace(LIMIT_COUNT.get() - 1) == 1 {
             REMAINING_BYTES.set(UNLIMITED_BYTES);
             CHARGE.take();
+            if HAS_RESERVED_GRANT.take() {
+                USED_RESERVED_GRANTS.fetch_sub(1, Relaxed);
+            }
             HAS_SHORTAGE.set(false);
         }
     }
@@ -115,12 +126,12 @@ fn grant_bytes(missing_bytes: i64) -> bool {
     if byte_count < missing_bytes {
         return false;
     }
-    if let Some(budget) = budget {
+    if let Some(budget) = budget
+        && !(byte_count <= GRANT_BYTES && try_take_reserved_grant())
+    {
         let mut charge = CHARGE.take().unwrap_or_else(|| budget.charge_bytes(0));
-        let has_space = budget.has_space(byte_count as usize, 0);
-        if has_space {
-            charge.add_bytes(byte_count as usize);
-        } else if charge.get_byte_count() + byte_count as usize <= budget.get_unreserved_bytes() {
+        let has_space = charge.try_add_bytes(byte_count as usize, 0);
+        if !has_space && charge.get_byte_count() + byte_count as usize <= budget.get_unreserved_bytes() {
             HAS_SHORTAGE.set(true);
         }
         CHARGE.set(Some(charge));
@@ -131,6 +142,14 @@ fn grant_bytes(missing_bytes: i64) -> bool {
     UNGRANTED_BYTES.set(UNGRANTED_BYTES.get() - byte_count);
     REMAINING_BYTES.set(byte_count - missing_bytes);
     true
+}
+
+fn try_take_reserved_grant() -> bool {
+    let add_grant = |count: usize| (count < RESERVED_GRANT_COUNT).then_some(count + 1);
+    let is_taken =
+        !HAS_RESERVED_GRANT.get() && USED_RESERVED_GRANTS.fetch_update(Relaxed, Relaxed, add_grant).is_ok();
+    HAS_RESERVED_GRANT.set(HAS_RESERVED_GRANT.get() || is_taken);
+    is_taken
 }
 
 fn create_layout(byte_count: c_int) -> Layout {

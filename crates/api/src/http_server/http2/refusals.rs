@@ -124,6 +124,7 @@ impl HttpServer {
         refusal.take_if(|_| connection.output.is_backlogged() || self.authenticate(request).is_err());
         shedder.count_request(refusal.is_none());
         if let Some(refusal) = refusal {
+            connection.is_authenticated.store(true, Relaxed);
             if connection.request_count.fetch_add(1, Relaxed) == 0 {
                 _ = connection.first_request.set(());
             }

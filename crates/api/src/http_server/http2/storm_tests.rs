@@ -366,3 +366,24 @@ fn a_storms_backlog_is_read_within_a_second_of_its_end() {
     let duration = run_storm(0, &create_storm(0)).drain_duration;
     assert!(duration <= Duration::from_secs(1), "the backlog outlasts the storm by {duration:?}");
 }
+
+/// A known issue: the answer to a ping bounds when the later input was sent, and not when it arrived.
+#[test]
+#[should_panic(expected = "the lag includes the round trip")]
+fn the_lag_of_a_distant_client_excludes_its_round_trip_on_a_saturated_loop() {
+    const ROUND_TRIP: Duration = Duration::from_millis(300);
+    const READ_INTERVAL: Duration = Duration::from_millis(10);
+    let (mut lag, start_time, mut ping_time) = (ReadLag::default(), Instant::now(), None);
+    // Each turn empties the socket, so no request waits there for longer than `READ_INTERVAL`.
+    for now in (0..300).map(|index| start_time + READ_INTERVAL * index) {
+        lag.record_input(now, Some(start_time));
+        if let Some(ping_time) = ping_time.take_if(|time| now - *time >= ROUND_TRIP) {
+            lag.record_pong(ping_time);
+        }
+        assert!(lag.get_lag(now) < MAX_QUEUE_DELAY, "the lag includes the round trip");
+        lag.record_read(now, 64 << 10, true);
+        if lag.should_send_ping(now) {
+            ping_time = Some(now);
+        }
+    }
+}

@@ -9,10 +9,9 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt};
 use pindb_runtime::{BodyError, BodySink, BodyStream, TransferMemory, create_body_pipe, detach_small_chunk};
 use rquickjs::Ctx;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
-use super::create_timeout_error;
+use super::{ConnectionPermits, create_timeout_error};
 
 /// The unread part of one HTTP/2 response. hyper's read buffer for HTTP/1.1 grows to a similar size.
 pub(super) const STREAM_WINDOW_BYTES: u32 = 256 << 10;
@@ -53,7 +52,7 @@ pub(super) struct ChunkForwarder {
     pub chunk_timeout: Duration,
     /// Empty until the buffers fill, which those of a short or slow response never do.
     pub buffer_memory: TransferMemory,
-    pub _permits: Vec<OwnedSemaphorePermit>,
+    pub _permits: ConnectionPermits,
 }
 
 impl ChunkForwarder {
