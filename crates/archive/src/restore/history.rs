@@ -71,12 +71,16 @@ pub(super) fn select_fallback_result<T>(damage: ArchiveError, result: Result<T>)
     result.map_err(|error| if matches!(error, ArchiveError::Unavailable(_)) { error } else { damage })
 }
 
+fn report_missing_commit(key: &EntityKey, previous_sequence: Sequence) -> ArchiveError {
+    ArchiveError::from_damage(key, format!("the commit after sequence {previous_sequence} is missing"))
+}
+
 /// An entity's state in one checkpoint.
 struct Base<'a> {
     checkpoint: &'a Checkpoint,
     layers: Vec<Run>,
     metadata: EntityMetadata,
-    /// Present if the entity is dormant. A commit after a deletion does not need a damaged one.
+    /// Present if the entity is dormant, or its layers are damaged. A commit after a deletion does not need a damaged one.
     snapshot: Option<Result<Piece>>,
 }
 
@@ -268,12 +272,20 @@ impl Archive {
             }
             later_commits.push(base);
         }
-        damaged_base.ok_or_else(|| damage.unwrap_or_else(|| {
+        // A commit after a deletion needs no layer.
+        let base_without_layers =
+            damage.zip(view.manifest.body.iterate_checkpoints().next()).map(|(damage, checkpoint)| Base {
+                checkpoint,
+                layers: Vec::new(),
+                metadata: EntityMetadata::default(),
+                snapshot: Some(Err(damage)),
+            });
+        damaged_base.or(base_without_layers).ok_or_else(|| {
             ArchiveError::Invalid(format!(
                 "the target precedes the retention window: the oldest retained commit of {key} is sequence {} at Unix time {} ms",
                 base.sequence, base.commit_time_ms
             ))
-        }))
+        })
     }
 
     /// The pieces of `key`'s log from `start` on. Each segment and each damaged block starts a new group.
@@ -357,7 +369,7 @@ impl Archive {
         damage.map_or_else(|| search.into_sequence(key), Err)
     }
 
-    /// A damaged block fails the replay, unless a deletion lies between it and `target`.
+    /// A damaged block or a missing segment fails the replay, unless a deletion lies between it and `target`.
     async fn replay_until(
         &self,
         view: &View,
@@ -386,9 +398,14 @@ impl Archive {
                 )));
             }
             let Some(IntactPieces { damage, pieces }) = groups.try_next().await? else {
-                let problem = format!("the commit after sequence {} is missing", replay.metadata.sequence);
-                return Err(replay.damage.unwrap_or_else(|| ArchiveError::from_damage(key, problem)));
+                return Err(replay
+                    .damage
+                    .unwrap_or_else(|| report_missing_commit(key, replay.metadata.sequence)));
             };
+            // A pruned segment that is missing is not listed, so only this gap shows it.
+            let gap = pieces.first().filter(|piece| piece.metadata.get_first_sequence() > next_sequence);
+            let gap = gap.filter(|piece| !piece.metadata.can_follow(key, replay.metadata.sequence));
+            let damage = damage.or(gap.map(|_| report_missing_commit(key, replay.metadata.sequence)));
             let (included, excluded): (Vec<_>, Vec<_>) =
                 pieces.into_iter().partition(|piece| target.includes_commit(&piece.metadata));
             later_records = excluded

@@ -369,6 +369,47 @@ async fn damage_before_a_deletion_prevents_no_restore_of_a_later_commit() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_missing_object_before_a_deletion_prevents_no_restore_of_a_later_sequence() {
+    // The missing object is a segment that the log's manifest names, a pruned segment, or the layer of every checkpoint.
+    for (directory, checkpoint_wait_seconds) in [("segments", 0), ("segments", 30), ("layers", 1500)] {
+        let (store, mut model, key) = (FaultyStore::new(1), Model::new(1), create_key(0));
+        let config = ArchiveConfig {
+            merge_segment_count: 0,
+            checkpoint_replay_kib: 1024,
+            ..create_eager_config(1000)
+        };
+        let cluster = TestCluster::new(store.clone(), config, 1);
+        let (mut host, mut paths) = (cluster.start_first_host(1).await, Vec::new());
+        for page_count in [3, 4, 4, 0, 2, 5] {
+            if page_count == 0 {
+                sleep_seconds(if directory == "layers" { checkpoint_wait_seconds } else { 0 }).await;
+                paths.extend(store.list_objects(directory).await.into_iter().map(|object| object.location));
+            }
+            host.append_commit(&mut model, &key, page_count);
+            host.archive_tail().await;
+        }
+        if directory == "segments" {
+            sleep_seconds(checkpoint_wait_seconds).await;
+            paths = vec![paths.remove(1)];
+        }
+        assert!(!paths.is_empty());
+        for path in paths {
+            store.objects.delete(&path).await.unwrap();
+        }
+        for commit in model.entities[&key].history.iter().filter(|commit| commit.sequence.0 > 2) {
+            let target = RestoreTarget::Sequence(commit.sequence);
+            match cluster.create_archive().restore_entity_at(ROOT_PARTITION, &key, target).await {
+                Ok(restored) => assert_commit(&restored, commit).await,
+                Err(error) => assert!(
+                    commit.sequence.0 == 3 && error.is_damage(),
+                    "{target:?} without {directory}, after {checkpoint_wait_seconds} s: {error}"
+                ),
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_object_that_another_of_its_kind_has_overwritten_is_reported() {
     for version in [ProtocolVersion::V4, ProtocolVersion::V5] {
         let (store, cluster, model, _) = create_archive_with_version(version).await;
