@@ -32,6 +32,8 @@ const LARGE_CHECKPOINT_BYTES: u64 = 8 << 20;
 const FAILED_JOB_DELAY: Duration = Duration::from_secs(10);
 /// A job that found damage also waits for this multiple of its duration, since it will probably fail again.
 const DAMAGED_JOB_DELAY_FACTOR: u32 = 10;
+/// The alert `PindbArchiveMaintenanceFailing` needs a failure in every 15 minutes.
+const COLLECTION_RETRY_INTERVAL: Duration = Duration::from_secs(300);
 /// For the interval divided by this after a claim, no garbage collection competes with a failover or a cold start.
 const COLLECTION_GRACE_DIVISOR: u32 = 12;
 /// Each claim adds a log range. A partition with more gets no grace period, since none of its owners may outlast one.
@@ -227,10 +229,11 @@ async fn run_garbage_collections(reader: &PartitionReader) {
         let start_time = archive.get_monotonic_time();
         let result = Box::pin(collect_garbage(reader)).await;
         drop(guard);
+        let delay = if result.is_ok() { interval } else { interval.min(COLLECTION_RETRY_INTERVAL) };
         if !handle_result(reader, "garbage_collection", start_time, result).await {
             return;
         }
-        sleep(interval.mul_f64(archive.generate_jitter())).await;
+        sleep(delay.mul_f64(archive.generate_jitter())).await;
     }
 }
 

@@ -243,6 +243,26 @@ async fn a_deleted_entity_leaves_a_partition_that_moves_more_often_than_it_is_co
     }
 }
 
+/// `PindbArchiveMaintenanceFailing` needs a failure in every 15 minutes.
+#[tokio::test(start_paused = true)]
+async fn a_failed_garbage_collection_is_retried_within_the_window_of_its_alert() {
+    let store = FaultyStore::new(1);
+    let config =
+        ArchiveConfig { retention_seconds: 60, checkpoint_age_seconds: 8, ..ArchiveConfig::default() };
+    let cluster = TestCluster::new(store.clone(), config, 1);
+    let (mut host, mut model) = (cluster.start_first_host(1).await, Model::new(1));
+    for _ in 0..4 {
+        host.append_commit(&mut model, &create_key(0), 1);
+        host.archive_tail().await;
+        store.state.lock().denies_deletes = true;
+        sleep_seconds(20_000).await;
+        assert_ne!(store.list_objects("segments").await, []);
+        store.state.lock().denies_deletes = false;
+        sleep_seconds(900).await;
+        assert_eq!(store.list_objects("segments").await, []);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn garbage_collections_after_a_failover_are_delayed_and_spread_over_the_interval() {
     let config = ArchiveConfig { checkpoint_age_seconds: 60, ..ArchiveConfig::default() };
