@@ -267,9 +267,16 @@ impl ReplicatedStore {
         future::try_join(first, second).await?;
         check_capabilities.await?;
 
+        // A rerun continues in the generation of its interrupted run, and so keeps its rounds, unless a later one has begun.
+        let has_membership = |stored: &StoredMarker| {
+            stored.marker.as_ref().is_some_and(|marker| marker.membership == membership)
+        };
+        let is_resumed = reserved_generation == membership.generation
+            && has_membership(&target)
+            && survivors.iter().all(has_membership);
         // Any two replacements have a survivor in common, so the later one gets a higher generation, even if the earlier
         // one has published its membership only on its other survivor.
-        membership.generation = reserved_generation + 1;
+        membership.generation = reserved_generation + u64::from(!is_resumed);
         for survivor in &mut survivors {
             survivor.update(|marker| marker.reserved_generation = membership.generation).await?;
         }

@@ -243,7 +243,9 @@ async fn an_interrupted_replacement_keeps_its_copies_and_covers_every_page() {
     }
     let error = store.replace_bucket(1, async { Ok(()) }, |_| {}).await.unwrap_err();
     assert!(error.to_string().contains("has not completed"), "{error}");
+    let cell = buckets[1].head(&"replicated/logs/0000".into()).await.unwrap();
     let report = store.replace_bucket(0, async { Ok(()) }, |_| {}).await.unwrap().unwrap();
+    assert_eq!(buckets[1].head(&cell.location).await.unwrap(), cell, "the rerun has repeated a round");
     assert_eq!(report.manifest_count, 1200);
     assert!(report.copied_object_count <= 1100, "{report:?}");
     wipe_bucket(&*buckets[1]).await;
