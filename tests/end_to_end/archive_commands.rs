@@ -344,6 +344,10 @@ async fn an_earlier_log_manifest_is_accepted_only_in_a_declared_copy() {
         archive.put_object(&path, content).await.unwrap();
     }
     let arguments = ["archive", "verify", "--config", &config_path, "--source-is-copy"];
+    cluster.run_command(&arguments).await.expect_failure("their own bucket");
+    // Under another endpoint, the stopped cluster's bucket equals a copy.
+    let config = std::fs::read_to_string(&config_path).unwrap();
+    std::fs::write(&config_path, config.replace("http://127.0.0.1:", "http://localhost:")).unwrap();
     cluster.run_command(&arguments[..4]).await.expect_failure("the archive is damaged");
     cluster.run_command(&arguments).await.expect_success();
     let options = ["--archived-only", "--source-is-copy"];

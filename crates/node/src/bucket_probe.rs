@@ -12,6 +12,7 @@ use pindb_executor::TaskScope;
 use pindb_protocol::{BootId, NodeId, NodeInstance};
 use pindb_transport::{AcceptedPeers, Network, PeerAddress, Refusal, TcpNetwork, TcpNetworkOptions};
 
+use crate::identity::read_identity;
 use crate::{NodeConfig, SecurityConfig};
 
 /// It is no valid node id, because a peer of version 1 records the address of whoever connects.
@@ -62,9 +63,25 @@ impl BucketProbe<'_> {
     }
 }
 
+/// Fails if `archive` is a cluster's own bucket: a node runs on it, or has started with its URL. Returns false if the
+/// nodes cannot be asked.
+pub async fn reject_bucket_in_use(archive: &Archive, config: &NodeConfig) -> anyhow::Result<bool> {
+    let has_asked_nodes = reject_running_nodes(archive, config).await?;
+    let identity = match read_identity(archive).await {
+        Err(error) if error.is_damage() => None,
+        result => result?,
+    };
+    let url = config.object_store.format_url();
+    anyhow::ensure!(
+        identity.is_none_or(|identity| !identity.bucket_urls.contains(&url)),
+        "the cluster's nodes have started on {url}, so it is their own bucket; a copy needs another object_store.endpoint"
+    );
+    Ok(has_asked_nodes)
+}
+
 /// Fails if a node that is reachable from here runs on `archive`. It stores a boot id for the duration of the probe.
 /// Returns false if the bucket refuses that put, so that the nodes cannot be asked.
-pub async fn reject_bucket_in_use(archive: &Archive, config: &NodeConfig) -> anyhow::Result<bool> {
+async fn reject_running_nodes(archive: &Archive, config: &NodeConfig) -> anyhow::Result<bool> {
     // Without the cluster secret no node answers.
     if config.security.create_authority().is_err() {
         return Ok(false);

@@ -13,6 +13,7 @@ use pindb_executor::{SystemEnvironment, TaskScope};
 use pindb_protocol::{BootId, NodeId, ProtocolVersion};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::NodeConfig;
 use crate::backup::SETTING_PATHS;
@@ -38,10 +39,20 @@ impl ConversionTarget {
         config.bucket_set_id.as_ref() == Some(&self.bucket_set_id)
     }
 
-    /// Makes this the target of `identity`, unless any target so far has the same id and other buckets.
+    /// Returns an id that no target with other buckets has, since it is a hash of `bucket_urls`.
+    fn derive_set_id(&self) -> String {
+        format!("{:016x}", xxh3_64(self.bucket_urls.join("\n").as_bytes()))
+    }
+
+    /// Makes this the target of `identity`, unless an earlier target may have the same id and other buckets.
     fn record_in_identity(&self, identity: &mut BucketIdentity) {
+        identity.has_all_conversions |= identity.conversion.is_none();
         let mut targets = identity.abandoned_conversions.iter().chain(&identity.conversion);
-        if targets.any(|earlier| earlier.bucket_set_id == self.bucket_set_id && earlier != self) {
+        let is_accepted = match targets.find(|earlier| earlier.bucket_set_id == self.bucket_set_id) {
+            Some(earlier) => earlier == self,
+            None => identity.has_all_conversions || self.bucket_set_id == self.derive_set_id(),
+        };
+        if !is_accepted {
             return;
         }
         identity.abandoned_conversions.extend(identity.conversion.replace(self.clone()));
@@ -209,9 +220,10 @@ pub async fn convert_cluster(
     let check_processes = async || {
         if read_convertible_identity(&archive, config).await?.conversion.as_ref() != Some(&target) {
             return Err(ArchiveError::Invalid(format!(
-                "a conversion to other buckets has begun with this bucket_set_id or concurrently; to use {}, give every \
-                 node a new object_store.bucket_set_id",
-                target.bucket_urls.join(" and ")
+                "a conversion to other buckets has begun concurrently, or may have had this bucket_set_id; to use {}, \
+                 give every node object_store.bucket_set_id = {:?}",
+                target.bucket_urls.join(" and "),
+                target.derive_set_id()
             )));
         }
         check_nodes(&archive, &store).await
@@ -248,6 +260,30 @@ mod tests {
             ("b", "3", false),
         ] {
             let target = ConversionTarget { bucket_set_id: id.into(), bucket_urls: vec![url.into()] };
+            target.record_in_identity(&mut identity);
+            assert_eq!(identity.conversion == Some(target), is_accepted, "{id} with {url}");
+        }
+    }
+
+    #[test]
+    fn after_a_target_of_version_0_5_0_only_a_derived_id_is_new() {
+        let create_target = |id: &str, url: &str| ConversionTarget {
+            bucket_set_id: id.into(),
+            bucket_urls: vec![url.into()],
+        };
+        // That version has abandoned the id `a` without a record.
+        let conversion = Some(create_target("b", "2"));
+        let mut identity = BucketIdentity { conversion, ..BucketIdentity::generate(&Secret::generate()) };
+        let derived_id = create_target("", "3").derive_set_id();
+        for (id, url, is_accepted) in [
+            ("a", "3", false),
+            ("b", "2", true),
+            (&derived_id, "4", false),
+            (&derived_id, "3", true),
+            ("a", "4", false),
+            ("b", "2", true),
+        ] {
+            let target = create_target(id, url);
             target.record_in_identity(&mut identity);
             assert_eq!(identity.conversion == Some(target), is_accepted, "{id} with {url}");
         }

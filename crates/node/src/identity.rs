@@ -20,6 +20,7 @@ use crate::stopped_upgrade::raise_to_minimum_version;
 use crate::supersession::check_supersession;
 use crate::{NodeConfig, Secret, SecurityConfig};
 
+const MAX_BUCKET_URL_COUNT: usize = 16;
 const PROBED_NODE_COUNT: usize = 3;
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -46,6 +47,9 @@ pub(crate) struct BucketIdentity {
     /// The bucket and prefix on which a node started last. Anywhere else, this object is a copy.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub location: Option<String>,
+    /// The latest URLs of the bucket with which nodes have started. No copy has one of them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bucket_urls: Vec<String>,
     /// The number of forks from which this cluster descends. Absent in a cluster that is no fork, or that a version
     /// before 0.5.0 has forked. Those versions send no messages between entities, whose order depends on it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -56,6 +60,9 @@ pub(crate) struct BucketIdentity {
     /// The earlier values of `conversion`. Their buckets have markers, so no other buckets may get one of their ids.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub abandoned_conversions: Vec<ConversionTarget>,
+    /// Whether `abandoned_conversions` is complete. Version 0.5.0 records none, and drops both fields.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_all_conversions: bool,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -81,9 +88,11 @@ impl BucketIdentity {
             copy_nonce: None,
             is_message_cut: false,
             location: None,
+            bucket_urls: Vec::new(),
             fork_count: None,
             conversion: None,
             abandoned_conversions: Vec::new(),
+            has_all_conversions: false,
         }
     }
 
@@ -243,8 +252,15 @@ pub(crate) async fn register_process(
         bucket = raise_to_minimum_version(&probe).await?;
     }
     let location = Some(config.object_store.format_location());
-    if bucket.location != location {
-        update_identity(archive, |identity| identity.location = location.clone()).await?;
+    if bucket.location != location || !bucket.bucket_urls.contains(&bucket_url) {
+        let record_location = |identity: &mut BucketIdentity| {
+            identity.location = location.clone();
+            if !identity.bucket_urls.contains(&bucket_url) {
+                identity.bucket_urls.insert(0, bucket_url.clone());
+                identity.bucket_urls.truncate(MAX_BUCKET_URL_COUNT);
+            }
+        };
+        update_identity(archive, record_location).await?;
     }
     if disk.is_none() {
         write_record(directory, DiskIdentity { cluster_id: bucket.cluster_id.clone() })?;
