@@ -26,6 +26,19 @@ A put that creates a cell can arrive after the bucket was emptied, and a cell wi
 The queue is in memory. If its process ends, the cell is caught up after its next read, at the latest by a garbage collection or a node's start.
 A bucket with the higher promise of an abandoned round lags until the manifest's next change.
 
+## A restore before the catch-up has no fix
+
+Let buckets 0 and 1 have a commit that bucket 2 has missed, and let bucket 0 be restored. Buckets 0 and 2 then hold, byte for byte, what they held before that commit, when the cluster had to serve
+from them during an outage of bucket 1. So only bucket 1 shows the restore, and a read that is safe must wait for all three buckets, which ends the tolerance of one failure.
+Using the third answer when it is in time would save some manifests and not others, since the first round without it overwrites the later value. A persistent catch-up queue only shortens the lag.
+`the_restore_of_a_bucket_undoes_nothing_while_another_still_lags` is the expected failure.
+
+## A backup that took over 100 s
+
+At a load average of 400, a backup to three buckets, one of which added up to 0.3 s to each request, was incomplete after 100 s. It did not recur at a load average near 100, with the same seed and MinIO.
+Backups of 16 to 60 MiB took 8.7 to 14.1 s with any one bucket slow, also after interruptions, and one of 18 MiB took 2.0 s with none. No cause in the code was found.
+In one run each of that seed, the last of three attempts took 10.3 s, and 3.9 s with 0.5.0, whose listings do not wait for the slow bucket.
+
 ## Slow bodies
 
 A timeout would end every download over a slow link. Instead the next 64 KiB are also requested from another bucket, and the faster response stays. The delay doubles after each slow part.

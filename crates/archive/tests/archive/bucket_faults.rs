@@ -158,6 +158,26 @@ async fn a_returned_bucket_is_caught_up_so_that_the_restore_of_another_undoes_no
     }
 }
 
+/// A known issue. See journal/lagging-buckets.md.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the restore has undone a put")]
+async fn the_restore_of_a_bucket_undoes_nothing_while_another_still_lags() {
+    let (stores, buckets) = create_faulty_buckets().await;
+    let store = open_store(&buckets, "set");
+    store.put(&MANIFEST_PATH.into(), "old".into()).await.unwrap();
+    sleep_seconds(1).await;
+    let old_cell = stores[0].read_object(&CELL_PATH.into()).await;
+    stores[2].state.lock().refused_put_prefix = Some("");
+    store.put(&MANIFEST_PATH.into(), "new".into()).await.unwrap();
+    drop(store);
+    sleep_seconds(30).await;
+    stores[2].state.lock().refused_put_prefix = None;
+    stores[0].objects.put(&CELL_PATH.into(), old_cell.into()).await.unwrap();
+    stores[1].state.lock().is_silent = true;
+    let value = read_text(&open_store(&buckets, "set"), MANIFEST_PATH).await.unwrap();
+    assert_eq!(value, "new", "the restore has undone a put");
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_bucket_that_is_emptied_during_its_catch_up_gets_no_value() {
     let (stores, buckets) = create_faulty_buckets().await;

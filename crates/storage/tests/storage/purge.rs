@@ -293,6 +293,19 @@ fn a_purge_after_the_deletion_of_a_range_of_terms_takes_bounded_steps() {
     }
 }
 
+/// A known issue. See journal/background-purge.md.
+#[test]
+#[should_panic(expected = "a step has")]
+fn a_purge_splits_a_term_that_exceeds_the_commit_limit() {
+    let entity =
+        TestEntity::with_sql(&create_storage(64 << 20), "CREATE VIRTUAL TABLE notes USING fts4(body)");
+    for _ in 0..12 {
+        commit_sql(&entity, "INSERT INTO notes VALUES (replace(hex(zeroblob(100000)), '00', 'a '))");
+    }
+    commit_sql(&entity, "INSERT INTO notes (docid, body) VALUES (100, 'secret')");
+    run_purge(&entity, commit_sql(&entity, "DELETE FROM notes WHERE docid = 100"));
+}
+
 #[test]
 fn a_purged_fts4_index_has_low_levels() {
     // The work of `automerge` is proportional to the highest level.
