@@ -371,7 +371,9 @@ impl Database {
         let source = self.get_source().ok_or_else(create_error)?;
         self.get_cache().begin_fetch();
         let mut read = source.read_pages(page_index);
-        let pages = source.is_local().then(|| (&mut read).now_or_never()).flatten().unwrap_or_else(|| {
+        // A source that reads the cache has counted and awaited its own page fault.
+        let may_be_ready = source.is_cache() || source.is_local();
+        let pages = may_be_ready.then(|| (&mut read).now_or_never()).flatten().unwrap_or_else(|| {
             self.0.fault_count.fetch_add(1, Ordering::Relaxed);
             metrics::counter!("pindb_cache_page_fetches_total").increment(1);
             self.get_cache().run_blocking(|| block_on(read))

@@ -36,6 +36,11 @@ impl PageVersion {
         self.preserved_pages.truncate(0);
     }
 
+    /// See [`Database::has_remote_pages`].
+    pub fn has_remote_pages(&self) -> bool {
+        self.database.upgrade().is_some_and(|database| database.has_remote_pages())
+    }
+
     /// Blocks on a page fault.
     pub fn read_page(&self, page_index: u32) -> Result<Page> {
         if page_index >= self.page_count {

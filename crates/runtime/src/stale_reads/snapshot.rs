@@ -59,7 +59,7 @@ impl PageSource for SnapshotSource {
     }
 
     fn is_local(&self) -> bool {
-        true
+        !matches!(&*self.pages, SnapshotPages::Owned(version, _) if version.has_remote_pages())
     }
 
     fn is_cache(&self) -> bool {

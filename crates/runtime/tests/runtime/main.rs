@@ -28,6 +28,7 @@ mod queries;
 mod random_faults;
 mod read_errors;
 mod restore_queue;
+mod snapshot_page_faults;
 mod sql_batches;
 mod sql_differential;
 mod sql_streams;
