@@ -49,8 +49,8 @@ pub(crate) struct OwnedLog {
     pub donation_lock: tokio::sync::Mutex<()>,
     /// How often opening claimed partitions has timed out. Opens that ran together count once.
     pub open_timeout_count: AtomicU32,
-    /// When an optional move was first postponed since the last timely one.
-    pub postponement_time: Mutex<Option<Duration>>,
+    /// From the first to the latest of the consecutive moves that found the object store slow.
+    pub slow_store_period: Mutex<Option<Range<Duration>>>,
     /// Whether this host has no idle cores while nearby ones have plenty. It then declines to warm up for a failover.
     pub should_decline_warm_up: AtomicBool,
     pub standby_reports: Mutex<StandbyReports>,
@@ -73,7 +73,7 @@ impl OwnedLog {
             tasks,
             donation_lock: tokio::sync::Mutex::default(),
             open_timeout_count: AtomicU32::new(0),
-            postponement_time: Mutex::default(),
+            slow_store_period: Mutex::default(),
             should_decline_warm_up: AtomicBool::new(false),
             standby_reports: Mutex::default(),
             previous_owners: Mutex::default(),

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use pindb_archive::{PartitionArchive, UpdateError};
 use pindb_protocol::partition_manifest::{Ownership, PartitionChange, PartitionManifest};
 use pindb_protocol::{NodeId, PartitionId};
@@ -32,9 +32,9 @@ const MAX_CLAIM_DURATION: Duration = Duration::from_secs(20);
 /// Partitions whose calls end within this time of each other share their last segment. Otherwise all but the
 /// first would wait for two uploads in a row.
 const CLOSE_WINDOW: Duration = Duration::from_millis(100);
-/// Calls wait about as long as a round of preparation takes. After a slower round than this, an optional move is
-/// postponed, unless the object store has been that slow for `MAX_POSTPONEMENT`.
-const MAX_OPTIONAL_ROUND_DURATION: Duration = Duration::from_secs(2);
+/// A move that is not required is postponed if calls would wait this long for the object store, unless that has been so
+/// for `MAX_POSTPONEMENT`.
+const MAX_OPTIONAL_WAIT_DURATION: Duration = Duration::from_secs(2);
 const MAX_POSTPONEMENT: Duration = Duration::from_secs(60);
 /// The time between a failed request to the object store and the caller's next attempt.
 const POSTPONEMENT_DELAY: Duration = Duration::from_secs(1);
@@ -46,7 +46,7 @@ pub(crate) enum MoveKind {
     Required,
     /// It only improves the placement, and the caller tries again later.
     Optional,
-    /// Like `Optional`, but the owner's calls are slow until the move, so it is neither paced nor postponed.
+    /// Like `Optional`, but the owner's calls are slow until the move, so it is not paced.
     Urgent,
 }
 
@@ -80,13 +80,18 @@ pub(crate) async fn move_partitions(
         let has_moves = !preparation.assignment.is_empty();
         has_moves && futures::join!(preparation.check_successors(), is_object_store_usable(cluster, owned)).1
     } else if kind == MoveKind::Urgent {
-        let (round_duration, is_usable) =
-            futures::join!(preparation.catch_up_successors(1), is_object_store_usable(cluster, owned));
-        round_duration.is_some() && is_usable
+        // This round may include a whole download, so its duration predicts nothing.
+        let (round_duration, store_wait) =
+            futures::join!(preparation.catch_up_successors(1), estimate_store_wait(cluster, owned));
+        round_duration.and(store_wait).is_some_and(|wait| !should_postpone_move(cluster, owned, wait))
     } else {
-        let round_duration = preparation.catch_up_successors(2).await;
-        round_duration.is_some_and(|duration| !should_postpone_move(cluster, owned, kind, duration))
-            && is_object_store_usable(cluster, owned).await
+        match preparation.catch_up_successors(2).await {
+            None => false,
+            Some(_) if kind == MoveKind::Required => is_object_store_usable(cluster, owned).await,
+            // Calls wait at least as long as the last round took.
+            Some(round_duration) => (estimate_store_wait(cluster, owned).await)
+                .is_some_and(|wait| !should_postpone_move(cluster, owned, wait.max(round_duration))),
+        }
     };
     let MovePreparation { assignment, refusals, .. } = preparation;
     if can_start {
@@ -95,18 +100,26 @@ pub(crate) async fn move_partitions(
     refusals
 }
 
-fn should_postpone_move(
-    cluster: &Cluster,
-    owned: &OwnedLog,
-    kind: MoveKind,
-    round_duration: Duration,
-) -> bool {
-    let (now, mut postponement_time) = (cluster.membership.get_time(), owned.postponement_time.lock());
-    if round_duration < MAX_OPTIONAL_ROUND_DURATION {
-        *postponement_time = None;
+fn should_postpone_move(cluster: &Cluster, owned: &OwnedLog, wait_duration: Duration) -> bool {
+    let (now, mut period) = (cluster.membership.get_time(), owned.slow_store_period.lock());
+    if wait_duration < MAX_OPTIONAL_WAIT_DURATION {
+        *period = None;
         return false;
     }
-    kind == MoveKind::Optional && now < *postponement_time.get_or_insert(now) + MAX_POSTPONEMENT
+    let continued_period = period.take().filter(|period| now < period.end + MAX_POSTPONEMENT);
+    let start_time = continued_period.map_or(now, |period| period.start);
+    *period = Some(start_time..now);
+    now < start_time + MAX_POSTPONEMENT
+}
+
+/// Returns how long the calls of a moved partition would wait for the object store, or `None` if that is unusable.
+async fn estimate_store_wait(cluster: &Cluster, owned: &OwnedLog) -> Option<Duration> {
+    // An exhausted host is late for every reply. The time of a quorum round is therefore not counted as the store's.
+    let (probe_end_time, round_end_time) = futures::join!(
+        is_object_store_usable(cluster, owned).map(|is_usable| is_usable.then(Instant::now)),
+        owned.confirm_quorum().map(|_| Instant::now())
+    );
+    Some((probe_end_time? - round_end_time) * CLAIM_REQUEST_COUNT)
 }
 
 /// A closed partition is served again only after reads and a put, and an idle log may have sent neither for long.

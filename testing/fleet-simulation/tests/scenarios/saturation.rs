@@ -59,6 +59,23 @@ fn saturated_host_with_some_idle_time_waits_for_the_rebalance_delay() {
 }
 
 #[test]
+fn saturated_or_exhausted_host_keeps_its_partitions_while_the_store_is_slow() {
+    for calls_per_second in [3_600.0, 5_000.0] {
+        run_at_both_thresholds(9, 3, async |fleet, scale| {
+            // The log has nothing to archive, so only a probe shows the latency.
+            fleet.set_writing(false);
+            sleep(Duration::from_secs(10)).await;
+            fleet.set_store_latency(Duration::from_secs(2));
+            load_host(fleet, 4, calls_per_second * scale);
+            assert_no_move(fleet, Duration::from_secs(45)).await;
+            fleet.set_store_latency(Duration::from_millis(40));
+            fleet.set_writing(true);
+            assert_within(fleet, 30, "the relief", |fleet| is_relieved(fleet, scale)).await;
+        });
+    }
+}
+
+#[test]
 fn hosts_that_are_all_busy_move_nothing() {
     run_at_both_thresholds(9, 3, async |fleet, scale| {
         // From 1% to 15% above the threshold.
