@@ -11,7 +11,7 @@ A required move waits for `host.partition_drain_timeout_ms`, and then ends what 
 | Option | Result |
 |---|---|
 | Judge a call by its age, without waiting | Rejected. A client that repeats a long poll has a young one for a thirtieth of the time, and a move that is retried finds that moment. A wait for the running work starts the drain just as the poll ends. |
-| Cancel an optional drain that reaches its deadline | Not built. It would never end a call, but alarms, sockets and ordered calls that the drain has refused would need a way back. A long call that starts during the wait of up to 1 s can therefore still be ended. |
+| Cancel an optional drain that reaches its deadline | [Built later](#a-cancellable-drain), since a long call that started during the wait of up to 1 s was still ended. |
 | Admit no short request during a drain | Rejected. One long call would stop the partition's other entities for 5 s. |
 | Admit short requests until a second before the one deadline | Built, and replaced. A method with a short mean and a long tail was started and then ended. |
 | Admit them until the deadline, and give each the whole timeout | Chosen. A drain can take twice the timeout, and in its second half new requests wait for the next owner. |
@@ -21,6 +21,22 @@ can be between a debit and a credit, so it now gets the deadline too.
 
 The costs: a drain or a pin ends a call or a large import that 0.4.0 awaited, a partition that always has a long call is not rebalanced, and SQL reads wait
 for a move that the object store has stalled. A node still tells a former owner of protocol version 3 to stop its reads before it claims a split's child.
+
+## A cancellable drain
+
+An optional move must not end a call, and no check before the drain can ensure that: a keyed call may have its first effect later, and a short method can take long.
+
+| Option | Result |
+|---|---|
+| Repeat the wait until nothing runs, and then drain | Rejected. Overlapping short calls would prevent every move, and the two cases above remain. |
+| Pause the partition, and close it as soon as nothing runs | Rejected. Alarms, transactions and background work would lose their 5 s, or prevent the move. |
+| Refuse as before, and reopen | Rejected. A client's next call would overtake its refused one, and a refused alarm or socket message has no sender that repeats it. |
+| Hold the jobs that a required drain refuses | Chosen. Admission and deadlines are the same for both. A close drops the held jobs, which refuses them, and a cancellation puts them back in order. |
+
+Calls from other entities are still refused, since they carry their order and their router repeats them. The last check holds the lock that excludes commits.
+
+A partition that always has a long call stays, by design. Its calls overlap, so a move must either end one or hold new ones back until the oldest has ended, which can take their whole
+timeout. Either fails calls to improve a placement. The host offers its other partitions instead, and a drain or a pin still moves that one.
 
 ## Moves that cannot end
 

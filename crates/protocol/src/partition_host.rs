@@ -238,6 +238,16 @@ pub trait PartitionHost: Send + Sync + 'static {
     /// is confirmed, and no further record will be appended and no read answered.
     fn close_partition(&self, partition: PartitionId) -> BoxFuture<'static, Result<(), crate::LogEnded>>;
 
+    /// [`Self::close_partition`] for an optional move. Rather than fail a call, it returns `false`, and the partition is
+    /// served as before.
+    fn try_close_partition(
+        &self,
+        partition: PartitionId,
+    ) -> BoxFuture<'static, Result<bool, crate::LogEnded>> {
+        let closing = self.close_partition(partition);
+        Box::pin(async { closing.await.map(|()| true) })
+    }
+
     /// Drops every partition on `log_id` with all its cached and unconfirmed state (R3).
     fn discard_partitions(&self, log_id: LogId);
 

@@ -3,35 +3,51 @@
 //! While work from before the drain is unfinished, short requests are served, so that one long call does not stop the
 //! other entities. After that, the partition starts only the entity calls that its own calls may be waiting for. A
 //! handler's mean duration only selects what to start: each such request gets the whole timeout.
+//!
+//! The drain of an optional move is *cancellable*. It holds the jobs that another drain would refuse, and is cancelled
+//! rather than end a call.
+
+mod held_jobs;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::join;
 use parking_lot::Mutex;
-use tokio::time::{Instant, timeout, timeout_at};
+use pindb_executor::TaskScope;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
+pub(crate) use self::held_jobs::HeldJobs;
 use crate::handlers::Handler;
+use crate::job::Job;
 use crate::running_work::RunningWork;
+use crate::slot::Slot;
 
 /// An optional move skips a partition whose running work takes longer.
 const LONG_WORK_DURATION: Duration = Duration::from_secs(1);
+const LONG_WORK_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
-/// The requests that a drain starts because their handlers are short.
+/// The state that a cancellation resets.
 #[derive(Default)]
-struct ShortRequests {
+struct Admission {
+    is_cancellable: bool,
+    /// Whether requests no longer start because their handlers are short.
     is_closed: bool,
     last_start_time: Option<Instant>,
+    /// The requests that start only after a cancellation, so that the drain does not wait for them.
+    held_work: TaskTracker,
+    holding_slots: Vec<Weak<Slot>>,
 }
 
 #[derive(Default)]
 pub(crate) struct Drain {
-    is_started: AtomicBool,
-    short_requests: Mutex<ShortRequests>,
+    /// Rises with each start and each cancellation, and so is odd during a drain. `admission` is locked for a change.
+    generation: AtomicU64,
+    admission: Mutex<Admission>,
     pub running_work: Arc<RunningWork>,
     /// The work that arrived before the drain, and the work that arrived during it.
     earlier_work: TaskTracker,
@@ -49,14 +65,45 @@ impl Drain {
         timeout(LONG_WORK_DURATION, work).await.is_ok()
     }
 
-    pub fn start(&self) {
-        self.is_started.store(true, Ordering::SeqCst);
+    /// Returns once work that a close would fail has run for `LONG_WORK_DURATION`.
+    pub async fn wait_for_long_work(&self) {
+        while self.wait_before_move().await {
+            sleep(LONG_WORK_CHECK_INTERVAL).await;
+        }
+    }
+
+    pub fn start(&self, is_cancellable: bool) {
+        let mut admission = self.admission.lock();
+        admission.is_cancellable = is_cancellable;
+        self.generation.fetch_or(1, Ordering::SeqCst);
         self.earlier_work.close();
         self.later_work.close();
     }
 
+    /// Makes the partition serve every job again, beginning with the held ones.
+    pub fn cancel(&self, tasks: &TaskScope) {
+        // The next drain waits for the held requests.
+        let token = self.earlier_work.token();
+        let Admission { held_work, holding_slots, .. } = {
+            let mut admission = self.admission.lock();
+            self.generation.fetch_add(1, Ordering::SeqCst);
+            std::mem::take(&mut *admission)
+        };
+        self.refused_clients.lock().clear();
+        holding_slots.iter().filter_map(Weak::upgrade).for_each(|slot| slot.enqueue(Job::CheckTimeouts));
+        held_work.close();
+        tasks.spawn(async move {
+            held_work.wait().await;
+            drop(token);
+        });
+    }
+
+    fn get_generation(&self) -> u64 {
+        self.generation.load(Ordering::SeqCst)
+    }
+
     pub fn is_started(&self) -> bool {
-        self.is_started.load(Ordering::SeqCst)
+        self.get_generation() % 2 == 1
     }
 
     /// Makes the drain wait until the token is dropped.
@@ -64,14 +111,38 @@ impl Drain {
         if self.is_started() { self.later_work.token() } else { self.earlier_work.token() }
     }
 
+    /// Like [`Self::track_work`], for a client's request that would start new work.
+    pub fn track_client_request(&self) -> TaskTrackerToken {
+        let admission = self.is_started().then(|| self.admission.lock());
+        match admission.filter(|admission| admission.is_closed && admission.is_cancellable) {
+            Some(admission) => admission.held_work.token(),
+            None => self.track_work(),
+        }
+    }
+
+    /// Ends the drain's wait for `job`, and makes a cancellation wake `slot`. Returns `false` if no cancellation can follow.
+    fn hold_job(&self, slot: &Arc<Slot>, job: &Job, is_first_job: bool) -> bool {
+        let mut admission = self.admission.lock();
+        if !self.is_started() {
+            return true;
+        }
+        if admission.is_cancellable {
+            admission.holding_slots.extend(is_first_job.then(|| Arc::downgrade(slot)));
+            job.get_responder()
+                .inspect(|responder| responder.replace_drain_token(admission.held_work.token()));
+        }
+        admission.is_cancellable
+    }
+
     pub fn count_tokens(&self) -> usize {
         self.earlier_work.len() + self.later_work.len() + self.running_work.count_guards()
     }
 
-    /// Whether no client's request starts any more. One that arrives now must not be queued for its refusal: under load
+    /// Whether no client's request will ever start. One that arrives now must not be queued for its refusal: under load
     /// those would overlap, and the drain would wait for them until its timeout.
     pub fn is_closed_to_clients(&self) -> bool {
-        self.is_started() && self.short_requests.lock().is_closed
+        self.is_started()
+            && matches!(*self.admission.lock(), Admission { is_closed: true, is_cancellable: false, .. })
     }
 
     /// Whether a call or an SQL batch of `handler` may start.
@@ -79,12 +150,12 @@ impl Drain {
         if !self.is_started() {
             return true;
         }
-        let mut requests = self.short_requests.lock();
-        let is_admitted = !requests.is_closed
+        let mut admission = self.admission.lock();
+        let is_admitted = !admission.is_closed
             && (!self.earlier_work.is_empty() || self.running_work.has_work())
             && handler.is_short();
         if is_admitted {
-            requests.last_start_time = Some(Instant::now());
+            admission.last_start_time = Some(Instant::now());
         }
         is_admitted
     }
@@ -125,9 +196,9 @@ impl Drain {
         let earlier_work = join(self.earlier_work.wait(), self.running_work.wait_for_work(0..first_later_id));
         _ = timeout_at(start_time + drain_timeout, earlier_work).await;
         let last_start_time = {
-            let mut requests = self.short_requests.lock();
-            requests.is_closed = true;
-            requests.last_start_time.unwrap_or(start_time).max(start_time)
+            let mut admission = self.admission.lock();
+            admission.is_closed = true;
+            admission.last_start_time.unwrap_or(start_time).max(start_time)
         };
         let later_work = async {
             self.later_work.wait().await;
@@ -148,7 +219,7 @@ mod tests {
         let [short, long] = [1, 2].map(|handler_id| handlers.get_handler(handler_id));
         short.record_duration(Duration::from_millis(1));
         let _earlier_work = drain.track_work();
-        drain.start();
+        drain.start(false);
         assert!(drain.admit_client_request(&short, 1, 1));
         assert!(!drain.admit_client_request(&long, 1, 1));
         let requests = [(1, 1), (1, 2), (2, 1)];

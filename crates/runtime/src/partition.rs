@@ -122,24 +122,37 @@ impl Partition {
         if self.is_closed() { Err(CallError::not_owner()) } else { Ok(self.unconfirmed_commits.token()) }
     }
 
-    pub async fn close_after_draining(self: &Arc<Self>) -> Result<(), LogEnded> {
+    /// Follows [`Drain::start`]. Returns `false` if it has cancelled the drain, and the partition stays open.
+    pub async fn close_after_draining(self: &Arc<Self>, is_cancellable: bool) -> Result<bool, LogEnded> {
         let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
-        self.drain.wait_for_work(drain_timeout).await;
-        self.record_queued_work().await;
-        self.close();
+        let is_drained = tokio::select! {
+            biased;
+            () = self.drain.wait_for_work(drain_timeout) => true,
+            () = self.drain.wait_for_long_work(), if is_cancellable => false,
+        };
+        let can_close = || !(is_cancellable && self.drain.running_work.has_work());
+        if is_drained && can_close() {
+            self.record_queued_work().await;
+            // A call that registers its work after this check cannot commit.
+            self.close_if(can_close);
+        }
+        if !self.is_closed() {
+            self.drain.cancel(&self.tasks);
+            return Ok(false);
+        }
         self.unconfirmed_commits.wait().await;
-        if self.is_discarded.load(Ordering::SeqCst) { Err(LogEnded) } else { Ok(()) }
+        if self.is_discarded.load(Ordering::SeqCst) { Err(LogEnded) } else { Ok(true) }
     }
 
     /// Closes the partition because its log has ended (R3).
     pub fn discard(&self) {
         self.is_discarded.store(true, Ordering::SeqCst);
-        self.close();
+        self.close_if(|| true);
     }
 
-    fn close(&self) {
+    fn close_if(&self, can_close: impl FnOnce() -> bool) {
         let guard = self.commit_lock.write();
-        if self.is_closed.swap(true, Ordering::SeqCst) {
+        if !can_close() || self.is_closed.swap(true, Ordering::SeqCst) {
             return;
         }
         drop(guard);

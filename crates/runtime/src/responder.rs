@@ -135,6 +135,12 @@ impl Responder {
         self.state.backlog_entry.mark_finished(false);
     }
 
+    pub fn replace_drain_token(&self, token: TaskTrackerToken) {
+        if let Some(old_token) = &mut *self.state.drain_token.lock() {
+            *old_token = token;
+        }
+    }
+
     pub fn get_trace(&self) -> Option<TraceContext> {
         self.state.trace
     }

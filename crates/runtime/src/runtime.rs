@@ -215,8 +215,9 @@ impl Runtime {
         }
         let Partition { drain, incoming_streams, .. } = &*slot.partition;
         let is_refused = call_depth == 0 && drain.is_closed_to_clients();
-        // The token precedes the admission, so that the partition does not close under an admitted call.
-        let _drain_token = (!is_refused).then(|| drain.track_work());
+        // The token precedes the admission, so that the partition does not close under an admitted call. A client's call
+        // has only its responder's token, which it loses if the drain holds it.
+        let _drain_token = (call_depth > 0).then(|| drain.track_work());
         // Until it is closed to clients, the drain decides on a client's call when that is about to run.
         let is_admitted = !is_refused
             && (call_depth == 0
@@ -310,6 +311,21 @@ impl Runtime {
         self.discard_matching(|_| true);
     }
 
+    fn drain_partition(
+        &self,
+        partition_id: PartitionId,
+        is_cancellable: bool,
+    ) -> BoxFuture<'static, Result<bool, LogEnded>> {
+        // A partition that is absent was discarded, possibly with unconfirmed records.
+        let Some(partition) = self.partitions.read().get(&partition_id).cloned() else {
+            return std::future::ready(Err(LogEnded)).boxed();
+        };
+        partition.drain.start(is_cancellable);
+        let closing =
+            self.host.tasks.spawn(async move { partition.close_after_draining(is_cancellable).await });
+        closing.map(|result| result.ok().flatten().unwrap_or(Err(LogEnded))).boxed()
+    }
+
     /// Removes and discards the partitions that match `predicate`.
     fn discard_matching(&self, predicate: impl Fn(&OwnedPartition) -> bool) {
         let removed: Vec<_> =
@@ -361,13 +377,11 @@ impl PartitionHost for Runtime {
     }
 
     fn close_partition(&self, partition_id: PartitionId) -> BoxFuture<'static, Result<(), LogEnded>> {
-        // A partition that is absent was discarded, possibly with unconfirmed records.
-        let Some(partition) = self.partitions.read().get(&partition_id).cloned() else {
-            return std::future::ready(Err(LogEnded)).boxed();
-        };
-        partition.drain.start();
-        let closing = self.host.tasks.spawn(async move { partition.close_after_draining().await });
-        closing.map(|result| result.ok().flatten().unwrap_or(Err(LogEnded))).boxed()
+        self.drain_partition(partition_id, false).map(|result| result.map(drop)).boxed()
+    }
+
+    fn try_close_partition(&self, partition_id: PartitionId) -> BoxFuture<'static, Result<bool, LogEnded>> {
+        self.drain_partition(partition_id, true)
     }
 
     fn discard_partitions(&self, log_id: LogId) {

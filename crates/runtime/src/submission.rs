@@ -188,7 +188,10 @@ impl Slot {
             arrival_time..deadline,
             submission.read_policy,
             submission.trace,
-            self.partition.drain.track_work(),
+            match submission.late_policy {
+                LatePolicy::Refuse => self.partition.drain.track_client_request(),
+                _ => self.partition.drain.track_work(),
+            },
         );
         self.enqueue(create_job(responder));
         Ok(PendingRequest {

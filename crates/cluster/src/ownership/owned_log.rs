@@ -110,6 +110,15 @@ impl OwnedLog {
         Some(served)
     }
 
+    /// Undoes [`Self::lock_for_release`] for a partition that has not closed.
+    pub fn cancel_release(&self, partition: PartitionId) {
+        if let Some(state) = self.partitions.lock().get_mut(&partition)
+            && let PartitionState::Releasing(served) = state
+        {
+            *state = PartitionState::Serving(served.clone());
+        }
+    }
+
     /// Ends a claim that failed or a release that is recorded.
     pub fn unlock_partition(&self, partition: PartitionId) {
         self.partitions.lock().remove(&partition);

@@ -303,14 +303,23 @@ async fn close_partition(
     owned: Arc<OwnedLog>,
     partition: PartitionId,
 ) -> Option<ServedPartition> {
-    if !is_move_required(&cluster, partition) && !owned.host.wait_before_move(partition).await {
+    let skip_partition = || {
         tracing::debug!(%partition, "an optional move or split skips a partition with a long call");
         owned.skip_times.lock().insert(partition, cluster.membership.get_time());
-        return None;
+        None
+    };
+    let is_required = is_move_required(&cluster, partition);
+    if !is_required && !owned.host.wait_before_move(partition).await {
+        return skip_partition();
     }
     let served = owned.lock_for_release(partition)?;
     // The route stays until then, because the running calls may call entities of the same partition.
-    owned.host.close_partition(partition).await.ok()?;
+    if is_required {
+        owned.host.close_partition(partition).await.ok()?;
+    } else if !owned.host.try_close_partition(partition).await.ok()? {
+        owned.cancel_release(partition);
+        return skip_partition();
+    }
     // Calls on this node now wait for the next route. Other nodes go on forwarding to this one.
     let route = build_route_fact(&cluster, partition, served.epoch, None);
     cluster.membership.apply_private_facts(route.into_iter().collect());

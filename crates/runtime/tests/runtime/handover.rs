@@ -5,6 +5,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use pindb_protocol::{EntityKey, PartitionHost};
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
 use tokio::task::JoinHandle;
 use tokio::time::{Instant, sleep};
 
@@ -150,8 +152,9 @@ async fn old_code_that_accepts_entity_calls_is_reset_after_the_deploy_timeout() 
 fn spawn_optional_move(host: &TestHost) -> JoinHandle<Duration> {
     let (runtime, start_time) = (host.runtime.clone(), Instant::now());
     tokio::spawn(async move {
-        while !runtime.wait_before_move(TEST_PARTITION).await {}
-        runtime.close_partition(TEST_PARTITION).await.unwrap();
+        while !(runtime.wait_before_move(TEST_PARTITION).await
+            && runtime.try_close_partition(TEST_PARTITION).await.unwrap())
+        {}
         start_time.elapsed()
     })
 }
@@ -297,5 +300,87 @@ async fn a_call_that_a_drain_has_started_gets_the_whole_timeout() {
         if !is_abandoned {
             assert_eq!(second_call.await.unwrap().unwrap().body, "6");
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_optional_move_ends_no_long_call_that_starts_while_it_waits_for_a_short_one() {
+    let host = start_simulated_host(HostConfig::default());
+    let short_call = spawn_request(&host, create_long_writer(900));
+    run_until_idle().await;
+    let moving = spawn_optional_move(&host);
+    sleep(Duration::from_millis(500)).await;
+    assert_eq!(host.execute_json(create_long_writer(20_000)).await.unwrap(), 4);
+    short_call.await.unwrap().unwrap();
+    moving.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancelled_drain_starts_its_held_calls_and_the_next_one_waits_for_them() {
+    let host = start_simulated_host(HostConfig::default());
+    let long_call = spawn_request(&host, create_long_writer(2000));
+    run_until_idle().await;
+    let closing = host.runtime.try_close_partition(TEST_PARTITION);
+    let request = create_call_request("Script", "other", "run", &json!([["sleep", 4000]]));
+    let held_read = spawn_request(&host, with_key(request, "key"));
+    assert_eq!(closing.await, Ok(false));
+    long_call.await.unwrap().unwrap();
+    assert_eq!(host.runtime.try_close_partition(TEST_PARTITION).await, Ok(true));
+    assert_eq!(held_read.await.unwrap().unwrap().body, "0");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancellable_drain_does_not_wait_for_the_calls_that_it_holds() {
+    let host = start_simulated_host(HostConfig::default());
+    let running_call = spawn_request(&host, create_long_writer(600));
+    run_until_idle().await;
+    let (closing, start_time) = (host.runtime.try_close_partition(TEST_PARTITION), Instant::now());
+    let mut batch_call = create_script(json!([]));
+    batch_call.operation.set_call_order(Some(CallOrder::new(1, 1, 0)));
+    let held_calls = [create_script(json!([])), batch_call].map(|request| spawn_request(&host, request));
+    assert_eq!(closing.await, Ok(true));
+    assert!(start_time.elapsed() < Duration::from_secs(1), "the drain took {:?}", start_time.elapsed());
+    running_call.await.unwrap().unwrap();
+    for call in held_calls {
+        assert_refused(call.await.unwrap(), ErrorCode::NotOwner);
+    }
+}
+
+/// Sends random calls while an optional move is retried. Returns the number of calls that have failed after an effect.
+async fn count_calls_ended_by_optional_move(seed: u64) -> usize {
+    let (host, mut random) = (start_simulated_host(HostConfig::default()), StdRng::seed_from_u64(seed));
+    let (mut calls, mut increments, mut moving) = (Vec::new(), Vec::new(), None);
+    for index in 0..200 {
+        if random.random_ratio(1, 8) {
+            let durations_ms = [[0, 0, 2500], [1, 900, 8000]];
+            let [delay_ms, duration_ms] = durations_ms.map(|choices| choices[random.random_range(0..3)]);
+            let steps = json!([["sleep", delay_ms], ["add", 1], ["sleep", duration_ms], ["add", 1]]);
+            let request = with_timeout(create_script(steps), 120_000);
+            // A keyed call postpones no move until its first write.
+            let request = if random.random() { with_key(request, &index.to_string()) } else { request };
+            calls.push(spawn_request(&host, request));
+        }
+        let increment = create_call_request("Script", "ordered", "run", &json!([["add", 1]]));
+        increments.push(spawn_request(&host, with_timeout(increment, 120_000)));
+        sleep(Duration::from_millis(random.random_range(1..300))).await;
+        if index == 10 {
+            moving = Some(spawn_optional_move(&host));
+        }
+    }
+    moving.unwrap().await.unwrap();
+    for (index, increment) in increments.into_iter().enumerate() {
+        match increment.await.unwrap() {
+            Ok(response) => assert_eq!(response.body, (index + 1).to_string(), "seed {seed}"),
+            result => drop(assert_refused(result, ErrorCode::NotOwner)),
+        }
+    }
+    let errors = join_all(calls).await.into_iter().filter_map(|result| result.unwrap().err());
+    errors.filter(|error| error.outcome != Outcome::NotApplied).count()
+}
+
+#[tokio::test(start_paused = true)]
+async fn optional_moves_neither_end_nor_reorder_random_calls() {
+    for seed in 0..40 {
+        assert_eq!(count_calls_ended_by_optional_move(seed).await, 0, "seed {seed}");
     }
 }

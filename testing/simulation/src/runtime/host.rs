@@ -236,6 +236,20 @@ impl PartitionHost for RuntimeHost {
         })
     }
 
+    fn try_close_partition(&self, partition: PartitionId) -> BoxFuture<'static, Result<bool, LogEnded>> {
+        let (closing, partitions) = (
+            self.get_runtime().map(|runtime| runtime.try_close_partition(partition)),
+            self.partitions.clone(),
+        );
+        Box::pin(async move {
+            let result = closing.ok_or(LogEnded)?.await;
+            if result != Ok(false) {
+                partitions.lock().remove(&partition);
+            }
+            result
+        })
+    }
+
     fn discard_partitions(&self, log_id: LogId) {
         self.partitions.lock().retain(|_, owned| owned.log.log_id() != log_id);
         self.get_runtime().inspect(|runtime| runtime.discard_partitions(log_id));
