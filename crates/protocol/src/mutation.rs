@@ -50,6 +50,7 @@ pub enum Mutation {
     Q7PublishBeforeTransfer,
     IgnorePeerLatency,
     KeepStalledSlowHost,
+    NeverCancelDrain,
     IgnoreExhaustedCores,
     GrantEveryReservation,
     MoveDuringBulkLoad,

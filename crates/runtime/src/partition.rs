@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use pindb_executor::{Group, TaskScope, yield_if_long};
-use pindb_protocol::{EntityKey, LogEnded, OwnedPartition, PartitionLoad};
+use pindb_protocol::{EntityKey, LogEnded, Mutation, OwnedPartition, PartitionLoad};
 use tokio_util::task::TaskTracker;
 use tokio_util::task::task_tracker::TaskTrackerToken;
 
@@ -125,6 +125,7 @@ impl Partition {
     /// Follows [`Drain::start`]. Returns `false` if it has cancelled the drain, and the partition stays open.
     pub async fn close_after_draining(self: &Arc<Self>, is_cancellable: bool) -> Result<bool, LogEnded> {
         let drain_timeout = Duration::from_millis(self.host.config.partition_drain_timeout_ms);
+        let is_cancellable = is_cancellable && !Mutation::NeverCancelDrain.is_active();
         let is_drained = tokio::select! {
             biased;
             () = self.drain.wait_for_work(drain_timeout) => true,

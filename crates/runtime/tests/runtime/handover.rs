@@ -384,3 +384,11 @@ async fn optional_moves_neither_end_nor_reorder_random_calls() {
         assert_eq!(count_calls_ended_by_optional_move(seed).await, 0, "seed {seed}");
     }
 }
+
+#[cfg(feature = "mutations")]
+#[tokio::test(start_paused = true)]
+async fn the_seeds_catch_a_drain_that_is_never_cancelled() {
+    pindb_protocol::Mutation::set_active(Some(pindb_protocol::Mutation::NeverCancelDrain));
+    let ended_counts = stream::iter(0..40).then(count_calls_ended_by_optional_move);
+    assert!(ended_counts.any(async |ended_count| ended_count > 0).await);
+}
