@@ -568,3 +568,6 @@ Another model read the later changes. It found those of `fetch.rs` and `session_
 
 `a_relay_of_unknown_hosts_is_not_reported_as_drained` failed in 8 of 36 runs under load. Its two restarted nodes had by then recovered the unreachable hosts' logs, so the answer "drained" was true.
 Its cluster now has a failure timeout of 60 s, which keeps those logs open. The assertions are unchanged, and 48 of 48 runs passed.
+
+The case `saturated_node_reorders_waiting_call` is deleted again, since it took the order of sending on different connections for the order of arrival. With the nodes on two cores beside twelve busy loops,
+the kernel was asked before each call whether the previous one was still in its socket. In 8 failovers that was so for 485 of 1,160 calls, and 124 of those ran late. None of the other 675 did.
