@@ -1,7 +1,12 @@
 // What a client with a token can call, and what it learns about the application's code.
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import type { IncomingMessage } from "node:http";
+import { text } from "node:stream/consumers";
 import { after, test } from "node:test";
+
+import { WebSocket } from "ws";
 
 import { Cluster, runCommand, waitUntil } from "./cluster.ts";
 
@@ -35,10 +40,21 @@ test("a token that can only call gets an exception's fields without its stack tr
     const callThrowingMethod = (): Promise<string> =>
       postJson("entities/Account/a/call/throwError", [], headers);
     const calls = [{ class: "Account", name: "a", method: "throwError" }];
-    const bodies = [await callThrowingMethod(), await postJson("batch", { calls }, headers)];
+    const socket = new WebSocket(`${url}/v1/entities/Account/a/websocket?refuse`, { headers });
+    const [, refusal] = await once(socket, "unexpected-response");
+    const bodies = [
+      await text(refusal as IncomingMessage),
+      await callThrowingMethod(),
+      await postJson("batch", { calls }, headers),
+    ];
     for (const body of bodies) {
       assert.match(body, /no seats.*SOLD_OUT/);
       assert.equal(body.includes("index.ts"), token !== callToken, body);
     }
   }
+  const client = await cluster.openWebSocket("Account/a", "", {
+    headers: { Authorization: `Bearer ${callToken}` },
+  });
+  client.socket.send("a");
+  assert.deepEqual(await client.closure, [1011, "Error: no seats"]);
 });

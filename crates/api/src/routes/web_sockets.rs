@@ -58,7 +58,8 @@ async fn open_web_socket(
     let permit = node.connection_limits.admit_web_socket()?;
     let (url, headers) = describe_request(&node.url, &uri, headers);
     let runtime = get_runtime(&node, &target)?;
-    let (input, mut output) = runtime.open_web_socket(&target.key, url, headers).await?;
+    let (input, mut output) = (runtime.open_web_socket(&target.key, url, headers).await)
+        .map_err(|error| ApiError { hides_stack: target.permissions.hides_stack(), ..error.into() })?;
     let handshake = HandshakeResponse::parse(&std::mem::take(&mut output.open_result))?;
     if handshake.status != StatusCode::SWITCHING_PROTOCOLS {
         let marker = [(APPLICATION_RESPONSE_HEADER, "true")];
@@ -266,7 +267,7 @@ async fn receive_messages(
         let result = events.read_ahead_during(input.deliver_charged_message(message, charge)).await;
         if let Err(error) = result {
             let code = select_close_code(&error);
-            return if is_public { Closure::new(code, "") } else { Closure::new(code, error) };
+            return Closure::new(code, if is_public { "" } else { error.get_description_without_stack() });
         }
     }
 }

@@ -14,6 +14,7 @@ use oxc::span::GetSpan;
 use serde_json::Value;
 
 use super::ClassFields;
+use super::private_methods::format_private_method_list;
 
 /// Returns the rewritten source text. `helpers` is an expression for the helper module.
 pub(super) fn lower_decorators(program: &Program<'_>, helpers: &str, class_fields: ClassFields) -> String {
@@ -197,6 +198,8 @@ impl<'a> Rewriter<'a, '_> {
              {variable}.initializeMethods({result_name}, true); }}"
         );
         self.replace_to(class.body.span.start + 1, &opening);
+        // The rewrite of a method drops its accessibility.
+        self.output.extend(format_private_method_list(class));
         let is_decorated_method = |element: &ClassElement<'_>| matches!(element, ClassElement::MethodDefinition(method) if !method.r#static && !method.decorators.is_empty());
         if elements.iter().any(is_decorated_method) {
             self.output += &format!(" #__decoratedMethods = {variable}.initializeMethods(this, false);");

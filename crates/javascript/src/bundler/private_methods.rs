@@ -6,6 +6,8 @@ use oxc::ast_visit::{VisitMut, walk_mut};
 use oxc::parser::Parser;
 use oxc::span::{SPAN, SourceType, Span};
 
+const LIST_METHOD: &str = "__pindbListPrivateMethods";
+
 /// Gives each derived class with such methods a static method that returns their names.
 pub(super) fn add_private_method_lists<'a>(allocator: &'a Allocator, program: &mut Program<'a>) {
     ListInserter(allocator).visit_program(program);
@@ -18,19 +20,23 @@ fn get_private_method_name(element: &ClassElement<'_>) -> Option<String> {
     (is_private && !method.r#static && method.kind == MethodDefinitionKind::Method).then(|| name.into_owned())
 }
 
+/// Returns the source text of that static method, unless `class` needs none or has it.
+pub(super) fn format_private_method_list(class: &Class<'_>) -> Option<String> {
+    let elements = &class.body.body;
+    let names: Vec<_> = elements.iter().filter_map(get_private_method_name).collect();
+    let has_list =
+        elements.iter().any(|element| element.static_name().is_some_and(|name| name == LIST_METHOD));
+    (!names.is_empty() && !has_list && !class.declare && class.heritage.is_some())
+        .then(|| format!("static {LIST_METHOD}() {{ return {}; }}", serde_json::Value::from(names)))
+}
+
 struct ListInserter<'a>(&'a Allocator);
 
 impl<'a> VisitMut<'a> for ListInserter<'a> {
     fn visit_class(&mut self, class: &mut Class<'a>) {
         walk_mut::walk_class(self, class);
-        let names: Vec<_> = class.body.body.iter().filter_map(get_private_method_name).collect();
-        if names.is_empty() || class.declare || class.heritage.is_none() {
-            return;
-        }
-        let names = serde_json::Value::from(names);
-        let source = self
-            .0
-            .alloc_str(&format!("class {{ static __pindbListPrivateMethods() {{ return {names}; }} }}"));
+        let Some(method_text) = format_private_method_list(class) else { return };
+        let source = self.0.alloc_str(&format!("class {{ {method_text} }}"));
         let Ok(Expression::ClassExpression(parsed)) =
             Parser::new(self.0, source, SourceType::mjs()).parse_expression()
         else {

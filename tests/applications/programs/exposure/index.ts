@@ -39,7 +39,12 @@ export class Account extends Entity<Env> {
   }
 }
 
+function keepMethod<Method>(method: Method): Method {
+  return method;
+}
+
 class Base extends DurableObject {
+  @keepMethod
   protected readSecret(): string {
     return "secret";
   }
