@@ -256,9 +256,11 @@ fn finish_delivery(slot: &Slot, dispatcher: &Arc<Dispatcher>, report: DeliveryRe
     if report.receiver_sequence.is_err() || report.failure.is_some() {
         stream.max_batch_count = report.message_count.div_ceil(4);
     }
+    // A receiver that is unreachable may have run a message. A damaged one is deleted without its inbox.
+    let is_unanswered = report.receiver_sequence.as_ref().is_err_and(CallError::is_transient);
     state.last_error = report.receiver_sequence.err().map(|error| format!("{receiver}: {error}"));
     let has_changed_outbox = report.delivered_count > 0 || report.failure.is_some();
-    if report.is_receipt_request && !has_changed_outbox && slot.suspends_deliveries() {
+    if report.is_receipt_request && !has_changed_outbox && !is_unanswered && slot.suspends_deliveries() {
         state.suspended_receivers.push(receiver);
     } else if delay.is_zero() {
         state.ready_receivers.push_back(receiver);

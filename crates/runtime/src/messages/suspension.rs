@@ -31,8 +31,10 @@ impl Slot {
                 return Err(CallError::not_owner());
             }
             if Instant::now() + 2 * POLL_INTERVAL >= deadline {
+                let cause = dispatcher.state.lock().last_error.clone();
+                let cause = cause.as_deref().unwrap_or("a message is running");
                 let message = format!(
-                    "the quarantined entity {} still waits for the receipts of its messages; repeat the export",
+                    "the quarantined entity {} still waits for the receipts of its messages ({cause}); repeat the export",
                     self.key
                 );
                 return Err(CallError::not_applied(ErrorCode::Unavailable, message));

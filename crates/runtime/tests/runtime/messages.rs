@@ -652,6 +652,41 @@ async fn a_repair_of_both_ends_in_any_order_runs_each_message_once() {
     }
 }
 
+/// Runs each request, and loses its response.
+struct ResponseLosingRouter(Arc<Runtime>);
+
+impl Router for ResponseLosingRouter {
+    fn route_request(
+        &self,
+        request: Request,
+    ) -> futures::future::BoxFuture<'static, Result<Response, CallError>> {
+        let runtime = self.0.clone();
+        Box::pin(async move {
+            _ = runtime.execute(request).await;
+            Err(CallError::unknown(ErrorCode::Unavailable, "the response is lost"))
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_export_of_a_quarantined_sender_waits_for_an_unreachable_receiver() {
+    use pindb_runtime::{QuarantineLevel, QuarantineList};
+    let host = start_mailboxes(HostConfig::default());
+    host.runtime.set_router(Arc::new(ResponseLosingRouter(host.runtime.clone())));
+    send_values(&host, &[1], 0, None).await.unwrap();
+    assert_eq!(read_final_log(&host, "b").await, [1]);
+    let levels = [(get_key("a"), QuarantineLevel::Sql)].into();
+    host.runtime.set_quarantine(QuarantineList { version: 1, levels });
+    let mut request = Request::new(get_key("a"), Operation::Inspect);
+    request.timeout_ms = Some(5000);
+    let error = host.runtime.export_database(&request).await.err().expect("the export fails");
+    assert!(error.message.contains("receipts of its messages (Mailbox/b"), "{error}");
+
+    host.runtime.set_router(Arc::new(ReceiptLosingRouter(host.runtime.clone(), Arc::default())));
+    export_file(&host, "a").await;
+    assert_eq!(describe_outbox(&host).await.backlog_count, 0);
+}
+
 /// Keeps a copy of each delivery.
 struct RecordingRouter(Arc<Runtime>, Arc<parking_lot::Mutex<Vec<Request>>>);
 
