@@ -122,6 +122,21 @@ async fn no_entity_sees_the_module_state_of_interrupted_code() {
 }
 
 #[tokio::test]
+async fn a_method_that_was_interrupted_once_fails_no_other_method_in_any_entity() {
+    let host = start_host("async runJob(loops) { await scheduler.wait(20); while (loops); }", 200);
+    let run_job =
+        async |name: &str, loops: bool| host.call_method("Test", name, "runJob", json!([loops])).await;
+    run_job("first", false).await.unwrap();
+    assert_eq!(run_job("first", true).await.unwrap_err().code, ErrorCode::LimitExceeded);
+    let action = async {
+        for name in ["second", "third"] {
+            assert_eq!(run_job(name, true).await.unwrap_err().code, ErrorCode::LimitExceeded);
+        }
+    };
+    assert!(run_beside_waiters(&host, action).await.iter().all(Result::is_ok));
+}
+
+#[tokio::test]
 async fn busy_instances_wait_for_a_turn_within_the_cpu_limit() {
     let host = start_host("", 10_000);
     let code =
