@@ -21,7 +21,7 @@ use crate::store::{Store, StoredEntity};
 
 /// The messages that one request of an operator changes.
 const MAX_CHANGED_COUNT: usize = 4096;
-/// How long a deletion waits for the entity's queued messages.
+/// How long a deletion waits for the entity's due messages.
 const DELETION_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) const MAX_COPY_STEP_BYTES: usize = 16 << 20;
 
@@ -224,26 +224,29 @@ impl EntityState {
     }
 
     /// Returns the number of messages that a deletion would discard now, or `None` if one that began at `start_time`
-    /// should wait for queued messages.
+    /// should wait for queued messages, or for timers that were due then.
     pub fn count_messages_to_discard(
         &mut self,
         slot: &Slot,
         start_time: Instant,
         deadline: Instant,
     ) -> Result<Option<i64>, CallError> {
-        const COUNT: &str =
-            "SELECT count(*), EXISTS (SELECT 1 FROM _pindb_outbox WHERE state = 0) FROM _pindb_outbox";
+        const COUNT: &str = "SELECT count(*), \
+            EXISTS (SELECT 1 FROM _pindb_outbox WHERE state IN (0, 2, 3) AND due_time_ms <= ?) FROM _pindb_outbox";
         if self.get_stored().metadata.message_time_ms.is_none() {
             return Ok(Some(0));
         }
-        let count_rows =
-            |session: &Session| session.prepare_internal(COUNT)?.query_row([], |row| row.try_into());
-        let (count, has_queued_message): (i64, bool) =
+        let now_ms = slot.get_host().environment.get_application_time_ms();
+        let start_time_ms = now_ms.saturating_sub(start_time.elapsed().as_millis() as u64) as i64;
+        let count_rows = |session: &Session| {
+            session.prepare_internal(COUNT)?.query_row([start_time_ms], |row| row.try_into())
+        };
+        let (count, has_due_message): (i64, bool) =
             self.read_table(slot, outbox::TABLE_NAME, count_rows)?.unwrap_or_default();
         let has_waited = start_time.elapsed() >= DELETION_TIMEOUT.min((deadline - start_time) / 2);
         // A forced deletion has no time to wait. Any other must not discard messages that only a backup has held back.
         let is_held_back = deadline > start_time && slot.get_host().delivery_pause.may_have_caused_backlog();
-        Ok((!has_queued_message || (has_waited && !is_held_back)).then_some(count))
+        Ok((!has_due_message || (has_waited && !is_held_back)).then_some(count))
     }
 }
 

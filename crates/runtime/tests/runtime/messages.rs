@@ -327,6 +327,28 @@ async fn a_pause_refuses_no_sender_and_ends_without_its_renewal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_deletion_waits_for_the_timers_that_have_come_due_during_a_pause() {
+    for is_postponed in [false, true] {
+        let host = start_mailboxes(HostConfig::default());
+        set_refused_value(&host, 1).await;
+        send_values(&host, &[1], 1000, None).await.unwrap();
+        send_values(&host, &[2], 2 * HOUR_MS, None).await.unwrap();
+        if is_postponed {
+            host.environment.set_wall_clock_offset_ms(2000);
+            tokio::time::sleep(Duration::from_secs(10)).await;
+            assert_eq!(describe_outbox(&host).await.failed_count, 1);
+        }
+        host.runtime.pause_deliveries(1).await;
+        set_refused_value(&host, 0).await;
+        host.environment.set_wall_clock_offset_ms(HOUR_MS as i64);
+        tokio::time::sleep(Duration::from_secs(10)).await;
+        let deletion = run_operation(&host, "a", Operation::Delete).await;
+        assert_eq!(deletion, json!({ "deleted": true, "discarded_message_count": 1 }), "{is_postponed}");
+        assert_eq!(read_final_log(&host, "b").await, [1]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_cluster_of_protocol_version_4_delivers_in_its_own_format() {
     let (host, deliveries) = (start_mailboxes(HostConfig::default()), Arc::default());
     host.runtime.set_router(Arc::new(RecordingRouter(host.runtime.clone(), Arc::clone(&deliveries))));
