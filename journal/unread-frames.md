@@ -14,6 +14,15 @@ so a window of 128 KiB held 124 MiB. Only the chosen option was built.
 
 Copying alone leaves the table, which one read of 16 KiB grows to 1,600 slots. So a read ends 1 KiB behind the current frame. Large frames still arrive in one read.
 
+Three alternating runs of one Node.js client on 8 cores, in ms. *Before* is 94a2147a with link-time optimization, and *after* has none.
+
+| Load on the public listener | Before | After |
+|---|---|---|
+| 10,000 small POSTs, 50 at a time | 1,311; 1,393; 977 | 1,397; 1,529; 1,009 |
+| Uploads of 200 MB | 272; 311; 253 | 323; 322; 328 |
+| A download of 200 MB | 268; 248; 246 | 237; 302; 234 |
+| The same from an entity on another node, now in chunks of 64 KiB | 338; 329; 333 | 374; 365; 368 |
+
 ## Idle `fetch` connections
 
 reqwest limits its pool only for each server, and neither exposes its connections nor lets a layer wrap them.
