@@ -4,3 +4,4 @@ mod arguments;
 mod connections;
 mod retries;
 mod scripted_node;
+mod write_pacing;
