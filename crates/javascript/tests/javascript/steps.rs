@@ -337,6 +337,35 @@ async fn reads_do_not_overtake_a_delayed_write_of_their_own_client() {
     result.unwrap();
 }
 
+/// After the slow read, the entity defers all jobs for a moment, so `release` is deferred behind the delayed `fail`.
+#[tokio::test]
+async fn a_deferred_read_overtakes_the_delayed_call_of_another_client() {
+    let members = format_payment(
+        "await step('a', async () => { write(); while (!globalThis.isReleased) await scheduler.wait(1); })",
+    )
+        + "fail() { this.append('lost'); throw new Error(); } release() { globalThis.isReleased = true; }
+        readSlowly() { for (const endMs = Date.now() + 600; Date.now() < endMs; ); }";
+    let config = pindb_runtime::HostConfig { alarm_retry_delay_ms: 1, ..Default::default() };
+    let host = InstanceKind::Shared.start_host_with_config(&members, config);
+    let (result, ()) = tokio::join!(biased; pay_order(&host, "a"), async {
+        for run_count in 1..=2 {
+            wait_for_log(&host, run_count).await;
+            call_method(&host, "a", "fail").await.unwrap_err();
+        }
+        wait_for_log(&host, 3).await;
+        let mut slow_read = create_read_only_request("a", "readSlowly");
+        slow_read.client_id = 1;
+        let (failure, read, release) = tokio::join!(biased;
+            call_method(&host, "a", "fail"),
+            host.execute_json(slow_read),
+            release_from_other_client(&host),
+        );
+        assert_eq!((failure.unwrap_err().code, read.err(), release.err()), (ErrorCode::ApplicationError, None, None));
+    });
+    result.unwrap();
+    assert_eq!(wait_for_log(&host, 0).await.len(), 3);
+}
+
 /// Each run stores another step beside the long one, before the rollback.
 #[tokio::test]
 async fn rollbacks_restart_a_step_only_twice_although_its_call_stores_other_steps() {

@@ -1,5 +1,6 @@
 //! Lets a durable call on a shared instance finish a step although other calls keep rolling that instance back.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -35,18 +36,47 @@ impl EntityState {
 
     /// Whether `job`, which the delay itself exempts, would overtake a delayed request of its own connection or batch.
     pub fn follows_delayed_request(&self, job: &Job) -> bool {
-        let get_client_id = |job: &Job| match job {
-            Job::Request(request) if request.call_depth == 0 => Some(request.responder.flow.client_id),
-            _ => None,
-        };
-        !self.deferred_jobs.is_empty()
-            && (job.is_read_only_call() || job.is_sql())
-            && self.exclusive_work.is_none()
-            && self.instance.as_ref().is_some_and(|instance| instance.activity.is_delaying_events())
+        self.has_delayed_jobs()
+            && is_exempt_request(job)
             && get_client_id(job).is_some_and(|client_id| {
                 (self.deferred_jobs.iter())
                     .any(|earlier| get_client_id(earlier) == Some(client_id) && !earlier.is_abandoned())
             })
+    }
+
+    /// Returns the index of a job that the delay exempts, but that was deferred for another reason, such as the wait for
+    /// an isolate. It passes the delayed jobs of other clients and streams, as it would have on its arrival.
+    pub fn find_exempt_job(&self, can_run: impl Fn(&Job) -> bool) -> Option<usize> {
+        if !self.has_delayed_jobs() {
+            return None;
+        }
+        let mut client_ids = HashSet::new();
+        let mut jobs = self.deferred_jobs.iter().enumerate().filter(|(_, job)| !job.is_abandoned());
+        let (index, _) = jobs.find(|&(index, job)| {
+            let is_first_of_client = get_client_id(job).is_some_and(|client_id| client_ids.insert(client_id));
+            (matches!(job, Job::Alarm(_)) || (is_first_of_client && is_exempt_request(job)))
+                && can_run(job)
+                && job.get_call_order().is_none_or(|order| self.find_deferred_call(order) == Some(index))
+        })?;
+        Some(index)
+    }
+
+    fn has_delayed_jobs(&self) -> bool {
+        !self.deferred_jobs.is_empty()
+            && self.exclusive_work.is_none()
+            && self.instance.as_ref().is_some_and(|instance| instance.activity.is_delaying_events())
+    }
+}
+
+fn is_exempt_request(job: &Job) -> bool {
+    job.is_read_only_call() || job.is_sql()
+}
+
+/// Returns `None` unless `job` is a request from outside the entities.
+fn get_client_id(job: &Job) -> Option<u64> {
+    match job {
+        Job::Request(request) if request.call_depth == 0 => Some(request.responder.flow.client_id),
+        _ => None,
     }
 }
 
