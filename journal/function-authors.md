@@ -3,7 +3,7 @@
 **Problem.** A queue like p-queue starts each job in the async context of the previous one. The job then had another call's permission and rollback, a failed attempt's context could not be
 refused its writes, and another entity could send a keyed call's payment. [No analysis can tell](rollbacks.md#what-a-node-cannot-know) a job from a helper that one call has cached for all.
 
-**Choice.** Each function and async activation keeps its *author*: the call or attempt whose code created it. That takes four bytes of padding and a comparison per call.
+**Choice.** Each function and async activation keeps its *author*: the call whose code created it. That takes four bytes of padding and a comparison per call.
 63531bd1 [gave a step to such a call instead of the running one](bugs/queued_step_runs_twice.md), so a wrong guess was a wrong answer. Here the author only adds a duty, and the running handler keeps all of its own.
 
 | The function | Rule | If it was a cached helper |
@@ -11,12 +11,23 @@ refused its writes, and another entity could send a keyed call's payment. [No an
 | writes, and its call fails in that turn | The turn is rolled back. | Another call gets `unavailable`. |
 | writes, and its call is read-only and has no operation | It is refused, except in the first turn of the call that runs it. | The read gets `forbidden`, and the writer `unavailable`. |
 | sends a request in another entity, and its call has a key and no operation | The key becomes durable first. | A retry after a failover gets `call_interrupted`. |
-| writes after its attempt has failed, with an instance per call | It is refused. | The write throws. |
 
 Rolling back at any handler's failure [broke three tests](instance-endings.md#a-job-in-an-instances-queue). They pass here, since their failing calls have created no function that writes.
 
 Four alternating runs of `call_cost 60000` in the development profile, on reserved cores of a busy machine, took 20.0 to 26.8 µs per hot hold before this and [the change stamps](change-stamps.md), and
 21.0 to 25.8 µs after. On a shared instance they took 21.7 to 24.2 and 21.8 to 22.9 µs. That noise hides a cost of a few percent. No release build was measured.
+
+## Attempts as authors: tried and removed
+
+2cc78966 also made each attempt of a step an author. With an instance per call it refused the writes of a failed attempt's functions, and under a timed-out attempt it permitted those of other attempts.
+A model that tested shared instances and had not written them broke both rules without a fault.
+
+| Rule | Result | Narrower rule, which was not built |
+|---|---|---|
+| Permit another attempt's function | [A lazily created helper let a timed-out attempt write](bugs/timed_out_attempt_writes_through_lazy_helper.md), so a step's write committed twice. | Permitting only running attempts fails for a helper of a concurrent step. |
+| Refuse a failed attempt's function | [The steps behind it in a queue failed for good](bugs/failed_step_makes_later_queued_steps_fail.md). | Ignoring the context's author still refuses a helper or a batching loop that the failed attempt has created. |
+
+In both, the author changed a duty of the running handler, instead of only adding one. Both rules are gone, and their two older bugs are known issues again.
 
 ## What stays open
 
@@ -24,8 +35,10 @@ Four alternating runs of `call_cost 60000` in the development profile, on reserv
 |---|---|
 | The job of a call that is answered, or has a timer or request | It executes like a client that the first call has cached. Refusing that would fail all later calls; see `a_helper_that_a_read_only_call_has_created_writes_for_other_calls`. |
 | The job of a call that a refused commit has ended | No key can be stored. Refusing the functions of such calls would disable a cached client for the whole isolate, and new isolates start in the same overloads that refuse commits. |
-| A failed attempt's code on a shared instance | It executes like a batching loop that the attempt has started for all calls; see `a_loop_that_a_failed_attempt_has_started_writes_for_later_steps`. Delaying the retry until the attempt's operations end would wait for each leftover timeout. |
-| A failed attempt's write through a function of its method | It executes like a job that the method has queued. |
+| A failed attempt's code | It executes like a batching loop that the attempt has started for all calls; see `a_loop_that_a_failed_attempt_has_started_writes_for_later_steps`. Delaying the retry until the attempt's operations end would wait for each leftover timeout. |
+| A job at the end of a timed-out attempt | It executes like a helper that another step has cached. |
+| A job's write through a function of an answered call | It executes like the end of one job that starts an answered call's job. Counting that write for the outer call would refuse it after each read-only job. |
+| A job's write in `.then(boundMethod)` | A method has no author, and a promise reaction keeps only the async context. |
 | A plain `ctx.step` in old code | Moving the step to its author is 63531bd1. |
 
 ## Failed calls that stay

@@ -1,21 +1,16 @@
-// The author of a function is the call, or the attempt of a step, whose code has created it. `src/host/authors.rs` uses it.
+// The author of a function is the call whose code has created it. `src/host/authors.rs` uses it.
 
 import { host } from "./host.ts";
 
-/** `CallId::MAX_AUTHOR`. Greater ids are those of attempts. */
+/** `CallId::MAX_AUTHOR`. */
 const MAX_CALL_AUTHOR = 2 ** 31 - 1;
 
-let attemptCount = 0;
 let contextAuthor = 0;
 let isPinned = false;
 
 /** A constructor has the author 0, so its functions run as the code that calls them. */
 export function getCallAuthor(callId: number | undefined): number {
   return (callId ?? 0) & MAX_CALL_AUTHOR;
-}
-
-export function createAttemptAuthor(): number {
-  return MAX_CALL_AUTHOR + 1 + (attemptCount++ % MAX_CALL_AUTHOR);
 }
 
 export function setContextAuthor(author: number): void {

@@ -22,6 +22,7 @@ pub(crate) struct RequestJob {
     pub later_calls: Option<Box<crate::LaterCalls>>,
     pub checked_arguments: Option<CheckedArguments>,
     pub call_depth: u32,
+    pub is_client_id_shared: bool,
     /// Whether an outdated instance may be waiting for this call, or for a later one from the same entity.
     pub may_be_awaited: bool,
     /// Whether the request's latest wait was [`crate::sql::HandlerWait::Blocking`].
@@ -38,6 +39,7 @@ impl RequestJob {
             later_calls: None,
             checked_arguments: None,
             call_depth: 0,
+            is_client_id_shared: false,
             may_be_awaited: false,
             has_waited_for_handlers: false,
             responder,

@@ -129,6 +129,9 @@ pub struct Request {
     /// Identifies the connection or the node that the request came from. Clients take turns at a busy host.
     #[serde(skip)]
     pub client_id: u64,
+    /// Whether `client_id` covers many connections, as that of a forwarding node does. Their requests have no order.
+    #[serde(skip)]
+    pub is_client_id_shared: bool,
     /// Only a read-only operation obeys it. Protocol version 3 has no such field, so nodes send it beside the request.
     #[serde(skip)]
     pub stale_read: Option<StaleRead>,
@@ -154,6 +157,7 @@ impl Request {
             sender_time_ms: None,
             call_depth: 0,
             client_id: 0,
+            is_client_id_shared: false,
             stale_read: None,
             trace: None,
             is_outcome_per_request: false,

@@ -255,6 +255,7 @@ impl Runtime {
             operation,
             idempotency_key: idempotency_key.map(str::to_owned),
             later_calls: request.later_calls.clone(),
+            is_client_id_shared: request.is_client_id_shared,
             call_depth: request.call_depth,
             may_be_awaited: false,
             has_waited_for_handlers: false,

@@ -344,3 +344,33 @@ async fn the_exception_of_a_queued_job_rolls_back_only_its_own_writes() {
         assert_eq!(log, if next.is_ok() { json!(["next"]) } else { expected }, "{job}");
     }
 }
+
+/// Returns the log after `job` has run behind another call's, and has then thrown.
+async fn fail_in_queue(job: &str) -> Value {
+    let members = format!(
+        "{CHAINED_QUEUE_MEMBERS} {TRANSFER_MEMBERS} startLoop() {{ return this.addJob(() => this.waitForRelease()); }}
+         async prepare() {{ await import('./helper.js'); this.helper = () => this.append('debit'); }}
+         fail() {{ return this.addJob(async () => {{ {job}; throw new Error(); }}); }}"
+    );
+    let helper = "export function debit(entity) { entity.append('debit'); } export const charge = (entity) => debit(entity);";
+    let main = InstanceKind::Shared.format_module("", &members);
+    let host = TestHost::start(
+        load_files(&[("index.js", &main), ("helper.js", helper)], &Default::default()).unwrap(),
+    );
+    call_method(&host, "a", "prepare").await.unwrap();
+    let [_, failure, _] = run_methods(&host, ["startLoop", "fail", "release"]).await;
+    assert_eq!(failure.unwrap_err().code, ErrorCode::ApplicationError, "{job}");
+    read_log(&host).await
+}
+
+#[tokio::test]
+async fn the_exception_of_a_queued_job_rolls_back_its_write_through_an_imported_module() {
+    assert_eq!(fail_in_queue("(await import('./helper.js')).charge(this)").await, json!([]));
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the write has committed")]
+async fn the_exception_of_a_queued_job_rolls_back_its_write_through_a_function_of_an_earlier_call() {
+    assert_eq!(fail_in_queue("this.helper()").await, json!([]), "the write has committed");
+}

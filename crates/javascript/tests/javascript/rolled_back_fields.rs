@@ -15,10 +15,12 @@ const FIELDS: &str =
     map = new Map([[1, { key: 1 }]]); set = new Set([1]); bytes = new Uint8Array(4); date = new Date(0);
     privateFields = new WeakMap([[this.object, 1]]); proxy = new Proxy({}, {});
     increment = ((count) => () => ++count)(0);
+    memoized = Object.assign(() => {}, { cache: new Map() });
+    library = new (class { cache = {}; fillCache() { this.cache.key = this.isFilled = true; } })();
     getId() { return this.id; }
     startTimer() { setTimeout(() => {}, 1e6); }";
 
-const FIELD_CHANGES: [&str; 29] = [
+const FIELD_CHANGES: [&str; 30] = [
     "this.flag = true",
     "this.added = true",
     "this.#count++",
@@ -48,9 +50,11 @@ const FIELD_CHANGES: [&str; 29] = [
     "this.privateFields.set(this.object, 2)",
     "this.proxy.key = 1",
     "this.increment()",
+    "this.memoized.cache.set(1, 1)",
 ];
 
-const OTHER_STATEMENTS: [&str; 8] = [
+const OTHER_STATEMENTS: [&str; 9] = [
+    "this.library.fillCache()",
     "localCount++",
     "localArray.push(this.flag)",
     "globalThis.count = 1",
@@ -215,5 +219,40 @@ async fn interval_neither_trusts_the_flag_nor_ends_the_handler_that_has_rolled_b
         call_method(&host, "a", "startInterval").await.unwrap();
         assert_eq!(call_method(&host, "a", "trySaveAndWait").await.unwrap(), "refused", "{kind:?}");
         assert_eq!(read_log(&host).await, json!([]), "{kind:?}");
+    }
+}
+
+#[tokio::test]
+async fn cache_of_a_library_does_not_end_a_busy_instance() {
+    for kind in InstanceKind::SHARED {
+        let body = "rollBack(() => { this.append(1); this.library.fillCache(); })";
+        assert!(keeps_busy_instance(kind, body).await, "{kind:?}");
+    }
+}
+
+/// A known issue: the object executes like that of `cache_of_a_library_does_not_end_a_busy_instance`.
+#[tokio::test]
+#[should_panic(expected = "the flag is stale")]
+async fn flag_in_an_object_of_another_class_ends_a_busy_instance() {
+    let body = "this.names = new (class { isSaved = false; })();
+        rollBack(() => { this.append(1); this.names.isSaved = true; })";
+    assert!(!keeps_busy_instance(InstanceKind::Shared, body).await, "the flag is stale");
+}
+
+#[tokio::test]
+async fn call_that_runs_a_queue_does_not_trust_the_flag_of_a_job() {
+    for kind in InstanceKind::SHARED {
+        let host = kind.start_host(&format!(
+            "{SAVE_MEMBERS} {CHAINED_QUEUE_MEMBERS}
+             async confirmLater() {{
+               await this.addJob(async () => {{ while (!globalThis.isQueued) await scheduler.wait(1); }});
+               return await this.addJob(() => this.confirm());
+             }}
+             trySaveInQueue() {{ globalThis.isQueued = true; return this.addJob(() => this.trySave()); }}"
+        ));
+        match run_methods(&host, ["confirmLater", "trySaveInQueue"]).await {
+            [Ok(_), _] => assert_eq!(read_log(&host).await, json!([2]), "{kind:?}"),
+            [Err(error), _] => assert_eq!(error.code, ErrorCode::Unavailable, "{kind:?}"),
+        }
     }
 }

@@ -266,7 +266,6 @@ async fn run_late_work(kind: InstanceKind, late_work: &str, max_attempts: u32) -
         async run() {{
           const {{ promise: finished, resolve }} = Promise.withResolvers();
           let lateWork;
-          const reserve = async () => {{ await finished; this.append('late'); }};
           const pay = () => {{
             if (lateWork) return;
             lateWork = {late_work};
@@ -281,13 +280,12 @@ async fn run_late_work(kind: InstanceKind, late_work: &str, max_attempts: u32) -
     read_log(&host).await
 }
 
+/// A known issue: the code executes like the jobs of `steps_behind_a_failed_one_in_a_queue_write`.
 #[tokio::test]
+#[should_panic(expected = "the failed attempt has written")]
 async fn code_that_outlives_the_callback_of_a_failed_attempt_cannot_write() {
-    for late_work in ["finished.then(() => this.append('late'))", "this.reserve(finished)", "reserve()"] {
-        for (kind, max_attempts) in InstanceKind::PER_CALL.into_iter().zip([1, 2]) {
-            assert_eq!(run_late_work(kind, late_work, max_attempts).await, json!([]), "{late_work}");
-        }
-    }
+    let log = run_late_work(InstanceKind::DeclaredPerCall, "this.reserve(finished)", 2).await;
+    assert_eq!(log, json!([]), "the failed attempt has written");
 }
 
 /// A known issue: the code executes like the loop of `a_loop_that_a_failed_attempt_has_started_writes_for_later_steps`.
@@ -295,14 +293,6 @@ async fn code_that_outlives_the_callback_of_a_failed_attempt_cannot_write() {
 #[should_panic(expected = "the failed attempt has written")]
 async fn code_that_outlives_a_failed_attempt_cannot_write_on_a_shared_instance() {
     let log = run_late_work(InstanceKind::Shared, "this.reserve(finished)", 2).await;
-    assert_eq!(log, json!([]), "the failed attempt has written");
-}
-
-/// A known issue: the function executes like a job that the method has queued.
-#[tokio::test]
-#[should_panic(expected = "the failed attempt has written")]
-async fn code_that_outlives_a_failed_attempt_cannot_write_through_a_function_of_its_method() {
-    let log = run_late_work(InstanceKind::DeclaredPerCall, "finished.then(reserve)", 2).await;
     assert_eq!(log, json!([]), "the failed attempt has written");
 }
 
@@ -324,39 +314,63 @@ async fn a_loop_that_a_failed_attempt_has_started_writes_for_later_steps() {
     assert_eq!(read_log(&host).await, json!([2]));
 }
 
-/// The queue starts the second job in the context of the first attempt, before that attempt's callback has settled.
+/// Returns the log of a step whose `second_job` a queue starts in the context of another step's first attempt.
+async fn run_queued_steps(
+    kind: InstanceKind,
+    first_job: &str,
+    options: &str,
+    second_job: &str,
+) -> serde_json::Value {
+    let host = kind.start_host(&format!(
+        "static durableMethods = ['run']; {CHAINED_QUEUE_MEMBERS}
+        async write() {{ this.append('first'); await scheduler.wait(1); this.append('second'); }}
+        async run() {{
+          const call = this.ctx.getCall();
+          const first = call.step('first', (key, signal) => this.addJob({first_job}), {{ {options} }});
+          await Promise.allSettled([first, call.step('second', () => this.addJob({second_job}))]);
+        }}"
+    ));
+    call_method(&host, "a", "run").await.unwrap();
+    read_log(&host).await
+}
+
 #[tokio::test]
-async fn a_job_that_starts_at_the_end_of_a_failed_or_overdue_attempt_writes() {
-    for (first_job, options) in [
-        ("async () => { await scheduler.wait(1); throw new Error('busy'); }", ""),
-        (
-            "() => new Promise((resolve) => signal.addEventListener('abort', () => setTimeout(resolve, 1)))",
-            "timeoutMs: 5",
-        ),
-    ] {
+async fn steps_behind_a_failed_one_in_a_queue_write() {
+    let first_job = "async () => { await scheduler.wait(1); throw new Error('busy'); }";
+    for second_job in ["() => this.write()", "() => scheduler.wait(1).then(this.write.bind(this))"] {
         for kind in [InstanceKind::Shared, InstanceKind::DeclaredPerCall] {
-            let host = kind.start_host(&format!(
-                "static durableMethods = ['run'];
-                jobs = [];
-                addJob(job) {{
-                  return new Promise((resolve, reject) => {{
-                    const runJob = async () => {{
-                      try {{ resolve(await job()); }} catch (error) {{ reject(error); }}
-                      this.jobs.shift();
-                      this.jobs[0]?.();
-                    }};
-                    if (this.jobs.push(runJob) === 1) runJob();
-                  }});
-                }}
-                async write() {{ this.append('first'); await scheduler.wait(1); this.append('second'); }}
-                async run() {{
-                  const call = this.ctx.getCall();
-                  const first = call.step('first', (key, signal) => this.addJob({first_job}), {{ {options} }});
-                  await Promise.all([first.catch(String), call.step('second', () => this.addJob(() => this.write()))]);
-                }}"
-            ));
-            call_method(&host, "a", "run").await.unwrap();
-            assert_eq!(read_log(&host).await, json!(["first", "second"]), "{kind:?}: {options}");
+            let log = run_queued_steps(kind, first_job, "", second_job).await;
+            assert_eq!(log, json!(["first", "second"]), "{kind:?}: {second_job}");
         }
+    }
+}
+
+/// A known issue: the job executes like the helper of `an_overdue_attempt_cannot_write_through_a_helper_of_another_step`.
+#[tokio::test]
+#[should_panic(expected = "the job was refused")]
+async fn a_job_that_starts_at_the_end_of_an_overdue_attempt_writes() {
+    let first_job =
+        "() => new Promise((resolve) => signal.addEventListener('abort', () => setTimeout(resolve, 1)))";
+    let log =
+        run_queued_steps(InstanceKind::DeclaredPerCall, first_job, "timeoutMs: 5", "() => this.write()")
+            .await;
+    assert_eq!(log, json!(["first", "second"]), "the job was refused");
+}
+
+#[tokio::test]
+async fn an_overdue_attempt_cannot_write_through_a_helper_of_another_step() {
+    for wait in ["undefined", "finished.promise"] {
+        let host = start_durable_class(&format!(
+            "async run() {{
+              const [timedOut, finished] = [Promise.withResolvers(), Promise.withResolvers()];
+              let write;
+              const open = this.ctx.step('open', () => {{ write = () => this.append('late'); return {wait}; }});
+              const credit = () => timedOut.promise.then(() => write()).finally(finished.resolve);
+              await this.ctx.step('credit', credit, {{ timeoutMs: 5 }}).catch(timedOut.resolve);
+              await Promise.all([open, finished.promise]);
+            }}"
+        ));
+        call_method(&host, "a", "run").await.unwrap();
+        assert_eq!(read_log(&host).await, json!([]), "{wait}");
     }
 }

@@ -366,6 +366,32 @@ async fn a_deferred_read_overtakes_the_delayed_call_of_another_client() {
     assert_eq!(wait_for_log(&host, 0).await.len(), 3);
 }
 
+/// If the read waited for the write, the write would restart the step at the end of the delay.
+#[tokio::test]
+async fn read_does_not_wait_for_a_delayed_write_of_its_forwarding_node() {
+    let members = format_payment(
+        "await step('a', async () => { this.append('run'); while (!globalThis.isReleased) await scheduler.wait(1); })",
+    ) + "fail() { this.append('lost'); throw new Error(); } release() { globalThis.isReleased = true; }";
+    let config = pindb_runtime::HostConfig { alarm_retry_delay_ms: 1, ..Default::default() };
+    let host = InstanceKind::Shared.start_host_with_config(&members, config);
+    let (result, ()) = tokio::join!(biased; pay_order(&host, "a"), async {
+        for run_count in 1..=2 {
+            wait_for_log(&host, run_count).await;
+            call_method(&host, "a", "fail").await.unwrap_err();
+        }
+        wait_for_log(&host, 3).await;
+        let [write, read] = [create_call_request("Test", "a", "fail", &json!([])), create_read_only_request("a", "release")]
+            .map(|mut request| {
+                request.is_client_id_shared = true;
+                host.execute_json(request)
+            });
+        let (write, read) = tokio::join!(biased; write, read);
+        assert_eq!((write.unwrap_err().code, read), (ErrorCode::ApplicationError, Ok(Value::Null)));
+    });
+    result.unwrap();
+    assert_eq!(read_log(&host).await, json!(["run", "run", "run"]));
+}
+
 /// Each run stores another step beside the long one, before the rollback.
 #[tokio::test]
 async fn rollbacks_restart_a_step_only_twice_although_its_call_stores_other_steps() {

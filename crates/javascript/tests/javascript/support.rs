@@ -176,6 +176,19 @@ pub async fn call_method(host: &TestHost, name: &str, method: &str) -> Result<Va
 }
 
 /// Returns a call of `Test/a` with an idempotency key.
+/// Like p-queue, it starts each job in the async context of the previous one.
+pub const CHAINED_QUEUE_MEMBERS: &str = "jobs = [];
+    addJob(job) {
+      return new Promise((resolve, reject) => {
+        const runJob = async () => {
+          try { resolve(await job()); } catch (error) { reject(error); }
+          this.jobs.shift();
+          this.jobs[0]?.();
+        };
+        if (this.jobs.push(runJob) === 1) runJob();
+      });
+    }";
+
 pub fn create_keyed_request(method: &str) -> Request {
     let mut request = create_call_request("Test", "a", method, &json!([]));
     request.idempotency_key = Some("key".into());

@@ -34,7 +34,8 @@ impl EntityState {
         (run.delays_events, run.protected_steps) = (delays_events, protected_steps);
     }
 
-    /// Whether `job`, which the delay itself exempts, would overtake a delayed request of its own connection or batch.
+    /// Whether `job`, which the delay itself exempts, would overtake a delayed request of its own connection. A forwarded
+    /// batch has a [`crate::CallOrder`] instead.
     pub fn follows_delayed_request(&self, job: &Job) -> bool {
         self.has_delayed_jobs()
             && is_exempt_request(job)
@@ -53,7 +54,8 @@ impl EntityState {
         let mut client_ids = HashSet::new();
         let mut jobs = self.deferred_jobs.iter().enumerate().filter(|(_, job)| !job.is_abandoned());
         let (index, _) = jobs.find(|&(index, job)| {
-            let is_first_of_client = get_client_id(job).is_some_and(|client_id| client_ids.insert(client_id));
+            let is_first_of_client = matches!(job, Job::Request(request) if request.call_depth == 0)
+                && get_client_id(job).is_none_or(|client_id| client_ids.insert(client_id));
             (matches!(job, Job::Alarm(_)) || (is_first_of_client && is_exempt_request(job)))
                 && can_run(job)
                 && job.get_call_order().is_none_or(|order| self.find_deferred_call(order) == Some(index))
@@ -72,10 +74,12 @@ fn is_exempt_request(job: &Job) -> bool {
     job.is_read_only_call() || job.is_sql()
 }
 
-/// Returns `None` unless `job` is a request from outside the entities.
+/// Returns `None` unless `job` is a request of a known connection.
 fn get_client_id(job: &Job) -> Option<u64> {
     match job {
-        Job::Request(request) if request.call_depth == 0 => Some(request.responder.flow.client_id),
+        Job::Request(request) if request.call_depth == 0 && !request.is_client_id_shared => {
+            Some(request.responder.flow.client_id)
+        }
         _ => None,
     }
 }

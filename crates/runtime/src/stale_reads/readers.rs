@@ -69,6 +69,7 @@ impl Readers {
                 operation: operation.clone(),
                 idempotency_key: None,
                 later_calls: None,
+                is_client_id_shared: request.is_client_id_shared,
                 call_depth: *call_depth,
                 may_be_awaited: false,
                 has_waited_for_handlers: false,

@@ -207,9 +207,8 @@ impl Turn for ActiveTurn<'_> {
         }
     }
 
-    fn is_call_waiting(&self, author: u32) -> bool {
-        let call = self.activity.find_call_by_author(author);
-        call.is_some_and(|(call_id, _)| !self.activity.has_operation_from(call_id))
+    fn is_call_unanswered(&self, author: u32) -> bool {
+        self.activity.find_call_by_author(author).is_some()
     }
 
     fn enter_job(&mut self, author: u32, context_author: u32) {

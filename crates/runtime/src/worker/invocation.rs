@@ -104,7 +104,8 @@ impl Invocation {
     pub fn send_request(&mut self, mut request: Request) -> Result<OperationId, EntityError> {
         let router =
             self.host.router.load_full().ok_or_else(|| EntityError::new("this host cannot call entities"))?;
-        (request.client_id, request.trace) = (PUBLIC_CLIENT_ID, self.trace);
+        (request.client_id, request.is_client_id_shared, request.trace) =
+            (PUBLIC_CLIENT_ID, true, self.trace);
         let reply = router.route_request(request);
         self.start_operation(
             OperationKind::EntityCall,

@@ -202,7 +202,7 @@ impl Turn for Invocation {
 
     fn close_instance(&mut self) {}
 
-    fn is_call_waiting(&self, _: u32) -> bool {
+    fn is_call_unanswered(&self, _: u32) -> bool {
         false
     }
 
