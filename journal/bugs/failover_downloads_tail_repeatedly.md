@@ -10,6 +10,8 @@
 - **Second cause:** The test failed at seed 0 once the simulation stored replicas. A host that did not get the partition had run two warm-ups for it, and
   warm-ups had no such limit. The limit now applies to them too, and a host remembers a slow read of a partition for 60 s, since a later claim finds the
   indexes in memory.
+- **Third cause:** The test failed at seed 2 once other changes had shifted its timing. An early claim's slow read of the manifest was not recorded, and the
+  index was in memory from another partition of the same segment. Each read that keeps a manifest for a claim now records its duration.
 - **Tried:** A queue for the two duplicates still requested every range twice, as each waiter got its permit just before its own extent arrived.
 - **Cost:** After a slow claim, a successor without a copy starts its data reads only when it serves the partition. This was not benchmarked.
 - **Test:** `a_standby_downloads_a_large_tail_about_once_on_a_slow_link`, `hosts_that_compete_for_a_partition_on_a_slow_store_do_not_all_download_it`.

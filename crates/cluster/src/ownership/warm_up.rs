@@ -120,7 +120,6 @@ async fn warm_up_while_silent(cluster: &Cluster, partition: PartitionId) {
     let record_reads =
         || cluster.warm_manifests.lock().record_reads(partition, start_time, cluster.membership.get_time());
     let Some(manifest) = read_manifest(cluster, partition).await else { return };
-    record_reads();
     if cluster.followers.is_seeded(partition) {
         // A standby needs only the manifest's ETag, so that its claim is a single put.
         return;
@@ -260,12 +259,12 @@ pub(crate) async fn read_partition(
     }
 }
 
+/// Keeps the manifest for a claim, together with the duration of its read.
 pub(super) async fn read_manifest(cluster: &Cluster, partition: PartitionId) -> Option<PartitionManifest> {
+    let start_time = cluster.membership.get_time();
     let manifest = cluster.archive.read_checked_partition_manifest(partition).await.ok()??;
-    cluster.warm_manifests.lock().insert_manifest(
-        partition,
-        Some(manifest.clone()),
-        cluster.membership.get_time(),
-    );
+    let (now, mut warm) = (cluster.membership.get_time(), cluster.warm_manifests.lock());
+    warm.record_reads(partition, start_time, now);
+    warm.insert_manifest(partition, Some(manifest.clone()), now);
     Some(manifest)
 }
