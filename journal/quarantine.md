@@ -45,7 +45,10 @@ A node whose budget exceeds the free memory was killed by a heap within its limi
 | Name the entity where `pindb-exit` finds it | The kernel kills every process that shares the victim's memory, and so that one too. |
 | Record the entity in the bucket before its heap passes 64 MiB, and delete the record afterwards | The allocator would wait for the store. Two unrelated kills during a long job, or two failed deletions, would quarantine a healthy entity. |
 | **Refuse the growth of a large heap that the free memory cannot hold** | It misses a limit that the node cannot read, and memory that another program takes later. |
-| **Record large heaps only for 10 minutes after a takeover, and let the next successor refuse the recorded entity's** | Two nodes are still killed, and two more each time that the refusal ends. Two unrelated failures can keep a healthy entity below 64 MiB for 10 minutes. |
+| **Record large heaps only for 10 minutes after a takeover, and let the next successor refuse the recorded entity's** | Two nodes are still killed, and one more each minute until an operator acts. A kill more than 2 s after the growth is missed. Two unrelated failures, the second during a growth, keep a healthy entity below 64 MiB for a minute. |
 
-The last option removes both objections to the second. A healthy cluster never waits for the store, and a record only refuses a large heap for a while, so it needs no deletion and no operator.
+The last option removes both objections to the second. A healthy cluster never waits for the store, and a record only refuses a large heap for a while, so a wrong one needs no operator.
 It does not lead to a quarantine, because the evidence is a coincidence in time, and killed nodes may cost only time. With the kills of a supervisor at 200 MiB, two of seven nodes ended instead of four.
+
+The first version blamed any growth within 30 s of the failure, and refused for 10 minutes. A tester showed that an entity with a large cache always rebuilds it after a takeover, so two ordinary kills stopped it for that long.
+A record is now deleted 2 s after the growth ends.

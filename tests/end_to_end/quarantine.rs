@@ -14,6 +14,9 @@ export class Worker extends Entity {
   addEvent(name) { this.ctx.storage.sql.exec("INSERT INTO events VALUES (?)", name); }
   scheduleAlarm() { this.ctx.storage.setAlarm(Date.now()); }
   allocate(sizeMib) { return new Uint8Array(sizeMib << 20).length; }
+  async growForever() {
+    for (const blocks = [new Uint8Array(100 << 20)]; ; await scheduler.wait(100)) blocks.push(new Uint8Array(128 << 10));
+  }
   loopForever() { for (;;); }
   alarm() { this.loopForever(); }
 }
@@ -179,22 +182,34 @@ async fn operator_quarantines_an_entity_until_its_release() {
 #[tokio::test]
 async fn large_heap_is_refused_after_the_second_of_two_hosts_was_killed_beside_it() {
     let cluster = start_cluster().await;
-    let allocate = |name: &str, size_mib: u32| {
-        build_request(&cluster, &format!("{name}/call/allocate"), json!([size_mib]))
+    let archive = crate::deployments::open_archive(&cluster);
+    let allocate = |size_mib: u32| build_request(&cluster, "a/call/allocate", json!([size_mib]));
+    let kill_owner = async || cluster.stop_process(&find_live_owner(&cluster, "a").await, Signal::KILL).await;
+    let wait_for_record = async |is_present: bool| {
+        let check_record = async || {
+            let manifest: Option<Value> = archive.read_manifest("quarantine").await.unwrap();
+            (manifest.is_some_and(|manifest| manifest["large_heaps"].is_array()) == is_present).then_some(())
+        };
+        wait_until("the record has changed", check_record).await;
+        cluster.wait_for_full_ensemble(&cluster.get_entity("Worker", "a")).await;
     };
-    let kill_owner = async |name: &str| {
-        cluster.wait_for_full_ensemble(&cluster.get_entity("Worker", name)).await;
-        cluster.stop_process(&find_live_owner(&cluster, name).await, Signal::KILL).await;
-    };
-    // One failure beside a large heap is no evidence.
+    // Neither a first failure nor one after the growth is evidence.
     for _ in 0..2 {
-        assert_eq!(send_with_retries(allocate("a", 100)).await.0, 200);
-        kill_owner("a").await;
+        assert_eq!(send_with_retries(allocate(100)).await.0, 200);
+        wait_for_record(false).await;
+        kill_owner().await;
     }
-    assert_eq!(send_with_retries(allocate("a", 20)).await.0, 200);
-    let (status, body) = send_request(allocate("a", 100)).await;
+    assert_eq!(send_with_retries(allocate(100)).await.0, 200);
+    wait_for_record(false).await;
+    let growth = tokio::spawn(build_request(&cluster, "a/call/growForever", json!([])).send());
+    wait_for_record(true).await;
+    kill_owner().await;
+    growth.abort();
+
+    assert_eq!(send_with_retries(allocate(20)).await.0, 200);
+    let (status, body) = send_request(allocate(100)).await;
     assert_eq!((status, &body["error"]["outcome"]), (429, &json!("not_applied")), "{body}");
     assert!(body["error"]["message"].as_str().unwrap().contains("last host failed"), "{body}");
-    assert_eq!(send_with_retries(allocate("b", 100)).await.0, 200);
+    assert_eq!(send_with_retries(build_request(&cluster, "b/call/allocate", json!([100]))).await.0, 200);
     assert_eq!(list_crashes(&cluster).await, json!([]));
 }

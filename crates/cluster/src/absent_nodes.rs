@@ -26,6 +26,8 @@ pub(crate) struct AbsentNodes(Mutex<Option<Registrations>>);
 struct Registrations {
     /// The site is `None` for a removed node.
     sites: BTreeMap<NodeId, Option<SiteId>>,
+    /// The nodes that are known to be relays, and are not drained.
+    relay_ids: BTreeSet<NodeId>,
     /// The nodes whose registration was damaged at the last load, so that their site is unknown.
     damaged_ids: Vec<NodeId>,
 }
@@ -59,10 +61,13 @@ impl Cluster {
             (self.archive.read_manifest::<Registration>(&format_registration_path(&node_id)).await, node_id)
         });
         let mut reads = reads.buffered(CONCURRENT_READS);
-        let (mut sites, mut damaged_ids) = (Vec::new(), Vec::new());
+        let (mut sites, mut relay_ids, mut damaged_ids) = (Vec::new(), Vec::new(), Vec::new());
         while let Some((result, node_id)) = reads.next().await {
             match result {
                 Ok(registration) => {
+                    if registration.as_ref().is_some_and(|current| current.is_relay && !current.is_drained) {
+                        relay_ids.push(node_id.clone());
+                    }
                     let site = registration.filter(|current| !current.is_removed).map(|current| current.site);
                     sites.push((node_id, site));
                 }
@@ -80,6 +85,7 @@ impl Cluster {
         let mut registrations = self.absent_nodes.0.lock();
         let registrations = registrations.get_or_insert_default();
         registrations.sites.extend(sites);
+        registrations.relay_ids.extend(relay_ids);
         registrations.damaged_ids = damaged_ids;
         Ok(())
     }
@@ -98,9 +104,19 @@ impl Cluster {
         sites.into_iter().filter_map(|(node_id, site)| Some((node_id, site?))).collect()
     }
 
+    /// Returns the site of each absent node that is known to be a relay.
+    pub(crate) fn list_absent_relay_sites(&self) -> Vec<SiteId> {
+        let Registrations { sites, relay_ids, .. } = self.get_absent_registrations();
+        sites
+            .into_iter()
+            .filter(|(node_id, _)| relay_ids.contains(node_id))
+            .filter_map(|(_, site)| site)
+            .collect()
+    }
+
     /// Whether an absent node is in another site, or may be because its registration is damaged.
     pub(crate) fn has_absent_remote_nodes(&self) -> bool {
-        let Registrations { sites, damaged_ids } = self.get_absent_registrations();
+        let Registrations { sites, damaged_ids, .. } = self.get_absent_registrations();
         !damaged_ids.is_empty() || sites.values().flatten().any(|site| *site != self.membership.context.site)
     }
 
@@ -125,7 +141,7 @@ impl Cluster {
     pub(crate) async fn count_registered_nodes(&self) -> Option<usize> {
         self.load_absent_nodes_once().await.then(|| {
             // In this order, a node that joins between the two listings is not omitted.
-            let Registrations { sites, damaged_ids } = self.get_absent_registrations();
+            let Registrations { sites, damaged_ids, .. } = self.get_absent_registrations();
             sites.values().flatten().count() + damaged_ids.len() + self.list_nodes().len()
         })
     }

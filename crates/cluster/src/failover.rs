@@ -47,11 +47,10 @@ pub(crate) struct FailoverState {
 }
 
 impl Cluster {
-    /// Returns each failed host from which this one has taken over within `max_age`, and the time since then.
-    pub fn list_takeovers(&self, max_age: Duration) -> Vec<(NodeId, Duration)> {
-        let (mut times, now) = (self.failover.takeover_times.lock(), self.membership.get_time());
-        times.retain(|_, time| now < *time + max_age);
-        times.iter().map(|(node_id, time)| (node_id.clone(), now.saturating_sub(*time))).collect()
+    /// Returns each failed host from which this one has taken over within `max_age`.
+    pub fn list_failed_predecessors(&self, max_age: Duration) -> Vec<NodeId> {
+        let (times, now) = (self.failover.takeover_times.lock(), self.membership.get_time());
+        times.iter().filter(|(_, time)| now < **time + max_age).map(|(node_id, _)| node_id.clone()).collect()
     }
 }
 

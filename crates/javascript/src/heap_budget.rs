@@ -49,7 +49,7 @@ impl HeapBudget {
     pub fn create_error(self) -> EntityError {
         let message = format!(
             "this host's JavaScript heaps fill their share of node.memory_mib ({} MiB) or its free memory, \
-             or this entity's last host failed while its heap was large",
+             or this entity's last host failed while its heap was growing",
             self.max_mib
         );
         EntityError::new(message).with_code(ErrorCode::Overloaded)

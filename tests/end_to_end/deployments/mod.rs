@@ -161,7 +161,7 @@ fn create_flight_source(class: &str, migrations: &[&str]) -> String {
     )
 }
 
-fn open_archive(cluster: &TestCluster) -> Archive {
+pub fn open_archive(cluster: &TestCluster) -> Archive {
     let config_text =
         std::fs::read_to_string(cluster.get_data_directory().join("config/node-1.toml")).unwrap();
     let config = NodeConfig::from_table(config_text.parse().unwrap(), &[]).unwrap();

@@ -15,6 +15,8 @@ use super::{CallResult, has_stored_key};
 #[derive(Clone, Copy, Default)]
 struct CallState {
     entity_hash: u64,
+    /// The position among the calls to its entity, from 1.
+    number: u64,
     /// Set for a routed call that can write and has an idempotency key.
     key_hash: Option<u128>,
     is_finished: bool,
@@ -55,7 +57,9 @@ impl BatchOrder {
 
     pub fn add_call(self: &Arc<Self>, key: &EntityKey) -> BatchPosition {
         let (calls, entity_hash) = (&mut self.state.lock().calls, key.partition_hash());
-        calls.push(CallState { entity_hash, ..CallState::default() });
+        let number =
+            calls.iter().rfind(|call| call.entity_hash == entity_hash).map_or(0, |call| call.number) + 1;
+        calls.push(CallState { entity_hash, number, ..CallState::default() });
         BatchPosition { batch: self.clone(), index: calls.len() - 1, entity_hash }
     }
 }
@@ -91,7 +95,7 @@ impl BatchPosition {
         // An earlier call that has ended without a reply can still reach the owner, which must then refuse it.
         let follows_routed_call =
             || calls[..self.index].iter().any(|call| call.is_routed && call.entity_hash == self.entity_hash);
-        let to_number = |index: usize| index as u64 + 1;
+        let to_number = |index: usize| calls[index].number;
         (predecessor.is_some() || has_successor() || follows_routed_call()).then(|| {
             CallOrder::new(
                 self.batch.id ^ self.entity_hash,
@@ -199,10 +203,10 @@ mod tests {
         assert!(other.begin_local_attempt(&requests[1]) && !second.begin_local_attempt(&requests[2]));
         assert_eq!(first.begin_routed_attempt(&requests[0]), create_order(1, 0));
         assert_eq!(other.begin_routed_attempt(&requests[1]), None);
-        assert_eq!(third.begin_routed_attempt(&requests[3]), create_order(4, 3));
+        assert_eq!(third.begin_routed_attempt(&requests[3]), create_order(3, 2));
         drop(second);
-        assert_eq!(third.begin_routed_attempt(&requests[3]), create_order(4, 1));
-        let expected_order = create_order(4, 0);
+        assert_eq!(third.begin_routed_attempt(&requests[3]), create_order(3, 1));
+        let expected_order = create_order(3, 0);
         drop(first);
         assert_eq!(third.begin_routed_attempt(&requests[3]), expected_order);
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::Membership;
 use crate::fact::Fact;
 use crate::messages::{Notify, send_message};
-use crate::node_record::NodeDescription;
+use crate::node_record::{NodeDescription, Role};
 
 pub(super) const NODE_DIRECTORY: &str = "cluster/nodes";
 const LOG_DIRECTORY: &str = "logs";
@@ -61,6 +61,9 @@ pub(crate) struct Registration {
     /// The hot entities of `partitions`, whose pages the next process prepares.
     #[serde(default)]
     pub hot_keys: Vec<EntityKey>,
+    /// Whether the process has the relay role. Protocol versions below 5 drop it.
+    #[serde(default)]
+    pub is_relay: bool,
     /// Whether an operator drained the node.
     pub is_drained: bool,
     /// Whether an operator removed the node permanently.
@@ -135,6 +138,7 @@ pub(crate) async fn replace_damaged_registration(
         log_ids,
         partitions: Vec::new(),
         hot_keys: Vec::new(),
+        is_relay: false,
         is_drained: false,
         is_removed: true,
     };
@@ -145,11 +149,11 @@ pub(crate) async fn replace_damaged_registration(
 pub(crate) async fn register_node(
     membership: &Membership,
     archive: &Archive,
-    NodeDescription { peer_address, url, .. }: &NodeDescription,
+    NodeDescription { peer_address, url, roles }: &NodeDescription,
 ) -> Result<Registration, ArchiveError> {
     let path = format_registration_path(membership.node_id());
     let boot_id = membership.context.instance.boot_id;
-    let site = &membership.context.site;
+    let (site, is_relay) = (&membership.context.site, roles.contains(&Role::Relay));
     let first = Registration {
         incarnation: 1,
         boot_id,
@@ -160,6 +164,7 @@ pub(crate) async fn register_node(
         partitions: Vec::new(),
         hot_keys: Vec::new(),
         format_version: FormatVersion,
+        is_relay,
         is_drained: false,
         is_removed: false,
     };
@@ -178,6 +183,7 @@ pub(crate) async fn register_node(
             site: site.clone(),
             peer_address: Some(peer_address.into()),
             url: Some(url.into()),
+            is_relay,
             ..current.clone()
         })
     });

@@ -23,22 +23,22 @@ const OWN_SITE_LIMIT: usize = WRITE_QUORUM - 1;
 
 impl Cluster {
     /// Whether `OWN_SITE_LIMIT` applies, which it does if the other sites could take over this site's partitions: they
-    /// are two or more, and have a quorum of relays. A node that is down, unreachable or absent may be running, so it counts.
+    /// are two or more, and have more than a quorum of relays, since a host is not its own relay. A relay that is down,
+    /// unreachable or absent may be running, so it counts.
     pub(crate) fn has_own_site_limit(&self) -> bool {
         // In this order, a relay that joins between the two listings is not omitted.
-        let absent_nodes = self.list_absent_nodes();
+        let absent_sites = self.list_absent_relay_sites();
         let directory = self.membership.read_directory();
         let relays = directory.iter_nodes().filter(|entry| {
             entry.record.is_relay
                 && matches!(entry.record.state, NodeState::Active | NodeState::Down)
                 && (entry.is_available() || !Mutation::LiftOwnSiteLimit.is_active())
         });
-        let relay_sites =
-            relays.map(|entry| &entry.record.site).chain(absent_nodes.iter().map(|(_, site)| site));
+        let relay_sites = relays.map(|entry| &entry.record.site).chain(&absent_sites);
         let mut sites = BTreeSet::new();
         relay_sites.filter(|site| **site != self.membership.context.site).enumerate().any(|(index, site)| {
             sites.insert(site);
-            sites.len() >= 2 && index + 1 >= WRITE_QUORUM
+            sites.len() >= 2 && index >= WRITE_QUORUM
         })
     }
 

@@ -408,3 +408,31 @@ mod mutations {
         distant_host_connects_to_its_relays_and_gets_no_probation();
     }
 }
+
+#[test]
+fn site_serves_alone_if_the_other_sites_have_too_few_nodes_to_take_over() {
+    run_in_virtual_time(async {
+        let mut fleet = start_sites(&[4, 2, 1], 4, |_| {}).await;
+        let keys = list_owned_keys(&fleet, 0);
+        [1, 2, 4].into_iter().for_each(|index| fleet.crash_node(index));
+        sleep(Duration::from_secs(30)).await;
+        assert!(keys.iter().all(|key| fleet.get_owner(key).is_some()));
+    });
+}
+
+#[test]
+fn restarted_site_serves_although_remote_nodes_that_are_no_relays_are_down() {
+    run_in_virtual_time(async {
+        let mut fleet = Fleet::new(build_config(6, 3, 0));
+        fleet.define_nodes(6, &[Role::Host]);
+        fleet.define_nodes(12, &[Role::Relay]);
+        let main_nodes = (0..18).step_by(3);
+        fleet.start_nodes(main_nodes.clone().chain([1, 2, 4, 5])).await;
+        assert_within(&fleet, 15, "the cold start", |fleet| !list_owned_keys(fleet, 0).is_empty()).await;
+        let keys = list_owned_keys(&fleet, 0);
+        main_nodes.clone().chain([1, 2, 4, 5]).for_each(|index| fleet.crash_node(index));
+        fleet.start_nodes(main_nodes).await;
+        sleep(Duration::from_secs(60)).await;
+        assert!(keys.iter().all(|key| fleet.get_owner(key).is_some()));
+    });
+}
