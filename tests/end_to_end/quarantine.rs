@@ -181,7 +181,7 @@ async fn operator_quarantines_an_entity_until_its_release() {
 
 #[tokio::test]
 async fn large_heap_is_refused_after_the_second_of_two_hosts_was_killed_beside_it() {
-    let cluster = start_cluster().await;
+    let cluster = TestCluster::start_with_source(APPLICATION, &["--nodes", "9", "--sites", "9"]).await;
     let archive = crate::deployments::open_archive(&cluster);
     let allocate = |size_mib: u32| build_request(&cluster, "a/call/allocate", json!([size_mib]));
     let kill_owner = async || cluster.stop_process(&find_live_owner(&cluster, "a").await, Signal::KILL).await;

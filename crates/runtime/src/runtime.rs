@@ -226,7 +226,11 @@ impl Runtime {
                 || drain.admit_request(&self.host.handlers.get_handler(submission.handler_id)));
         let submission = slot.submit_request(submission, create_job);
         match order {
-            Some(order) => Box::pin(incoming_streams.submit_in_order(order, is_admitted, submission)).await,
+            Some(order) => {
+                let is_repetition = request.later_calls.is_some();
+                Box::pin(incoming_streams.submit_in_order(order, is_admitted, is_repetition, submission))
+                    .await
+            }
             None if is_admitted => submission.await,
             None => Err(CallError::not_owner()),
         }
