@@ -12,7 +12,7 @@ so a busy instance and a `DurableObject` kept a flag that described an undone wr
 | Stamp changed objects, and search from the instance after a rollback (chosen, and the only one built) | A store costs one comparison. The stamps occupy padding. The search runs only if the callback has written and has changed some older object. |
 
 Stores of the built-ins do not count, since they track handlers. The first version therefore missed `reverse`, `shift`, `sort` and `splice`, which a built-in wraps.
-Module-level variables, static fields, and state that built-ins keep, such as a `Headers` object's, are not covered. A plain cache that the callback fills counts like a flag.
+Module-level variables, static fields, the frames of generators, and state that built-ins keep, such as a `Headers` object's, are not covered. A plain cache that the callback fills counts like a flag.
 
 The first version searched every object. [Drizzle's cache of column names](bugs/drizzle_constraint_error_ends_other_calls.md) then ended the instance at each refused insert.
 
