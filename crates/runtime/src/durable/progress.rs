@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use pindb_protocol::Mutation;
 use serde::{Deserialize, Serialize};
 
 use super::event_delay::starts_event_delay;
@@ -122,6 +123,9 @@ impl DurableProgress {
         if let Some(progress) = self.0.get_mut(&id) {
             progress.pending_steps.retain(|step| step.name != name);
             progress.step_grace_periods.remove(name);
+            if Mutation::ForgetStepGracePeriods.is_active() {
+                progress.step_grace_periods.clear();
+            }
             (progress.rollback_count, progress.grace_period) = (0, None);
         }
     }

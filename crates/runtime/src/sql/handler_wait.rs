@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
+use pindb_protocol::Mutation;
 use tokio::time::Instant;
 
 use crate::idempotency::Fingerprint;
@@ -30,6 +31,7 @@ pub(crate) struct GracePeriod {
 
 impl GracePeriod {
     pub fn start_after(previous: Option<Self>, now: Instant) -> Self {
+        let previous = previous.filter(|_| !Mutation::NeverDoubleGracePeriods.is_active());
         let duration = previous.map_or(MIN_GRACE_PERIOD, |period| MAX_GRACE_PERIOD.min(period.duration * 2));
         Self { duration, end_time: now + duration }
     }
@@ -157,6 +159,9 @@ impl EntityState {
     /// Precedes the end of the instance by a write.
     pub fn start_grace_periods(&mut self) {
         let (Some(instance), Some(stored)) = (&self.instance, &mut self.stored) else { return };
+        if Mutation::SkipGracePeriods.is_active() {
+            return;
+        }
         if instance.activity.running_alarm.is_some() {
             let previous = stored.alarm_grace_period.as_deref().copied();
             stored.alarm_grace_period = Some(Box::new(GracePeriod::start_after(previous, Instant::now())));

@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 /// What an SQL write adds to the balance. A handler adds 1.
 const WRITE_AMOUNT: i64 = 1_000_000;
+const SEED_COUNT: u64 = 40;
 
 #[derive(Default)]
 struct LongHandler {
@@ -55,7 +56,12 @@ impl Entity for Account {
                 if matches!(event, Event::Call { .. }) {
                     turn.begin_step(call_id, "work")?;
                 }
-                self.long_handler.start_count.fetch_add(1, Relaxed);
+                let start_count = self.long_handler.start_count.fetch_add(1, Relaxed);
+                if matches!(event, Event::Call { method: "runWithOtherSteps", .. }) {
+                    let name = format!("other {start_count}");
+                    turn.begin_step(call_id, &name)?;
+                    turn.finish_step(call_id, &name, "null")?;
+                }
                 self.timers.insert(turn.start_timer(self.long_handler.duration)?, (call_id, true));
             }
             Event::OperationCompleted { operation_id, .. } => {
@@ -75,8 +81,8 @@ impl Entity for Account {
 fn start_account_host(long_handler: Arc<LongHandler>) -> TestHost {
     let definition = ClassDefinition {
         name: "Account".into(),
-        methods: ["schedule", "deposit", "run"].map(String::from).into(),
-        durable_methods: ["run".into()].into(),
+        methods: ["schedule", "deposit", "run", "runWithOtherSteps"].map(String::from).into(),
+        durable_methods: ["run", "runWithOtherSteps"].map(String::from).into(),
         migrations: vec!["CREATE TABLE account (balance); INSERT INTO account VALUES (0)".into()],
         ..Default::default()
     };
@@ -144,9 +150,63 @@ async fn run_random_writes(seed: u64) -> bool {
 
 #[tokio::test(start_paused = true)]
 async fn random_sql_writes_are_kept_and_starve_neither_calls_nor_a_long_handler() {
-    for seed in 0..40 {
+    for seed in 0..SEED_COUNT {
         assert!(run_random_writes(seed).await, "seed {seed}");
     }
+}
+
+/// Sends short writes without a pause beside the endless handler that `method` starts. Returns the whole seconds between
+/// the first four that succeed, each of which restarts the handler.
+async fn measure_grace_periods(method: &str) -> Vec<u64> {
+    let long_handler = Arc::new(LongHandler { duration: Duration::from_hours(1), ..Default::default() });
+    let host = start_account_host(long_handler.clone());
+    let statements = json!([{ "sql": "UPDATE account SET balance = balance + 1" }]);
+    let send_writes = async {
+        let mut write_times = Vec::new();
+        for start_count in 1..=4 {
+            // The wall clock skips the handler's backoff.
+            host.environment.set_wall_clock_offset_ms(i64::from(start_count) * 60_000);
+            while long_handler.start_count.load(Relaxed) < start_count {
+                sleep(Duration::from_millis(10)).await;
+            }
+            loop {
+                let mut request = create_sql_request("Account", "a", &statements);
+                request.timeout_ms = Some(200);
+                let Err(error) = host.runtime.execute(request).await else { break };
+                assert_eq!(error.outcome, Outcome::NotApplied, "{error}");
+            }
+            write_times.push(Instant::now());
+        }
+        write_times
+    };
+    let (_, write_times) = tokio::join!(host.call_method("Account", "a", method, json!([])), send_writes);
+    write_times.windows(2).map(|times| (times[1] - times[0]).as_secs()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn grace_period_lasts_20_s_and_doubles_with_each_restart() {
+    for method in ["schedule", "run", "runWithOtherSteps"] {
+        assert_eq!(measure_grace_periods(method).await, [20, 40, 80], "{method}");
+    }
+}
+
+#[cfg(feature = "mutations")]
+#[tokio::test(start_paused = true)]
+async fn each_mutation_of_the_grace_periods_is_caught() {
+    use pindb_protocol::Mutation;
+    for mutation in [Mutation::SkipGracePeriods, Mutation::NeverDoubleGracePeriods] {
+        Mutation::set_active(Some(mutation));
+        // Even seeds start an alarm, and odd ones a durable call.
+        for first_seed in [0, 1] {
+            let mut is_caught = false;
+            for seed in (first_seed..SEED_COUNT).step_by(2) {
+                is_caught = is_caught || !run_random_writes(seed).await;
+            }
+            assert!(is_caught, "no seed from {first_seed} catches {mutation:?}");
+        }
+    }
+    Mutation::set_active(Some(Mutation::ForgetStepGracePeriods));
+    assert!(measure_grace_periods("runWithOtherSteps").await.iter().all(|seconds| *seconds < 20));
 }
 
 /// The second write resumes at the end of the grace period of 20 s, with `timeout_ms` less 18 s left.
