@@ -44,6 +44,8 @@ struct ModelConnection {
     ticket: Option<Ticket>,
     flag: WakeupFlag,
     usage: Usage,
+    /// Since when the connection has had input without a turn.
+    wait_start_time: Option<Instant>,
 }
 
 #[derive(Debug, Default)]
@@ -55,6 +57,8 @@ struct ModelResult {
     refused_count: usize,
     longest_cold_delay: Duration,
     longest_round: Duration,
+    /// The longest time for which any connection had input without a turn.
+    longest_wait: Duration,
     /// From the end of the storm until all input has been read.
     drain_duration: Duration,
 }
@@ -95,6 +99,7 @@ fn run_storm(seed: u64, storm: &Storm) -> ModelResult {
         ticket: None,
         flag: WakeupFlag::new(),
         usage: Usage::Light,
+        wait_start_time: None,
     }));
     let start_time = Instant::now();
     let (mut now, end_time, mut hot_count, mut cold_count) = (start_time, start_time + STORM_DURATION, 0, 0);
@@ -114,6 +119,7 @@ fn run_storm(seed: u64, storm: &Storm) -> ModelResult {
         }
         for connection in connections.iter_mut().filter(|connection| !connection.input.is_empty()) {
             connection.lag.record_input(now, queue.get_backlog_start_time());
+            connection.wait_start_time.get_or_insert(now);
             if connection.ticket.is_none() {
                 connection.ticket = Some(queue.insert_waiter(connection.create_waiter(now, storm.mutation)));
             }
@@ -123,6 +129,8 @@ fn run_storm(seed: u64, storm: &Storm) -> ModelResult {
         while let Some(index) = connections.iter().position(|connection| connection.flag.is_set()) {
             let (connection, turn_start_time) = (&mut connections[index], now);
             assert!(connection.flag.clear() && queue.can_read(connection.ticket));
+            let wait_start_time = connection.wait_start_time.take().expect("only a waiter is woken");
+            result.longest_wait = result.longest_wait.max(now - wait_start_time);
             let input_count = connection.input.len().min(REQUESTS_PER_READ);
             for input in connection.input.drain(..input_count) {
                 let send_time = match input {
@@ -161,6 +169,7 @@ fn run_storm(seed: u64, storm: &Storm) -> ModelResult {
             }
             queue.end_turn(connection.ticket.take(), turn_start_time, now);
             if !connection.input.is_empty() {
+                connection.wait_start_time = Some(now);
                 connection.ticket = Some(queue.insert_waiter(connection.create_waiter(now, storm.mutation)));
             }
             queue.select_next(now);
@@ -182,11 +191,21 @@ fn create_storm(seed: u64) -> Storm {
     }
 }
 
+fn create_mild_storm(seed: u64) -> Storm {
+    let mut random = StdRng::seed_from_u64(seed);
+    let (connection_count, load_factor) = (random.random_range(16..48), random.random_range(1.2..3.0));
+    Storm { connection_count, load_factor, ..create_storm(seed) }
+}
+
 #[test]
 fn a_saturated_loop_routes_timely_calls_in_short_rounds_and_refuses_the_rest() {
-    for seed in 0..4 {
-        let result = run_storm(seed, &create_storm(seed));
-        let summary = format!("seed {seed}: {result:?}");
+    let storms = (0..8).flat_map(|seed| [(seed, create_storm(seed)), (seed, create_mild_storm(seed))]);
+    for (seed, storm) in storms {
+        let result = run_storm(seed, &storm);
+        let summary = format!("seed {seed}, load factor {}: {result:?}", storm.load_factor);
+        // The lagging connections take turns in at least a twelfth of the time.
+        let max_turn_duration = ROUTING_COST * REQUESTS_PER_READ as u32;
+        assert!(result.longest_wait < 12 * max_turn_duration * storm.connection_count as u32, "{summary}");
         assert!(
             result.timely_count as f64 > CAPACITY * STORM_DURATION.as_secs_f64() / 2.0 / 3.0,
             "{summary}"
