@@ -31,6 +31,12 @@ async fn the_loss_of_one_of_three_buckets_causes_no_violation() {
     check_random_faults(&["--scenario=bucket-loss"]).await;
 }
 
+/// In this scenario, each ledger's creation is a commit of its own.
+#[tokio::test(flavor = "multi_thread")]
+async fn failovers_cause_no_violation_after_a_migration_with_a_random_value() {
+    check_random_faults(&["--scenario=recoverer-death"]).await;
+}
+
 async fn check_random_faults(options: &[&str]) {
     // The directory remains after a failure, with the history and the logs.
     let directory = TempDir::with_prefix("pindb-chaos-").unwrap().keep();

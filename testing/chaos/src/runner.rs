@@ -75,7 +75,11 @@ pub async fn run_scenario(options: &RunOptions, history_path: &Path) -> anyhow::
         overrides,
     };
     let recorder = Recorder::create(history_path, &generate_run_id(), 0)?;
-    let application = LocalApplication { bundle: create_bundle(0), secrets: [].into() };
+    if options.scenario.has_random_migration {
+        recorder.record_event(Event::Migration);
+    }
+    let bundle = create_bundle(0, options.scenario.has_random_migration);
+    let application = LocalApplication { bundle, secrets: [].into() };
     let cluster = LocalCluster::start_with_buckets(
         cluster_options,
         Some(&application),

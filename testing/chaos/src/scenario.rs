@@ -24,6 +24,8 @@ pub struct Scenario {
     pub(crate) optional_settings: &'static [&'static [&'static str]],
     pub(crate) requirements: &'static [Requirement],
     pub(crate) bucket_count: usize,
+    /// Whether the ledger's first migration stores a random value, which gives each creation its own commit.
+    pub(crate) has_random_migration: bool,
     pub workload: WorkloadConfig,
 }
 
@@ -72,6 +74,7 @@ const fn define_scenario(
         optional_settings: &[FREQUENT_SEGMENTS],
         requirements: &[],
         bucket_count: 1,
+        has_random_migration: false,
         workload: WorkloadConfig::DEFAULT,
     }
 }
@@ -87,6 +90,10 @@ impl Scenario {
 
     const fn with_three_buckets(self) -> Self {
         Self { bucket_count: 3, ..self }
+    }
+
+    const fn with_random_migration(self) -> Self {
+        Self { has_random_migration: true, ..self }
     }
 
     const fn with_data(self, preload_mb: u32, hot_append_kb: u32) -> Self {
@@ -131,7 +138,8 @@ pub const SCENARIOS: &[Scenario] = &[
         "The network splits, or loses links in one direction",
         &[&[SplitNetwork], &[BlockRandomLinks], &[SplitNetwork, KillOwner]],
     ),
-    define_scenario("recoverer-death", "The recoverer dies at a random step", &[&[KillRecoverer]]),
+    define_scenario("recoverer-death", "The recoverer dies at a random step", &[&[KillRecoverer]])
+        .with_random_migration(),
     define_scenario(
         "racing-recoverers",
         "The recoverer pauses, and resumes beside a second one",

@@ -124,7 +124,7 @@ pub enum Event {
         description: String,
         interval: Interval,
     },
-    /// A deployment with one more migration, which may add a commit to each entity.
+    /// A deployment with one more migration, or a first one with a random value. It may add a commit to each entity.
     Migration,
     Condition {
         condition: Condition,

@@ -2,7 +2,7 @@ CREATE TABLE entries (position INTEGER PRIMARY KEY, id INTEGER NOT NULL, block_c
 -- Not unique: a write that is applied twice must be stored twice.
 CREATE INDEX entries_by_id ON entries (id);
 CREATE TABLE blocks (position INTEGER PRIMARY KEY, update_count INTEGER NOT NULL DEFAULT 0, data BLOB NOT NULL);
--- A random value would give the creation its own commit, which the check of sequences does not count.
+-- A random value would give the creation its own commit, which needs an `Event::Migration` in the history.
 INSERT INTO blocks (data) VALUES (zeroblob(1000));
 
 -- Each entry extends the digest, adds block_count blocks, and changes one block anywhere in the file.
