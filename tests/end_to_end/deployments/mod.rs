@@ -106,23 +106,37 @@ async fn host_that_missed_a_deployment_loads_it_for_a_migrated_entity() {
     let path = format!("/v1/entities/Counter/site:{}:c/call/addEvent", owner.site);
     let add_event = async || send_request(cluster.build_request(&owner.id, Method::POST, &path)).await.1;
     assert_eq!(add_event().await["result"]["version"], 2);
-    let first_version = write_application(&create_source(1, ""));
-    cluster
-        .run_command(&["deploy", first_version.path().to_str().unwrap(), "--force"])
-        .await
-        .expect_success();
-    assert_eq!(add_event().await["error"]["code"], "schema_too_new");
-
-    // The deploying node reaches the object store, but cannot announce the deployment.
+    let (first_version, mut event_count) = (write_application(&create_source(1, "")), 1);
     let other_ids: Vec<_> = cluster.file.nodes[..4].iter().map(|node| &node.id).collect();
-    cluster.set_node_faults(&deploying_node.id, json!({ "blocked_nodes": other_ids })).await;
-    let redeployment =
-        cluster.build_request(&deploying_node.id, Method::POST, "/v1/deployments/rollback?id=2");
-    let (_, body) = send_request(redeployment).await;
-    assert!(body["pending_nodes"].get(&owner.id).is_some(), "{body}");
+    // The first running node polls the manifest every 10 s. If it does so before the call, the owner has missed nothing.
+    wait_until("the owner has missed the deployment", async || {
+        cluster
+            .run_command(&["deploy", first_version.path().to_str().unwrap(), "--force"])
+            .await
+            .expect_success();
+        assert_eq!(add_event().await["error"]["code"], "schema_too_new");
 
-    assert_eq!(add_event().await["error"]["code"], "unavailable");
-    assert_eq!(add_event().await["result"], json!({ "count": 2, "version": 2 }));
+        // The deploying node reaches the object store, but cannot announce the deployment.
+        cluster.set_node_faults(&deploying_node.id, json!({ "blocked_nodes": other_ids })).await;
+        let redeployment =
+            cluster.build_request(&deploying_node.id, Method::POST, "/v1/deployments/rollback?id=2");
+        let (_, body) = send_request(redeployment).await;
+        assert!(body["pending_nodes"].get(&owner.id).is_some(), "{body}");
+
+        let mut response = add_event().await;
+        let has_missed_deployment = response["error"]["code"] == "unavailable";
+        if has_missed_deployment {
+            response = add_event().await;
+        }
+        event_count += 1;
+        assert_eq!(response["result"], json!({ "count": event_count, "version": 2 }), "{response}");
+        if !has_missed_deployment {
+            cluster.set_node_faults(&deploying_node.id, json!({})).await;
+            cluster.wait_until_ready(&deploying_node.id).await;
+        }
+        has_missed_deployment.then_some(())
+    })
+    .await;
 }
 
 #[tokio::test]
