@@ -462,21 +462,55 @@ async fn a_lagging_connection_gets_repeated_refusals_without_effect_and_only_for
     assert_eq!(call_method(&cluster, "hot", "countEntries", 0).await, success_count);
 }
 
+/// Sends the head of a call to `append` with `timeout_ms`, and returns once the node has read it. Returns the connection
+/// and the call's DATA frame.
+async fn send_call_head(cluster: &TestCluster, name: &str, timeout_ms: u64) -> (TcpStream, Vec<u8>) {
+    const HEAD_END_INDEX: usize = 9;
+    let frames = encode_call(&build_call(cluster, OWNER, name, "append", 0).build().unwrap(), 1);
+    let (body_frame, timeout_text) = (encode_frame(0, 1, 1, b"[0]"), timeout_ms.to_string());
+    let block = &frames[HEAD_END_INDEX..frames.len() - body_frame.len()];
+    let block = [block, b"\x00\x10pindb-timeout-ms", &[timeout_text.len() as u8], timeout_text.as_bytes()];
+    let mut stream = send_unread_requests(cluster, "/", 0).await;
+    // The response to the second stream shows that the node has read the first one's head.
+    let other_call = build_call(cluster, OWNER, name, "countEntries", 0).build().unwrap();
+    let frames = [encode_frame(1, 4, 1, &block.concat()), encode_call(&other_call, 3)];
+    stream.write_all(&frames.concat()).await.unwrap();
+    assert_eq!(read_response_body(&mut stream).await.0, 3);
+    (stream, body_frame)
+}
+
+/// The node is paused beyond the call's timeout while it reads the frames of an unknown type that precede the body. If it
+/// has emptied the socket by then, the connection does not lag and the call may run, so each attempt has its own entity.
+#[tokio::test]
+async fn a_call_whose_body_waits_in_a_lagging_connection_beyond_its_timeout_never_runs() {
+    const TIMEOUT_MS: u64 = 1000;
+    let cluster =
+        start_cluster("--set http.read_timeout_ms=600000 --set log.failure_timeout_ms=300000").await;
+    let (padding, mut names) =
+        (encode_frame(0xf0, 0, 0, b"").repeat(1 << 20), (0..).map(|index| format!("{index}")));
+    let (name, error) = wait_until("a late body is refused", async || {
+        let name = names.next()?;
+        let (mut stream, body_frame) = send_call_head(&cluster, &name, TIMEOUT_MS).await;
+        stream.write_all(&padding).await.unwrap();
+        cluster.send_signal(OWNER, Signal::STOP);
+        let resume_owner = async {
+            tokio::time::sleep(Duration::from_millis(TIMEOUT_MS + 100)).await;
+            cluster.send_signal(OWNER, Signal::CONT);
+        };
+        tokio::join!(stream.write_all(&body_frame), resume_owner).0.unwrap();
+        let error = read_response_body(&mut stream).await.1["error"].take();
+        error["message"].as_str()?.contains("waited too long to be read").then_some((name, error))
+    })
+    .await;
+    assert_eq!((&error["code"], &error["outcome"]), (&json!("overloaded"), &json!("not_applied")), "{error}");
+    assert_eq!(call_method(&cluster, &name, "countEntries", 0).await, 0);
+}
+
 /// The client sends the body only after the call's timeout.
 #[tokio::test]
 async fn a_calls_timeout_excludes_its_upload() {
-    const HEAD_END_INDEX: usize = 9;
     let cluster = start_cluster("").await;
-    let call = build_call(&cluster, OWNER, "cold", "append", 0).build().unwrap();
-    let frames = encode_call(&call, 1);
-    let body_frame = encode_frame(0, 1, 1, b"[0]");
-    let block = &frames[HEAD_END_INDEX..frames.len() - body_frame.len()];
-    let head_frame = encode_frame(1, 4, 1, &[block, b"\x00\x10pindb-timeout-ms\x045000"].concat());
-    let mut stream = send_unread_requests(&cluster, "/", 0).await;
-    // The response to the second stream shows that the node has read the first one's head.
-    let other_call = build_call(&cluster, OWNER, "cold", "countEntries", 0).build().unwrap();
-    stream.write_all(&[head_frame, encode_call(&other_call, 3)].concat()).await.unwrap();
-    assert_eq!(read_response_body(&mut stream).await.0, 3);
+    let (mut stream, body_frame) = send_call_head(&cluster, "cold", 5000).await;
     tokio::time::sleep(Duration::from_millis(5100)).await;
     stream.write_all(&body_frame).await.unwrap();
     let (_, body) = read_response_body(&mut stream).await;

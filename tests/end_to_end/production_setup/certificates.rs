@@ -8,9 +8,9 @@ use super::{
     APPLICATION, create_node_command, initialize_cluster, run_client_command, spawn_node, start_object_store,
 };
 
-/// Writes a self-signed certificate as `NAME.pem`, and its key as `NAME.key`.
-fn create_certificate(directory: &Path, name: &str) {
-    let issued = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+/// Writes a self-signed certificate for `host` as `NAME.pem`, and its key as `NAME.key`.
+fn create_certificate(directory: &Path, name: &str, host: &str) {
+    let issued = rcgen::generate_simple_self_signed([host.into()]).unwrap();
     std::fs::write(directory.join(format!("{name}.pem")), issued.cert.pem()).unwrap();
     std::fs::write(directory.join(format!("{name}.key")), issued.signing_key.serialize_pem()).unwrap();
 }
@@ -32,7 +32,7 @@ async fn nodes_are_ready_before_the_first_deploy_and_reload_their_certificate() 
         let [source, target] = [name, "node"].map(|name| directory.join(format!("{name}.{extension}")));
         std::fs::copy(source, target).unwrap();
     };
-    ["old", "new"].iter().for_each(|name| create_certificate(directory, name));
+    ["old", "new"].iter().for_each(|name| create_certificate(directory, name, "127.0.0.1"));
     ["pem", "key"].iter().for_each(|extension| install_file("old", extension));
     let nodes = futures::future::join_all(["a", "b", "c", "d"].map(|id| {
         let mut command = create_node_command(directory, "first/node.toml", id);
@@ -64,5 +64,42 @@ async fn nodes_are_ready_before_the_first_deploy_and_reload_their_certificate() 
     for (index, (_, url)) in nodes.iter().enumerate() {
         let arguments = ["entity", "export", "Counter", "c", &format!("{index}.sqlite")];
         run_client_command(directory, url, &arguments, "new.pem", "").await.expect_success();
+    }
+}
+
+/// A sole host forwards nothing. Of four hosts, three forward the export to the owner's IP address.
+#[tokio::test(flavor = "multi_thread")]
+async fn hosts_serve_with_a_certificate_that_names_only_the_clients_host_name() {
+    for host_count in [1, 4] {
+        let temporary_directory = tempfile::tempdir().unwrap();
+        let directory = temporary_directory.path();
+        let endpoint = start_object_store(directory);
+        initialize_cluster(directory, &endpoint, "first", "first").await.expect_success();
+        create_certificate(directory, "node", "localhost");
+        let nodes = futures::future::join_all(["a", "b", "c", "d"].iter().enumerate().map(|(index, id)| {
+            let mut command = create_node_command(directory, "first/node.toml", id);
+            command.env("PINDB_SECURITY__CERTIFICATE_FILE", "node.pem");
+            command.env("PINDB_SECURITY__PRIVATE_KEY_FILE", "node.key");
+            if index >= host_count {
+                command.args(["--set", r#"node.roles=["relay"]"#]);
+            }
+            spawn_node(command)
+        }))
+        .await;
+        let urls =
+            Vec::from_iter(nodes[..host_count].iter().map(|(_, url)| url.replace("127.0.0.1", "localhost")));
+        for url in &urls {
+            wait_until("/readyz", async || get_readiness(directory, url, "node.pem").await).await;
+        }
+        let application = write_application(APPLICATION);
+        for arguments in
+            [&["deploy", application.path().to_str().unwrap()][..], &["call", "Counter", "c", "addEvent"]]
+        {
+            run_client_command(directory, &urls[0], arguments, "node.pem", "").await.expect_success();
+        }
+        for (index, url) in urls.iter().enumerate() {
+            let arguments = ["entity", "export", "Counter", "c", &format!("{index}.sqlite")];
+            run_client_command(directory, url, &arguments, "node.pem", "").await.expect_success();
+        }
     }
 }
