@@ -547,7 +547,7 @@ A model that wrote none of these changes judged the first nine by reading, and t
 | The fleet's failing epoch records | Spare the logs' progress records, as in the other simulation. | An upload waits for that record, so no move began. |
 | The mutations of three buckets | The search covers 300 seeds instead of 100. | `Q2AcceptUnconditionally` showed in 3 of 200 seeds, none below 100. |
 | `socket_with_a_waiting_handler_…`, `an_abandoned_attempt_can_read_but_not_write` | One row of each moved to another test, the second to an expected failure. A third model found the first to follow its rule, and the second weaker. | Both fixes were narrowed after they had caused new bugs. |
-| The history checker's ledger | Its seed row is constant, so no fault test covers a migration with a random value. | Such a migration gives the creation its own commit. |
+| The history checker's ledger | Its seed row is constant. It is random again in the scenario `recoverer-death`, which a test runs. | Such a migration gives the creation its own commit. |
 | `imported_files.rs`, `migration_history.rs` | A further column is refused, and discarded hashes are dropped. | The changelog |
 
 A second model judged the later rows. It found two weaker, and they stand: any stall now counts as catching `R2SkipMirror`, and `Q2AcceptUnconditionally` needs a scripted scenario instead of a wider search.
@@ -559,15 +559,22 @@ A model that wrote none of these changes read those up to `cc96a735`. It found s
 | Test | No longer checked | State |
 |---|---|---|
 | The repeated refusal of an HTTP/2 call | That a browser's request gets none | Restored in `http2/refusals.rs` |
-| The model of a saturated event loop | That each connection of a storm is read within a bound during the storm; loads under five times the capacity; four of eight seeds | Stands |
-| A connection that never catches up | That the next one is read, except through the model's longest round | Stands |
-| A sole host's certificate | The start of a real node. A unit test replaced the case. | Stands |
+| The model of a saturated event loop | That each connection of a storm is read within a bound during the storm; loads under five times the capacity; four of eight seeds | Restored in `storm_tests.rs` |
+| A connection that never catches up | That the next one is read, except through the model's longest round | Restored, by the model's bound on each connection's wait |
+| A sole host's certificate | The start of a real node. A unit test replaced the case. | Restored in `production_setup/certificates.rs` |
 | The clients' conformance driver | The default towards a proxy, which hid two regressions | See [slow owners](slow-owners.md) |
 
-Another model read the later changes. It found those of `fetch.rs` and `session_reuse.rs` as strict, and one weaker: a call's timeout again excludes its upload, so only a unit test covers a late body on a lagging connection.
+Another model read the later changes. It found those of `fetch.rs` and `session_reuse.rs` as strict, and one weaker: a call's timeout again excludes its upload, so only a unit test covered a late body on a lagging connection. `a_call_whose_body_waits_in_a_lagging_connection_…` does now.
 
 `a_relay_of_unknown_hosts_is_not_reported_as_drained` failed in 8 of 36 runs under load. Its two restarted nodes had by then recovered the unreachable hosts' logs, so the answer "drained" was true.
 Its cluster now has a failure timeout of 60 s, which keeps those logs open. The assertions are unchanged, and 48 of 48 runs passed.
 
 The case `saturated_node_reorders_waiting_call` is deleted again, since it took the order of sending on different connections for the order of arrival. With the nodes on two cores beside twelve busy loops,
 the kernel was asked before each call whether the previous one was still in its socket. In 8 failovers that was so for 485 of 1,160 calls, and 124 of those ran late. None of the other 675 did.
+
+Two tests were wrong, as [their repeated runs](repeated-runs.md) showed. No other model has checked their replacements.
+
+| Test | Change | What keeps it strict |
+|---|---|---|
+| `full_budget_refuses_calls_only_until_the_burst_has_ended` | A refusal may also be `unavailable` with `unknown`, as the manual says for a call that leaves a promise pending beside a busy instance. | It must have the budget's message, and one must be `overloaded`. A new test requires `not_applied` of every call that leaves no promise. |
+| `host_that_missed_a_deployment_…` | A round in which the owner has polled the manifest before the call is repeated. | Each round requires the right result, and the test ends only with the former sequence of answers. |
