@@ -33,6 +33,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [site-loss](site-loss.md) | Successors by spare capacity, and the loss of a site |
 | | [dormant-layers](dormant-layers.md) | Entities and deleted names outside of memory |
 | | [standbys](standbys.md) | Copies on the likely successors: failover and move times, and their cost |
+| | [stalled-disks](stalled-disks.md) | Timeouts for the disk cache and the spill files |
 | | [takeover](takeover.md) | The CPU time and the waits between a fault and normal latency |
 | | [stalled-claims](stalled-claims.md) | The waits between a claim and serving, and their bounds |
 | | [return-after-faults](return-after-faults.md) | Full and rolling restarts under load, a freed disk, and the relays' reserve |
@@ -40,6 +41,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [request-limits](request-limits.md) | 2,400 hosts within the object store's limits for each prefix, and repeatable seeds |
 | | [slow-nodes](slow-nodes.md) | Finding slow hosts and relays by comparison with their peers |
 | | [call-paths](call-paths.md) | Calls around a partial partition, in order |
+| | [partial-partitions](partial-partitions.md) | Relays and coordinators during partial partitions |
 | | [saturated-hosts](saturated-hosts.md) | Moves by measured CPU usage, and sparing a busy standby |
 | | [cluster-time](cluster-time.md) | A time that one wrong wall clock cannot move |
 | | [bucket-copies](bucket-copies.md) | Telling a cluster from a copy of its bucket, backups and forks |
@@ -73,6 +75,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [bucket-replacement](bucket-replacement.md) | Replacing one of three buckets without a restart: generations in markers and ballots |
 | | [bucket-conversion](bucket-conversion.md) | Converting a running cluster to three buckets: fences, and a run on MinIO |
 | | [archive-damage](archive-damage.md) | Confining a damaged block or manifest, and ending it |
+| | [storage-limits](storage-limits.md) | Why some limits of the archive stay |
 | | [stale-archive-reads](stale-archive-reads.md) | Telling damage from a read that garbage collection overtook |
 | | [queries-across-entities](queries-across-entities.md) | Scans by hash range, private copies, and what resumes a query |
 | | [example-views](example-views.md) | The example's views, and the clients' stale reads |
@@ -89,6 +92,8 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [test-clock](test-clock.md) | Advancing an application's time in a real cluster |
 | | [field-snapshots](field-snapshots.md) | The earlier design: restoring the fields of an instance after a rollback |
 | | [rollbacks](rollbacks.md) | Ending an instance at a rollback, the cost of an instance per call, and what a node cannot know |
+| | [change-stamps](change-stamps.md) | Finding the fields that a rolled-back transaction has changed |
+| | [function-authors](function-authors.md) | Whose job a queue runs |
 | | [call-cost](call-cost.md) | The CPU time of a call by layer, direct calls, the order of functions, and the designs that were removed |
 | | [handler-cost](handler-cost.md) | What a call costs outside its turn |
 | | [event-loop](event-loop.md) | Turns inline on event loops, and threads instead of coroutines |
@@ -96,6 +101,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [quarantine](quarantine.md) | Attributing a crash to an entity, and stopping the cascade |
 | Overload | [admission-queue](admission-queue.md) | Refusals on arrival, shares of a queue, and broadcasts in steps |
 | | [read-queue](read-queue.md) | Which HTTP/2 connection is read next, and refusals before routing |
+| | [unread-frames](unread-frames.md) | Memory that HTTP libraries hide |
 | | [restore-queue](restore-queue.md) | Restores bounded by bytes |
 | | [flow-control](flow-control.md) | One fair queue and the memory budget |
 | | [admission](admission.md) | The earlier design: telling a burst from an overload, and what refusals cost |
@@ -128,6 +134,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [client-routing](client-routing.md) | Routes by partition, coalesced writes, pings and the retry budget |
 | | [client-copies](client-copies.md) | One rule for copies, further connections instead of a queue, and one conformance suite |
 | | [slow-owners](slow-owners.md) | Telling a slow owner from a silent one, and retry budgets |
+| | [path-tests](path-tests.md) | One probe for a failed path to an owner |
 | | [client-write-pacing](client-write-pacing.md) | Fewer packets from a busy client |
 | | [batches](batches.md) | Many calls in one request, and HTTP/2 libraries in the clients |
 | Tools | [console](console.md) | The source of the console's charts, its behaviour in faults, and a test of the alerts |
@@ -160,5 +167,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [fifth-audit](fifth-audit.md) | The audit of the optimizations: disk caches, dropped entities, copies of a bucket, and three findings |
 | | [bugs/](bugs) | One file for each bug since 0.3.0: its finder, symptom, cause, fix and test |
 | | [changed-tests](changed-tests.md) | A model's check of each test that was changed or loosened, with its verdict |
+| | [repeated-runs](repeated-runs.md) | The causes of tests that failed now and then |
 | | [promise-gaps](promise-gaps.md) | Where pages contradicted each other or promised too little, and how each was settled |
+| | [unfixed-leads](unfixed-leads.md) | Reports that had no fix, and why |
 | | [first-use](first-use.md) | A model's trial as a new user, the upgrade from 0.1.0, and a deadlock in restores |
