@@ -188,16 +188,6 @@ async fn page_in_database(partition: Arc<Partition>, key: EntityKey, database: D
     }
 }
 
-/// An outage of the object store does not count towards an alarm's backoff, which would outlast it by minutes.
-fn refuse_unrestored_job(slot: &Slot, job: Job, error: &CallError) {
-    if matches!(job, Job::Alarm(_)) && error.is_transient() {
-        let host = slot.get_host();
-        let time_ms = host.environment.get_application_time_ms() + host.config.alarm_retry_delay_ms.max(1);
-        slot.partition.alarms.schedule_no_later_than(&slot.key, time_ms);
-    }
-    job.refuse(error);
-}
-
 impl Slot {
     /// Reads the state of an entity that has no cached database, and tells the output gate that it is durable. Returns `None`
     /// for a dormant entity.
@@ -261,7 +251,7 @@ impl EntityState {
                 Job::Request(RequestJob { operation: Operation::Delete, .. }) if error.is_damage() => {
                     job.refuse(&explain_refused_deletion(error));
                 }
-                job => refuse_unrestored_job(slot, job, error),
+                job => self.refuse_or_repeat_job(slot, job, error),
             }
         }
     }
@@ -285,7 +275,7 @@ impl EntityState {
                 let Err(error) = result else { return self.restore_keys(slot) };
                 for job in std::mem::take(&mut self.deferred_jobs) {
                     if job.needs_database() {
-                        refuse_unrestored_job(slot, job, &error)
+                        self.refuse_or_repeat_job(slot, job, &error)
                     } else {
                         self.deferred_jobs.push_back(job)
                     }

@@ -1,5 +1,9 @@
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
 use futures::FutureExt;
-use pindb_protocol::{EntityKey, PartitionHost};
+use pindb_protocol::{EntityKey, PartitionHost, RestoreError};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -34,6 +38,63 @@ async fn only_messages_of_confirmed_transactions_reach_a_socket() {
     );
     host.fail_over();
     assert!(matches!(output.receive_frame().await, WebSocketFrame::Close { code: RECONNECT_CLOSE_CODE, .. }));
+}
+
+/// Returns a host whose only entity has one socket and is not cached.
+async fn evict_entity_with_socket() -> (TestHost, WebSocketInput) {
+    let host = start_simulated_host(HostConfig {
+        small_database_percent: 0,
+        max_cached_instances: 0,
+        ..Default::default()
+    });
+    let (input, _) = open_socket(&host).await;
+    host.execute_json(create_script(json!([["add", 1]]))).await.unwrap();
+    host.archive_log();
+    host.source.enable_disk_cache();
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    (host, input)
+}
+
+async fn count_sockets(host: &TestHost) -> Value {
+    let request = Request::new(EntityKey::new("Script", "a").unwrap(), Operation::Inspect);
+    host.execute_json(request).await.unwrap()["web_socket_count"].take()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_close_whose_restore_fails_is_repeated_or_removes_its_socket() {
+    for (error, expected_value) in
+        [(RestoreError::Unavailable("injected".into()), 1001), (RestoreError::Corrupt("injected".into()), 1)]
+    {
+        let (host, input) = evict_entity_with_socket().await;
+        host.source.set_error(Some(error));
+        input.close(1000, String::new());
+        tokio::time::sleep(Duration::from_secs(300)).await;
+        host.source.set_error(None);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        assert_eq!(get_value(&host, "Script", "a").await, expected_value);
+        assert_eq!(count_sockets(&host).await, 0);
+        assert!(host.source.get_restore_count() > 0, "the entity was not evicted");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_close_whose_reservation_cannot_read_pages_is_repeated() {
+    let (host, input) = evict_entity_with_socket().await;
+    let failed_read_count = Arc::new(AtomicUsize::new(0));
+    let hook_read_count = failed_read_count.clone();
+    host.source.enable_pages_on_demand();
+    host.source.set_prefetch_delay(Duration::from_secs(3600));
+    host.source.set_page_read_hook(move || {
+        hook_read_count.fetch_add(1, Ordering::Relaxed);
+        Err(RestoreError::Unavailable("injected".into()))
+    });
+    input.close(1000, String::new());
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    assert!(failed_read_count.load(Ordering::Relaxed) > 0);
+    host.source.set_page_read_hook(|| Ok(()));
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(get_value(&host, "Script", "a").await, 1001);
+    assert_eq!(count_sockets(&host).await, 0);
 }
 
 #[tokio::test]
