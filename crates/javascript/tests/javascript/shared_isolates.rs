@@ -211,24 +211,29 @@ async fn calls_that_wait_for_pages_after_an_await_do_not_take_the_last_free_isol
 async fn check_last_free_isolate(method: &str) {
     let members = "appendOne() { this.append(1); }
         async readLater() { await new Promise((resolve) => setTimeout(resolve, 100)); return this.readLog(); }";
+    call_cached_entities_during_page_faults(start_host_with_two_isolates(members), method, 1).await;
+}
+
+fn start_host_with_two_isolates(members: &str) -> TestHost {
     let source = format_main_module(&PRELUDE.replace("8 << 20", "24 << 20"), &format!("{WAITER} {members}"));
-    // Two isolates fit.
     let config = JavaScriptConfig { max_heap_mib: 32, max_total_heap_mib: 76, ..Default::default() };
     let host_config = HostConfig { worker_threads: 2, ..Default::default() };
-    let host =
-        TestHost::start_with_config(load_files(&[("index.js", &source)], &config).unwrap(), host_config);
-    call_cached_entities_during_page_faults(host, method, 1).await;
+    TestHost::start_with_config(load_files(&[("index.js", &source)], &config).unwrap(), host_config)
+}
+
+async fn evict_pages_of_all_entities(host: &mut TestHost) {
+    assert!(call_all_entities(host, "appendOne").await.iter().all(Result::is_ok));
+    host.source.enable_pages_on_demand();
+    host.source.set_prefetch_delay(Duration::from_secs(3600));
+    host.fail_over();
+    // The schema is then known, so that the next turns fault only after they have reserved an isolate.
+    assert!(call_all_entities(host, "release").await.iter().all(Result::is_ok));
 }
 
 /// Calls `method`, which reads the log, of every entity while the object store stalls. Once `fault_count` turns wait for
 /// pages, other entities must be served.
 async fn call_cached_entities_during_page_faults(mut host: TestHost, method: &str, fault_count: usize) {
-    assert!(call_all_entities(&host, "appendOne").await.iter().all(Result::is_ok));
-    host.source.enable_pages_on_demand();
-    host.source.set_prefetch_delay(Duration::from_secs(3600));
-    host.fail_over();
-    // The schema is then known, so that the next turns fault only after they have reserved an isolate.
-    assert!(call_all_entities(&host, "release").await.iter().all(Result::is_ok));
+    evict_pages_of_all_entities(&mut host).await;
     let store_lock = std::sync::Arc::new(tokio::sync::RwLock::new(()));
     let outage = store_lock.clone().write_owned().await;
     let (read_sender, mut read_receiver) = tokio::sync::mpsc::unbounded_channel();
@@ -248,4 +253,23 @@ async fn call_cached_entities_during_page_faults(mut host: TestHost, method: &st
     };
     let results = tokio::join!(call_all_entities(&host, method), call_cached_entity).0;
     assert_eq!(results, vec![Ok(json!([1])); ENTITY_COUNT]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn turns_that_may_wait_for_pages_do_not_wait_for_a_turn_of_a_cached_entity() {
+    let mut host = start_host_with_two_isolates("appendOne() { this.append(1); } spin() { for (;;); }");
+    evict_pages_of_all_entities(&mut host).await;
+    call_method(&host, "cached", "appendOne").await.unwrap();
+    let read_logs = async {
+        // If `spin` starts later than this, fewer of the calls overlap it.
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        for index in 0..20 {
+            assert_eq!(call_method(&host, &index.to_string(), "readLog").await, Ok(json!([1])));
+        }
+    };
+    tokio::select! {
+        biased;
+        result = call_method(&host, "cached", "spin") => panic!("readLog has waited for spin: {result:?}"),
+        () = read_logs => {}
+    }
 }
