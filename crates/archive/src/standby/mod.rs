@@ -51,6 +51,8 @@ pub struct PartitionStandby {
     index: RwLock<ReaderState>,
     /// Each entity with the time at which it was last reported as busy.
     prepared_entities: Mutex<BTreeMap<EntityKey, (Arc<PreparedEntity>, Duration)>>,
+    /// The standbys of the partition's children prepare their entities, although a catch-up may still be running here.
+    is_split: AtomicBool,
     is_seeded: AtomicBool,
     has_disk_failed: AtomicBool,
 }
@@ -62,6 +64,7 @@ impl PartitionStandby {
             partition,
             index: RwLock::new(ReaderState::new(partition)),
             prepared_entities: Mutex::default(),
+            is_split: AtomicBool::new(false),
             is_seeded: AtomicBool::new(false),
             has_disk_failed: AtomicBool::new(false),
         }
@@ -75,6 +78,7 @@ impl PartitionStandby {
             && parent.first_hash <= child.first_hash
             && child.last_hash <= parent.last_hash
         {
+            other.is_split.store(true, Relaxed);
             let is_inherited = |key: &EntityKey, _: &mut _| child.contains(key);
             let entities = Vec::from_iter(other.prepared_entities.lock().extract_if(.., is_inherited));
             self.prepared_entities.lock().extend(entities);
@@ -209,7 +213,7 @@ impl PartitionStandby {
                 let entities = self.prepared_entities.lock();
                 entities.len() < MAX_PREPARED_ENTITIES && !entities.contains_key(key)
             };
-            if is_new {
+            if is_new && !self.is_split.load(Relaxed) {
                 let cache = cache.clone();
                 let file = archive.get_client().tasks.run_blocking(move || PageFile::create(&cache)).await;
                 let entity = PreparedEntity::new(key.clone(), file.map_err(convert_disk_error)?);
@@ -238,8 +242,10 @@ impl PartitionStandby {
                 // claimed manifest then fill the gap, and the pages are checked against that manifest (S3).
                 Err(ArchiveError::Corrupt(_)) if mode == CatchUpMode::Takeover => {}
                 Err(error) => {
-                    tracing::warn!(entity = %entity.key, %error, "dropping an entity's prepared pages");
-                    self.prepared_entities.lock().remove(&entity.key);
+                    // A child may have inherited the pages since, and advanced them beyond `target`.
+                    if self.prepared_entities.lock().remove(&entity.key).is_some() {
+                        tracing::warn!(entity = %entity.key, %error, "dropping an entity's prepared pages");
+                    }
                 }
             }
         }

@@ -7,7 +7,9 @@ use std::time::Duration;
 use futures::FutureExt;
 use pindb_archive::{CacheDisk, CatchUpMode, LocalCacheDisk, PartitionStandby};
 use pindb_protocol::partition_manifest::{LogPosition, PartitionChange};
-use pindb_protocol::{BatchIndex, EntityKey, Generation, LogChange, PartitionSource, RestoredPages};
+use pindb_protocol::{
+    BatchIndex, EntityKey, Generation, LogChange, PartitionId, PartitionSource, RestoredPages,
+};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
@@ -376,4 +378,19 @@ async fn a_lagging_standby_downloads_no_tail_that_a_checkpoint_has_replaced() {
     standby.download_tail(&predicted_log, source.get_manifest().checkpoint.replay_start).await.unwrap();
     let downloaded_bytes = store.state.lock().get_bytes;
     assert!(expected_range.contains(&downloaded_bytes), "downloaded {downloaded_bytes} bytes");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_standby_of_a_split_partition_does_not_prepare_inherited_entities_again() {
+    let mut fixture = Fixture::new(1).await;
+    fixture.write_every_entity().await;
+    assert_eq!(fixture.catch_up().await, Ok(true));
+    assert_eq!(fixture.standby.count_prepared_entities(), 2);
+    let hash = create_key(0).partition_hash();
+    let partition = PartitionId { first_hash: hash, last_hash: hash, ..ROOT_PARTITION };
+    let child = PartitionStandby::new(&fixture.successor.archive, partition);
+    child.inherit_prepared_entities(&fixture.standby);
+    // The parent's follower was in the middle of this catch-up.
+    assert_eq!(fixture.catch_up().await, Ok(true));
+    assert_eq!([&fixture.standby, &child].map(PartitionStandby::count_prepared_entities), [1, 1]);
 }
