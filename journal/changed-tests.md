@@ -572,9 +572,37 @@ Its cluster now has a failure timeout of 60 s, which keeps those logs open. The 
 The case `saturated_node_reorders_waiting_call` is deleted again, since it took the order of sending on different connections for the order of arrival. With the nodes on two cores beside twelve busy loops,
 the kernel was asked before each call whether the previous one was still in its socket. In 8 failovers that was so for 485 of 1,160 calls, and 124 of those ran late. None of the other 675 did.
 
-Two tests were wrong, as [their repeated runs](repeated-runs.md) showed. No other model has checked their replacements.
+Two tests were wrong, as [their repeated runs](repeated-runs.md) showed. Another model checked their replacements in the next section.
 
 | Test | Change | What keeps it strict |
 |---|---|---|
 | `full_budget_refuses_calls_only_until_the_burst_has_ended` | A refusal may also be `unavailable` with `unknown`, as the manual says for a call that leaves a promise pending beside a busy instance. | It must have the budget's message, and one must be `overloaded`. A new test requires `not_applied` of every call that leaves no promise. |
 | `host_that_missed_a_deployment_…` | A round in which the owner has polled the manifest before the call is repeated. | Each round requires the right result, and the test ends only with the former sequence of answers. |
+
+## Verdicts on the changes after 94a2147a
+
+A model that wrote none of these changes read each existing test that they change or delete. The verdicts are model-labelled. Tests that only gained cases or followed a signature are not listed.
+
+| Test | Verdict |
+|---|---|
+| `saturated_node_reorders_waiting_call`, deleted | The case was wrong: no promise orders different connections. With nodes that were paused for 50 to 250 ms at a time, it had 140 inversions in 600 calls. It had none in 600 once each call waited until the node had read the previous one. |
+| `failBesideWaitingCall` of the compatibility tests, `transaction_that_resumes_no_code_undoes_only_storage` | **Weaker, by the new rule.** They changed a field in the rolled-back callback, which now ends the instance. `rolled_back_fields.rs` covers that, but no comparison with workerd records the difference. |
+| `supervisor_kills_for_memory_cascade`, deleted | **Weaker.** It passes, but its 40 s end before the first refusal does, after which [the kills go on](quarantine.md#kills-for-lack-of-memory). Its replacement checks only that first refusal. |
+| `full_budget_refuses_calls_only_until_the_burst_has_ended` | Weaker in the code that it accepts, as the manual requires, and stricter in the message. The new test keeps the former assertion. |
+| `random_forced_deletions_…` | Stricter, with 30 seeds and no repeat. **But it was the only mutation of `random_deletions_neither_lose_nor_repeat_a_message`,** and none replaces it. |
+| The four cases of stalled disks and hung reads, deleted | **Weaker in scope:** their replacements run in one process, and none freezes a file system. |
+| The other deleted cases | Their bugs are fixed. The six of path tests, the planned move, the batched write, `--reduce` without entities and zone names were run again, and pass. |
+| `batched_call_waits_for_slow_call_behind_proxy` | Narrowed to large buffers. Two default nginx are now its control, and **no test runs the compressing HAProxy.** |
+| `an_earlier_log_manifest_is_accepted_only_in_a_declared_copy` | Stricter: `--source-is-copy` must fail on the cluster's own endpoint. Every former assertion follows under another one. |
+| Conformance: "a silent owner's calls wait…" | Stricter: no copy instead of one a second, and a bound on the probes. |
+| Conformance: "long calls do not delay…" | As strict. The standby answers no long call, and they now share the short call's method. The bound on path tests went with that mechanism. |
+| Conformance: the error lines of a query | As strict. 400 and 504 still end it after one request, and `no_owner` must continue from the cursor or fail at the timeout. |
+| Conformance: large headers; the parts of a line | As strict, with 20 KB in the token; stricter, with padding. |
+| `the_first_change_of_a_manifest_of_version_0_4_0_…`, deleted | Its code is deleted, since 0.4.0 cannot join. The tests that read its data stay. |
+| `each_rule_has_a_mutation_that_random_seeds_catch` | As strict. Two mutations of R2 get other faults, which have a control without a mutation. |
+| `call_in_a_module_level_queue_…_after_a_failover` | Stricter: its replacement runs the job and counts payments. |
+| `a_queued_job_has_the_permission_…`, `socket_with_a_waiting_handler_…`, `delivery_fails_if_…`, `a_deletion_names_a_sender_…`, `random_sql_writes_…`, `a_relay_of_unknown_hosts_…`, `a_saturated_loop_routes_…` | Stricter |
+| The expected failures of a busy instance's flag, a package's step, a replaced method and a cleared key store | Stricter: they pass, and the first three have a narrower expected failure. |
+| `code_that_outlives_the_callback_…`, `anonymous_http2_handshakes_…`, `an_attempt_names_the_latest_pending_call_…`, the optional moves of `handover.rs` | As strict |
+| The releasing reads of `steps.rs` | As strict. They use another client id, and a new test covers the same id. |
+| `host_that_missed_a_deployment_…` | As strict: only a round with the former answers ends it. |

@@ -31,20 +31,22 @@ In both, the author changed a duty of the running handler, instead of only addin
 
 ## What stays open
 
+A model that wrote none of these arguments reviewed them by reading, and built none of the fixes that it names.
+
 | Case | Why |
 |---|---|
-| The job of a call that is answered, or has a timer or request | It executes like a client that the first call has cached. Refusing that would fail all later calls; see `a_helper_that_a_read_only_call_has_created_writes_for_other_calls`. |
-| The job of a call that a refused commit has ended | No key can be stored. Refusing the functions of such calls would disable a cached client for the whole isolate, and new isolates start in the same overloads that refuse commits. |
-| A failed attempt's code | It executes like a batching loop that the attempt has started for all calls; see `a_loop_that_a_failed_attempt_has_started_writes_for_later_steps`. Delaying the retry until the attempt's operations end would wait for each leftover timeout. |
-| A job at the end of a timed-out attempt | It executes like a helper that another step has cached. |
-| A job's write through a function of an answered call | It executes like the end of one job that starts an answered call's job. Counting that write for the outer call would refuse it after each read-only job. |
-| A job's write in `.then(boundMethod)` | A method has no author, and a promise reaction keeps only the async context. |
-| A plain `ctx.step` in old code | Moving the step to its author is 63531bd1. |
+| The job of a call that is answered, or has a timer or request | It executes like a client that the first call has cached. Refusing that would fail all later calls; see `a_helper_that_a_read_only_call_has_created_writes_for_other_calls`. **Review: stands for the permission, refuted for the key:** the third rule refuses nothing, so it can also cover a keyed call that has an operation, at the cost of one commit. |
+| The job of a call that a refused commit has ended | No key can be stored. Refusing the functions of such calls would disable a cached client for the whole isolate, and new isolates start in the same overloads that refuse commits. **Review: refuted,** since the refusal is temporary: the owner can hold the key as interrupted in memory, refuse the retry, and delay the job's requests until the key is stored. |
+| A failed attempt's code | It executes like a batching loop that the attempt has started for all calls; see `a_loop_that_a_failed_attempt_has_started_writes_for_later_steps`. Delaying the retry until the attempt's operations end would wait for each leftover timeout. **Review: stands,** since the two programs execute alike. |
+| A job at the end of a timed-out attempt | It executes like a helper that another step has cached. **Review: stands,** since permitting it committed a write twice. |
+| A job's write through a function of an answered call | It executes like the end of one job that starts an answered call's job. Counting that write for the outer call would refuse it after each read-only job. **Review: stands for the permission, refuted for the rollback:** a write can count for each unanswered author on the stack, which at worst gives another call `unavailable`. |
+| A job's write in `.then(boundMethod)` | A method has no author, and a promise reaction keeps only the async context. **Review: refuted,** since a reaction can store the author that calls `then`, and so behave like `.then(() => this.write())`. |
+| A plain `ctx.step` in old code | Moving the step to its author is 63531bd1. **Review: refuted,** since that excludes only one fix: the cluster's version can wait until such code is deployed again, which the analysis then refuses. |
 
 ## Failed calls that stay
 
-- **Waiters of a module-level lock.** Only the ended holder's code can release them, and X3 forbids it to run.
-- **A call that awaits the alarm beside a timer** waits like one that only awaits the timer, whose alarm must get the new code.
-- **A step of over 10 s.** A delay that doubles with the rollbacks would block the entity almost always if the step waits for a delayed call.
+- **Waiters of a module-level lock.** Only the ended holder's code can release them, and X3 forbids it to run. Review: stands, since a waiter executes like a long poll, and may have queued a job that a restart would repeat.
+- **A call that awaits the alarm beside a timer** waits like one that only awaits the timer, whose alarm must get the new code. Review: stands.
+- **A step of over 10 s.** A delay that doubles with the rollbacks would block the entity almost always if the step waits for a delayed call. Review: stands as a trade-off, since either the step restarts or the other calls wait for all of it.
 - **The grace period of an enclosing step keeps doubling** although its nested steps finish. That is needed: a long step that reports progress in nested steps would otherwise
-  starve, [like one beside such steps](instance-endings.md#long-handlers). The period exceeds the step's duration after log2(T / 20) + 2 restarts, and ends with the step.
+  starve, [like one beside such steps](instance-endings.md#long-handlers). The period exceeds the step's duration after log2(T / 20) + 2 restarts, and ends with the step. Review: stands.

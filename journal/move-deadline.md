@@ -36,7 +36,7 @@ An optional move must not end a call, and no check before the drain can ensure t
 Calls from other entities are still refused, since they carry their order and their router repeats them. The last check holds the lock that excludes commits.
 
 A partition that always has a long call stays, by design. Its calls overlap, so a move must either end one or hold new ones back until the oldest has ended, which can take their whole
-timeout. Either fails calls to improve a placement. The host offers its other partitions instead, and a drain or a pin still moves that one.
+timeout. Either fails calls to improve a placement. The host offers its other partitions instead, and a drain or a pin still moves that one. A model that had not written this failed to refute it: a move already ignores the calls that the next owner can repeat, and a running instance cannot be transferred.
 
 ## Moves that cannot end
 
