@@ -36,9 +36,11 @@ pub(crate) struct LargeHeapRecord {
     time_ms: u64,
 }
 
+type Decision = Shared<oneshot::Receiver<bool>>;
+
 /// Whether each entity's heap may grow, and when it last asked.
 #[derive(Default)]
-pub(crate) struct LargeHeapDecisions(Mutex<HashMap<EntityKey, (Shared<oneshot::Receiver<bool>>, Instant)>>);
+pub(crate) struct LargeHeapDecisions(Mutex<HashMap<EntityKey, (Decision, Instant)>>);
 
 impl Node {
     /// Returns whether the large heap of `key` may grow.

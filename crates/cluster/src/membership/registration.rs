@@ -62,7 +62,7 @@ pub(crate) struct Registration {
     #[serde(default)]
     pub hot_keys: Vec<EntityKey>,
     /// Whether the process has the relay role. Protocol versions below 5 drop it.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_relay: bool,
     /// Whether an operator drained the node.
     pub is_drained: bool,
