@@ -51,5 +51,5 @@ The last option removes both objections to the second. A healthy cluster never w
 It does not lead to a quarantine, because the evidence is a coincidence in time, and killed nodes may cost only time. With the kills of a supervisor at 200 MiB, two of seven nodes ended instead of four.
 A model that had not written this refuted it as a limit: that run lasted 40 s, less than one refusal, and a refusal that doubles with each further kill beside the same entity, or a quarantine at the third, would end the kills.
 
-The first version blamed any growth within 30 s of the failure, and refused for 10 minutes. A tester showed that an entity with a large cache always rebuilds it after a takeover, so two ordinary kills stopped it for that long.
+The first version blamed any growth within 30 s of the failure, and refused for 10 minutes. A model that tested it showed that an entity with a large cache always rebuilds it after a takeover, so two ordinary kills stopped it for that long.
 A record is now deleted 2 s after the growth ends.
