@@ -49,7 +49,8 @@ A node whose budget exceeds the free memory was killed by a heap within its limi
 
 The last option removes both objections to the second. A healthy cluster never waits for the store, and a record only refuses a large heap for a while, so a wrong one needs no operator.
 It does not lead to a quarantine, because the evidence is a coincidence in time, and killed nodes may cost only time. With the kills of a supervisor at 200 MiB, two of seven nodes ended instead of four.
-A model that had not written this refuted it as a limit: that run lasted 40 s, less than one refusal, and a refusal that doubles with each further kill beside the same entity, or a quarantine at the third, would end the kills.
+A model that had not written this refuted it as a limit. That run lasted 40 s, and in a longer one further nodes were killed at 65 s and 128 s, after which another entity got 503.
+A refusal that doubles with each further kill beside the same entity, or a quarantine at the third, would end the kills.
 
 The first version blamed any growth within 30 s of the failure, and refused for 10 minutes. A model that tested it showed that an entity with a large cache always rebuilds it after a takeover, so two ordinary kills stopped it for that long.
 A record is now deleted 2 s after the growth ends.
