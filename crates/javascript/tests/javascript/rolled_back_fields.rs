@@ -17,6 +17,7 @@ const FIELDS: &str =
     increment = ((count) => () => ++count)(0);
     memoized = Object.assign(() => {}, { cache: new Map() });
     library = new (class { cache = {}; fillCache() { this.cache.key = this.isFilled = true; } })();
+    whitespace = /\\s+/g;
     getId() { return this.id; }
     startTimer() { setTimeout(() => {}, 1e6); }";
 
@@ -254,5 +255,27 @@ async fn call_that_runs_a_queue_does_not_trust_the_flag_of_a_job() {
             [Ok(_), _] => assert_eq!(read_log(&host).await, json!([2]), "{kind:?}"),
             [Err(error), _] => assert_eq!(error.code, ErrorCode::Unavailable, "{kind:?}"),
         }
+    }
+}
+
+#[tokio::test]
+async fn regular_expression_of_a_field_does_not_end_a_busy_instance() {
+    let body = "rollBack(() => this.append('1 A'.replace(this.whitespace, '')))";
+    assert!(keeps_busy_instance(InstanceKind::Shared, body).await);
+}
+
+#[tokio::test]
+async fn polled_alarm_that_has_rolled_back_finishes_after_the_closing_timeout() {
+    let members = format!(
+        "{SAVE_MEMBERS} start() {{ this.ctx.storage.setAlarm(Date.now()); }}
+         async alarm() {{ this.trySave(); await scheduler.wait(6000); this.append('done'); }}"
+    );
+    let config = pindb_runtime::HostConfig { alarm_retry_delay_ms: 1, ..Default::default() };
+    let host = InstanceKind::Shared.start_host_with_config(&members, config);
+    call_method(&host, "a", "start").await.unwrap();
+    let deadline = std::time::Instant::now() + Duration::from_secs(60);
+    while call_read_only(&host, "a", "readLog").await != Ok(json!(["done"])) {
+        assert!(std::time::Instant::now() < deadline, "the alarm has not finished");
+        tokio::time::sleep(Duration::from_millis(10)).await;
     }
 }

@@ -11,7 +11,7 @@ use pindb_storage::{Session, SqlPermissions};
 use tokio::time::Instant;
 
 use super::operations::Effect;
-use super::{ActiveTurn, QueuedJob, Savepoint};
+use super::{ActiveTurn, Savepoint};
 use crate::durable::RESUME_MARKER;
 use crate::idempotency::begin_erasure;
 use crate::instance::OperationKind;
@@ -24,7 +24,7 @@ use crate::{
     WebSocketState, migrations,
 };
 
-/// How long events wait for the handler of an instance that is closed to them.
+/// How long events wait for the handler of an instance that is closed to them, before any doubling.
 const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl ActiveTurn<'_> {
@@ -201,7 +201,8 @@ impl Turn for ActiveTurn<'_> {
 
     fn close_instance(&mut self) {
         if self.activity.closing_deadline.is_none() {
-            let deadline = Instant::now() + CLOSING_TIMEOUT;
+            let deadline = Instant::now()
+                + CLOSING_TIMEOUT * 2u32.pow(self.store.stored.closing_timeout_count.min(16).into());
             self.activity.closing_deadline = Some(deadline);
             self.store.slot.enqueue_at(deadline, Job::CheckTimeouts);
         }
@@ -211,23 +212,8 @@ impl Turn for ActiveTurn<'_> {
         self.activity.find_call_by_author(author).is_some()
     }
 
-    fn enter_job(&mut self, author: u32, context_author: u32) {
-        // A call's first turn runs no queue of earlier calls, but it may use a helper that one of them has created.
-        let is_first_turn = self.new_call_id.is_some_and(|call_id| call_id.get_author() == context_author);
-        let read_only_call_id = (self.activity.find_call_by_author(author))
-            .filter(|(_, call)| call.is_read_only && self.read_only_call_id.is_none() && !is_first_turn)
-            .map(|(call_id, _)| call_id)
-            .filter(|call_id| !self.activity.has_operation_from(*call_id));
-        if read_only_call_id.is_some() {
-            self.set_read_only_call(read_only_call_id);
-        }
-        self.queued_job = Some(QueuedJob { author, is_restricted: read_only_call_id.is_some() });
-    }
-
-    fn exit_job(&mut self) {
-        if self.queued_job.take().is_some_and(|job| job.is_restricted) {
-            self.set_read_only_call(None);
-        }
+    fn set_job_author(&mut self, author: Option<u32>) {
+        self.job_author = author;
     }
 
     fn publish_new_call(&mut self) {

@@ -32,13 +32,6 @@ struct Savepoint {
     steps: Vec<(CallId, String)>,
 }
 
-/// See [`Turn::enter_job`].
-struct QueuedJob {
-    author: u32,
-    /// Whether the turn is read-only only for this job.
-    is_restricted: bool,
-}
-
 pub(crate) struct ActiveTurn<'a> {
     pub store: Store<'a>,
     pub activity: &'a mut Activity,
@@ -49,7 +42,8 @@ pub(crate) struct ActiveTurn<'a> {
     trace: Option<TraceContext>,
     /// The call that began with this turn. Until it is claimed, its caller may abandon it.
     new_call_id: Option<CallId>,
-    queued_job: Option<QueuedJob>,
+    /// See [`Turn::set_job_author`].
+    job_author: Option<u32>,
     effects: Vec<Effect>,
     savepoints: Vec<Savepoint>,
     /// Once set, nothing more commits, and the instance is dropped after the turn.
@@ -80,7 +74,7 @@ impl<'a> ActiveTurn<'a> {
             call_depth,
             trace: None,
             new_call_id,
-            queued_job: None,
+            job_author: None,
             effects,
             savepoints,
             failure: None,

@@ -67,9 +67,9 @@ impl ActiveTurn<'_> {
         operation: impl Future<Output = OperationOutput> + Send + 'static,
     ) -> Result<OperationId, EntityError> {
         let operation_id = self.allocate_operation_id()?;
-        let (slot, job) = (self.store.slot, self.queued_job.as_ref().filter(|_| !self.is_read_only()));
-        let task = match job
-            .and_then(|job| slot.get_host().instances.waiting_calls.find_other_call(slot, job.author))
+        let (slot, author) = (self.store.slot, self.job_author.filter(|_| !self.is_read_only()));
+        let task = match author
+            .and_then(|author| slot.get_host().instances.waiting_calls.find_other_call(slot, author))
         {
             Some(call) => self.register_operation(operation_id, kind, call.run_after_key(operation.boxed())),
             None => self.register_operation(operation_id, kind, operation),

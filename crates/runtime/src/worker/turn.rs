@@ -206,9 +206,7 @@ impl Turn for Invocation {
         false
     }
 
-    fn enter_job(&mut self, _: u32, _: u32) {}
-
-    fn exit_job(&mut self) {}
+    fn set_job_author(&mut self, _: Option<u32>) {}
 
     fn publish_new_call(&mut self) {}
 
