@@ -402,6 +402,11 @@ impl Fleet {
         self.registry.lock().get_entity(key).has_long_call = true;
     }
 
+    /// The number of optional moves and splits that the endless call of `key` has prevented.
+    pub fn count_skipped_moves(&self, key: &EntityKey) -> usize {
+        self.registry.lock().get_entity(key).skip_count
+    }
+
     /// The sum of the rates of the running node's entities.
     pub fn get_host_call_rate(&self, index: usize) -> f64 {
         self.get_process(index).host.get_partition_loads().iter().map(|load| load.calls_per_second).sum()

@@ -21,6 +21,8 @@ pub(crate) struct EntityState {
     pub calls_per_second: f64,
     /// Whether optional moves skip the entity's partition.
     pub has_long_call: bool,
+    /// The number of optional moves that the long call has prevented.
+    pub skip_count: usize,
     /// The index of the node that serves the entity.
     pub owner: Option<usize>,
     acknowledged_sequence: Sequence,
@@ -57,6 +59,7 @@ impl EntityRegistry {
             key,
             calls_per_second: 0.0,
             has_long_call: false,
+            skip_count: 0,
             owner: None,
             acknowledged_sequence: Sequence(0),
             appended_sequence: Sequence(0),
@@ -180,7 +183,9 @@ impl PartitionHost for SimulatedHost {
     }
 
     fn wait_before_move(&self, partition: PartitionId) -> BoxFuture<'static, bool> {
-        let has_long_call = self.registry.lock().iter_partition(partition).any(|entity| entity.has_long_call);
+        let mut registry = self.registry.lock();
+        let blocking_entity = registry.iter_partition(partition).find(|entity| entity.has_long_call);
+        let has_long_call = blocking_entity.map(|entity| entity.skip_count += 1).is_some();
         std::future::ready(!has_long_call).boxed()
     }
 

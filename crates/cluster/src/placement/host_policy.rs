@@ -78,8 +78,14 @@ pub(crate) async fn run_host_policy(cluster: Arc<Cluster>, owned: Arc<OwnedLog>)
                 let displaced = partitions.iter().filter(|partition| policy.should_return(partition));
                 let groups = displaced.map(|partition| partition.group).collect();
                 let spare_shares = return_limits.update_shares(policy.directory, groups, now);
+                // Each attempt that a long call prevents has held the partition's requests. A pin ends that call.
+                let mut movable_partitions = partitions.clone();
+                movable_partitions.retain(|partition| {
+                    policy.directory.pins().find_pin(partition).is_some()
+                        || !owned.was_skipped_recently(*partition, now)
+                });
                 (
-                    policy.plan_actions(&partitions),
+                    policy.plan_actions(&movable_partitions),
                     policy.plan_returns(settled_partitions, spare_shares, refused_round_count),
                 )
             };

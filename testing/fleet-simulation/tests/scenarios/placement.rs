@@ -331,3 +331,17 @@ async fn start_throttled_fleet(gets_per_second: u32) -> Fleet {
     fleet.add_nodes(24, &[Role::Host, Role::Relay]).await;
     fleet
 }
+
+#[test]
+fn a_split_that_a_long_call_prevents_is_not_retried_at_once() {
+    run_scenario(9, 9, async |fleet| {
+        let keys = list_owned_keys(fleet, 2);
+        let get_partition = |key| fleet.get_cluster(0).get_partition(key);
+        let keys = keys.windows(3).find(|keys| get_partition(&keys[0]) == get_partition(&keys[2])).unwrap();
+        fleet.start_endless_call(&keys[0]);
+        keys[1..].iter().for_each(|key| fleet.set_call_rate(key, 3_000.0));
+        sleep(Duration::from_secs(90)).await;
+        let skip_count = fleet.count_skipped_moves(&keys[0]);
+        assert!((1..=3).contains(&skip_count), "{skip_count} attempts in 90 s");
+    });
+}
