@@ -1,16 +1,31 @@
-//! Repeats the events that no caller repeats, after a failed restore or reservation: alarms and closes of WebSockets.
+//! Repeats the events that no caller repeats, after a failed restore, reservation or first commit: alarms and closes of WebSockets.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use crate::CallError;
+use crate::instance::{CallKind, PendingCall};
 use crate::job::{Job, WebSocketJob};
 use crate::slot::Slot;
 use crate::state::EntityState;
 
 const CLOSE_RETRY_DELAY: Duration = Duration::from_secs(1);
 
+impl PendingCall {
+    /// Whether the call delivers the close of a WebSocket.
+    pub fn is_close(&self) -> bool {
+        matches!(self.kind, CallKind::WebSocketEvent(_)) && self.responder.is_none()
+    }
+}
+
 impl EntityState {
+    /// Whether the instance has an unanswered close of `kind` that has had no effect.
+    pub fn has_close_without_effect(&self, kind: CallKind) -> bool {
+        let Some(activity) = self.instance.as_ref().map(|instance| &instance.activity) else { return false };
+        let mut closes = activity.calls.values().filter(|call| call.kind == kind && call.is_close());
+        closes.any(|call| !call.may_have_had_effect(activity.effect_count))
+    }
+
     /// Refuses a `job` that has not reached application code. A transient `error`, such as an outage of the object store,
     /// does not count towards an alarm's backoff, which would outlast it by minutes.
     pub fn refuse_or_repeat_job(&mut self, slot: &Arc<Slot>, job: Job, error: &CallError) {

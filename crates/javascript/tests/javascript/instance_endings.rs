@@ -394,3 +394,23 @@ async fn flag_of_a_rolled_back_transaction_ends_once_its_instance_is_idle() {
         }
     }
 }
+
+#[tokio::test]
+async fn close_handler_whose_commit_is_refused_runs_again() {
+    for kind in InstanceKind::ALL {
+        let host = kind.start_host(
+            "fetch() {
+               const [client, server] = Object.values(new WebSocketPair());
+               this.ctx.acceptWebSocket(server, ['tag']);
+               return new Response(null, { status: 101, webSocket: client });
+             }
+             async webSocketClose(socket, code) { this.append(`${this.ctx.getTags(socket)} ${code}`); }",
+        );
+        let (input, _output) = open_socket(&host).await;
+        set_backpressure(&host, true);
+        input.close(1000, String::new());
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        set_backpressure(&host, false);
+        assert_eq!(wait_for_log(&host, 1).await, [json!("tag 1000")], "{kind:?}");
+    }
+}

@@ -3,7 +3,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use pindb_protocol::{EntityKey, PartitionHost, RestoreError};
+use pindb_protocol::{AppendRefusal, EntityKey, PartitionHost, RestoreError};
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
@@ -93,6 +93,20 @@ async fn a_close_whose_reservation_cannot_read_pages_is_repeated() {
     assert!(failed_read_count.load(Ordering::Relaxed) > 0);
     host.source.set_page_read_hook(|| Ok(()));
     tokio::time::sleep(Duration::from_secs(2)).await;
+    assert_eq!(get_value(&host, "Script", "a").await, 1001);
+    assert_eq!(count_sockets(&host).await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_close_whose_commit_is_refused_is_repeated() {
+    let host = start_simulated_host(HostConfig::default());
+    let (input, _) = open_socket(&host).await;
+    host.execute_json(create_script(json!([["add", 1]]))).await.unwrap();
+    host.log.set_refusal(Some(AppendRefusal::Backlog { retry_after: Duration::from_secs(1) }));
+    input.close(1000, String::new());
+    tokio::time::sleep(Duration::from_secs(10)).await;
+    host.log.set_refusal(None);
+    tokio::time::sleep(Duration::from_secs(10)).await;
     assert_eq!(get_value(&host, "Script", "a").await, 1001);
     assert_eq!(count_sockets(&host).await, 0);
 }
