@@ -1,8 +1,10 @@
 //! This test has its own process, because the limit needs `Storage` to initialize SQLite.
 
 use pindb_flow_control::MemoryBudget;
-use pindb_storage::{Storage, StorageConfig, StorageError, set_statement_memory_budget};
+use pindb_storage::{Database, Storage, StorageConfig, StorageError, set_statement_memory_budget};
 use rusqlite::ErrorCode;
+
+const THREAD_COUNT: usize = 40;
 
 #[test]
 fn a_statement_cannot_exceed_its_memory_limit() {
@@ -46,24 +48,46 @@ fn a_statement_cannot_exceed_its_memory_limit() {
     assert_eq!(execute(&format!("SELECT {blob}, {blob}")), Ok(()));
     assert_eq!(budget.get_used_bytes(), 0);
 
-    // Each thread holds a row of 1 MB at the same time, as when it waits for a page.
-    const THREAD_COUNT: usize = 40;
-    let barrier = std::sync::Barrier::new(THREAD_COUNT);
-    let hold_row = || {
-        let session = storage.open(&storage.create_empty()).unwrap();
+    // 16 grants are reserved, and 12 MiB of the budget have space for 14 charges of about 870 KB.
+    let create_databases = || Vec::from_iter((0..THREAD_COUNT).map(|_| storage.create_empty()));
+    for _ in 0..2 {
+        assert_eq!(count_concurrent_rows(&storage, &create_databases(), "SELECT randomblob(1000000)"), 30);
+    }
+
+    // A scan fills its connection's page cache, which needs neither the budget nor a reserved grant.
+    let databases = create_databases();
+    for database in &databases {
+        let session = storage.open(database).unwrap();
         session.begin().unwrap();
-        let mut statement = session.prepare("SELECT randomblob(1000000)").unwrap();
+        let sql = "
+            CREATE TABLE documents (body);
+            WITH RECURSIVE s(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM s WHERE n < 600)
+            INSERT INTO documents SELECT zeroblob(4000) FROM s";
+        session.execute_batch(sql).unwrap();
+        session.prepare_commit().unwrap().unwrap();
+        session.publish();
+    }
+    let _full_charge = budget.charge_bytes(16 << 20);
+    assert_eq!(count_concurrent_rows(&storage, &databases, "SELECT count(*) FROM documents"), THREAD_COUNT);
+    let large_scan = "SELECT count(*), randomblob(1500000) FROM documents";
+    assert_eq!(count_concurrent_rows(&storage, &databases, large_scan), 16);
+}
+
+/// Returns for how many of `databases` `sql` yields a row. All statements stay open together, as when they wait for pages.
+fn count_concurrent_rows(storage: &Storage, databases: &[Database], sql: &str) -> usize {
+    let barrier = std::sync::Barrier::new(databases.len());
+    let hold_row = |database| {
+        let session = storage.open(database).unwrap();
+        session.begin().unwrap();
+        let mut statement = session.prepare(sql).unwrap();
         let mut rows = statement.raw_query();
         let has_row = rows.next().is_ok();
         barrier.wait();
         has_row
     };
-    for _ in 0..2 {
-        let row_count = std::thread::scope(|scope| {
-            let threads = Vec::from_iter((0..THREAD_COUNT).map(|_| scope.spawn(hold_row)));
-            threads.into_iter().map(|thread| usize::from(thread.join().unwrap())).sum::<usize>()
-        });
-        // 16 grants are reserved, and the budget has space for 6.
-        assert_eq!(row_count, 22);
-    }
+    std::thread::scope(|scope| {
+        let threads =
+            Vec::from_iter(databases.iter().map(|database| scope.spawn(move || hold_row(database))));
+        threads.into_iter().map(|thread| usize::from(thread.join().unwrap())).sum()
+    })
 }

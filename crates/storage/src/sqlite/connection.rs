@@ -51,7 +51,7 @@ use crate::transaction::Transaction;
 pub const MAX_VALUE_BYTES: usize = 128 << 20;
 
 /// The size of SQLite's own page cache, and of the runs that its sorter keeps in memory.
-const CONNECTION_CACHE_PAGES: usize = 256;
+pub(super) const CONNECTION_CACHE_PAGES: usize = 256;
 pub(crate) const INSTRUCTIONS_PER_INTERRUPT_CHECK: i32 = 1000;
 
 pub(crate) type InterruptCheck = Box<dyn FnMut() -> bool + Send>;

@@ -11,8 +11,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Once, OnceLock};
 
 use pindb_flow_control::{MemoryBudget, MemoryCharge};
+use pindb_protocol::PAGE_BYTES;
 use rusqlite::ffi;
 
+use super::connection::CONNECTION_CACHE_PAGES;
 use crate::StorageError;
 
 /// Each allocation starts with its size. SQLite needs no stricter alignment than this.
@@ -20,10 +22,13 @@ const HEADER_BYTES: usize = 8;
 const UNLIMITED_BYTES: i64 = i64::MAX / 2;
 /// A statement's first memory counts against no budget. Each of the hundreds of threads that wait for pages may hold it.
 const UNCOUNTED_BYTES: i64 = 128 << 10;
-/// A statement gets the rest of its memory in steps of at least this size.
-const GRANT_BYTES: i64 = 2 << 20;
-/// This many statements at once get their first step outside `MEMORY_BUDGET`, so that they also run while that is full.
+/// An upper bound on a page's allocation in SQLite's page cache, with its headers.
+const CACHED_PAGE_BYTES: i64 = PAGE_BYTES as i64 + 512;
+/// A statement charges `MEMORY_BUDGET` in steps of at least this size.
+const MIN_CHARGE_BYTES: i64 = 64 << 10;
+/// This many statements at once get `RESERVED_GRANT_BYTES` outside `MEMORY_BUDGET`, so that they also run while that is full.
 const RESERVED_GRANT_COUNT: usize = 16;
+const RESERVED_GRANT_BYTES: i64 = 2 << 20;
 
 static MEMORY_BUDGET: OnceLock<Arc<MemoryBudget>> = OnceLock::new();
 static USED_RESERVED_GRANTS: AtomicUsize = AtomicUsize::new(0);
@@ -31,6 +36,8 @@ static USED_RESERVED_GRANTS: AtomicUsize = AtomicUsize::new(0);
 thread_local! {
     /// The part of the limit that has not been added to `REMAINING_BYTES`.
     static UNGRANTED_BYTES: Cell<i64> = const { Cell::new(0) };
+    /// The number of further page reads for which `exempt_cached_page` has an effect.
+    static REMAINING_EXEMPT_PAGES: Cell<usize> = const { Cell::new(0) };
     static CHARGE: Cell<Option<MemoryCharge>> = const { Cell::new(None) };
     static HAS_RESERVED_GRANT: Cell<bool> = const { Cell::new(false) };
     static HAS_SHORTAGE: Cell<bool> = const { Cell::new(false) };
@@ -48,6 +55,17 @@ pub(super) fn get_memory_shortage() -> Option<StorageError> {
     HAS_SHORTAGE.get().then_some(StorageError::MemoryShortage)
 }
 
+/// Exempts a page that SQLite reads from `MEMORY_BUDGET`, though not from the [`HeapLimit`]. The connection's page cache
+/// has its own bound, so a scan needs no space in the budget.
+pub(super) fn exempt_cached_page() {
+    if let Some(page_count) = REMAINING_EXEMPT_PAGES.get().checked_sub(1) {
+        let byte_count = CACHED_PAGE_BYTES.min(UNGRANTED_BYTES.get());
+        REMAINING_EXEMPT_PAGES.set(page_count);
+        UNGRANTED_BYTES.set(UNGRANTED_BYTES.get() - byte_count);
+        REMAINING_BYTES.set(REMAINING_BYTES.get() + byte_count);
+    }
+}
+
 /// Limits SQLite's net allocation on this thread while it exists. Limits that overlap share the first budget.
 pub(crate) struct HeapLimit(std::marker::PhantomData<*const ()>);
 
@@ -57,6 +75,7 @@ impl HeapLimit {
             let limit_bytes = limit_bytes.min(UNLIMITED_BYTES as u64) as i64;
             REMAINING_BYTES.set(limit_bytes.min(UNCOUNTED_BYTES));
             UNGRANTED_BYTES.set(limit_bytes - REMAINING_BYTES.get());
+            REMAINING_EXEMPT_PAGES.set(CONNECTION_CACHE_PAGES);
         }
         Self(std::marker::PhantomData)
     }
@@ -66,6 +85,7 @@ impl Drop for HeapLimit {
     fn drop(&mut self) {
         if LIMIT_COUNT.replace(LIMIT_COUNT.get() - 1) == 1 {
             REMAINING_BYTES.set(UNLIMITED_BYTES);
+            REMAINING_EXEMPT_PAGES.set(0);
             CHARGE.take();
             if HAS_RESERVED_GRANT.take() {
                 USED_RESERVED_GRANTS.fetch_sub(1, Relaxed);
@@ -121,14 +141,14 @@ fn reserve_bytes(byte_count: c_int) -> bool {
 /// Returns whether the statement may have `missing_bytes` more than `REMAINING_BYTES`, and if so, takes them.
 #[cold]
 fn grant_bytes(missing_bytes: i64) -> bool {
-    let (byte_count, budget) =
-        (missing_bytes.max(GRANT_BYTES).min(UNGRANTED_BYTES.get()), MEMORY_BUDGET.get());
-    if byte_count < missing_bytes {
+    if missing_bytes > UNGRANTED_BYTES.get() {
         return false;
     }
-    if let Some(budget) = budget
-        && !(byte_count <= GRANT_BYTES && try_take_reserved_grant())
-    {
+    let budget =
+        MEMORY_BUDGET.get().filter(|_| !(missing_bytes <= RESERVED_GRANT_BYTES && try_take_reserved_grant()));
+    let step_bytes = if budget.is_some() { MIN_CHARGE_BYTES } else { RESERVED_GRANT_BYTES };
+    let byte_count = missing_bytes.max(step_bytes).min(UNGRANTED_BYTES.get());
+    if let Some(budget) = budget {
         let mut charge = CHARGE.take().unwrap_or_else(|| budget.charge_bytes(0));
         let has_space = charge.try_add_bytes(byte_count as usize, 0);
         if !has_space && charge.get_byte_count() + byte_count as usize <= budget.get_unreserved_bytes() {

@@ -255,6 +255,9 @@ unsafe extern "C" fn read_file(
     length: c_int,
     offset: i64,
 ) -> c_int {
+    if length as usize == pindb_protocol::PAGE_BYTES {
+        super::heap::exempt_cached_page();
+    }
     // SAFETY: SQLite passes an open file and a buffer of `length` bytes, which is only written to.
     unsafe {
         let output = std::slice::from_raw_parts_mut(output.cast::<u8>(), length as usize);
