@@ -170,10 +170,7 @@ impl FetchClient {
             return Ok(client);
         }
         let policy = if follows_redirects {
-            redirects::extend_policy(
-                self.filter.create_redirect_policy(),
-                is_pooled.then(|| self.pool_quota.clone()),
-            )
+            redirects::extend_policy(self.filter.create_redirect_policy())
         } else {
             Policy::none()
         };
