@@ -14,6 +14,7 @@ mod deployments;
 mod dormant_entities;
 mod entity_runtime;
 mod erasure;
+mod event_delay;
 mod handover;
 mod http_api;
 mod idempotency_keys;

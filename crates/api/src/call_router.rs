@@ -637,7 +637,7 @@ impl CallRouter {
                 format!("{UNDECODABLE_REQUEST_MESSAGE}: {error}"),
             )),
             Ok(ForwardedRequest { owner, mut request }) if owner == self.context.instance.node_id => {
-                (request.client_id, request.is_client_id_shared) = (sender.boot_id.0, true);
+                request.client_id = sender.boot_id.0;
                 let span = self.start_span(&mut request, SpanKind::Server);
                 let execution = match request.stale_read {
                     Some(_) => Either::Left(Box::pin(self.read_on_owner(&request, &mut read_pages))),

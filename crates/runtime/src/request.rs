@@ -129,7 +129,7 @@ pub struct Request {
     /// Identifies the connection or the node that the request came from. Clients take turns at a busy host.
     #[serde(skip)]
     pub client_id: u64,
-    /// Whether `client_id` covers many connections, as that of a forwarding node does. Their requests have no order.
+    /// Whether `client_id` covers many clients whose requests have no order, as the Worker's does.
     #[serde(skip)]
     pub is_client_id_shared: bool,
     /// Only a read-only operation obeys it. Protocol version 3 has no such field, so nodes send it beside the request.

@@ -368,7 +368,7 @@ async fn a_deferred_read_overtakes_the_delayed_call_of_another_client() {
 
 /// If the read waited for the write, the write would restart the step at the end of the delay.
 #[tokio::test]
-async fn read_does_not_wait_for_a_delayed_write_of_its_forwarding_node() {
+async fn read_does_not_wait_for_a_delayed_write_of_another_visitor() {
     let members = format_payment(
         "await step('a', async () => { this.append('run'); while (!globalThis.isReleased) await scheduler.wait(1); })",
     ) + "fail() { this.append('lost'); throw new Error(); } release() { globalThis.isReleased = true; }";
