@@ -1,5 +1,7 @@
 # Fields that a rolled-back transaction has changed
 
+This design was built in 2cc78966 and then [removed](#removal). Its last version is bd912c75.
+
 **Problem.** `transactionSync` undoes writes but no memory. Ending the instance at each explicit rollback would remove the documented way to refuse a call without failing the others,
 so a busy instance and a `DurableObject` kept a flag that described an undone write. Only a callback that changes a field needs the end.
 
@@ -36,3 +38,17 @@ so the step ran twice. A turn is now rolled back if a handler with a withheld jo
 ## Checks
 
 `random_transactions_end_a_busy_instance_exactly_if_a_rolled_back_one_changes_a_field` nests transactions with and without changes. Without the assignment of `soleHandler` it fails at seed 0.
+
+## Removal
+
+Testers broke it four times in plain use within an hour, and each program worked on 0.5.0. Three repairs each added a special case.
+
+| Find | Repair |
+|---|---|
+| [Drizzle's cache](bugs/drizzle_constraint_error_ends_other_calls.md) | Skip the objects of other classes, which reopened the loss for them. |
+| [A regular expression](bugs/regular_expression_field_ends_other_calls.md) | Ignore `lastIndex`. |
+| [A polled alarm](bugs/polled_alarm_never_finishes_after_own_rollback.md) | Double the wait. The alarm still ran twice. |
+| [A timer after the answer](bugs/caught_rollback_drops_own_timer.md) | None: any end of the instance drops its timers. |
+
+`isSaved = true` and `attemptCount++` are [the same store](rollbacks.md#what-a-node-cannot-know). The older loss needs a program that sets a flag inside the callback, against the manual, and then trusts it.
+The regressions needed only a counter or a library, and also dropped acknowledged work. So the loss is a known issue again.

@@ -586,7 +586,6 @@ A model that wrote none of these changes read each existing test that they chang
 | Test | Verdict |
 |---|---|
 | `saturated_node_reorders_waiting_call`, deleted | The case was wrong: no promise orders different connections. With nodes that were paused for 50 to 250 ms at a time, it had 140 inversions in 600 calls. It had none in 600 once each call waited until the node had read the previous one. |
-| `failBesideWaitingCall` of the compatibility tests, `transaction_that_resumes_no_code_undoes_only_storage` | **Weaker, by the new rule.** They changed a field in the rolled-back callback, which now ends the instance. `rolled_back_fields.rs` covers that, but no comparison with workerd records the difference. |
 | `supervisor_kills_for_memory_cascade`, deleted | **Weaker.** It passes, but its 40 s end before the first refusal does, after which [the kills go on](quarantine.md#kills-for-lack-of-memory). Its replacement checks only that first refusal. |
 | `full_budget_refuses_calls_only_until_the_burst_has_ended` | Weaker in the code that it accepts, as the manual requires, and stricter in the message. The new test keeps the former assertion. |
 | `random_forced_deletions_…` | Stricter, with 30 seeds and no repeat. **But it was the only mutation of `random_deletions_neither_lose_nor_repeat_a_message`,** and none replaces it. |

@@ -3,5 +3,5 @@
 - **Found by:** a model that tested shared instances and had not written them.
 - **Symptom:** The call of an earlier job kept the instance, trusted the flag, and confirmed a write that was gone.
 - **Cause:** The handler of the async context became the only one to continue, and in a queue that is another call's.
-- **Fix:** If the function that rolls back is another unanswered call's, the whole turn is rolled back.
-- **Test:** `call_that_runs_a_queue_does_not_trust_the_flag_of_a_job`
+- **Fix:** None. a9087e93 closed this gap, but [the whole mechanism was then removed](../change-stamps.md#removal). It is a case of the known issue of a flag on a busy instance.
+- **Test:** `flag_of_a_rolled_back_transaction_ends_on_a_busy_instance`, which is expected to fail

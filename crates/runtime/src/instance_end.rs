@@ -63,24 +63,6 @@ impl EntityState {
         }
     }
 
-    /// Precedes each job. See [`crate::Turn::close_instance`].
-    pub fn end_closed_instance(&mut self, slot: &Arc<Slot>, job: &Job) {
-        let Some(activity) = self.instance.as_ref().map(|instance| &instance.activity) else { return };
-        if activity.closing_deadline.is_none()
-            || job.get_handler_name().is_none()
-            || matches!(job, Job::Completion(..))
-        {
-            return;
-        }
-        // Such work starts again without limit, and repeats its rollback.
-        let is_restarted = activity.running_alarm.is_some()
-            || activity.calls.values().any(|call| call.durable_run.is_some() || call.delivery.is_some());
-        self.interrupt_instance(slot, ROLLBACK_RESET_MESSAGE);
-        if let Some(stored) = self.stored.as_mut().filter(|_| is_restarted) {
-            stored.closing_timeout_count = stored.closing_timeout_count.saturating_add(1);
-        }
-    }
-
     /// [`Self::reset_instance`] for a reason that none of the instance's calls has caused.
     pub fn interrupt_instance(&mut self, slot: &Arc<Slot>, message: &str) {
         self.exempt_durable_runs(|_, _, _| false);

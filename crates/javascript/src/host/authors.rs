@@ -53,13 +53,6 @@ pub(super) fn install_functions<'js>(host: &HostObject<'js>) -> Result<()> {
         unsafe { patched::JS_SetAuthor(ctx.as_raw().as_ptr(), author, is_pinned) };
     })?;
     host.define("publishNewCall", |ctx: Ctx<'js>| use_turn(&ctx, |turn| turn.publish_new_call()))?;
-    host.define("isForeignJob", |ctx: Ctx<'js>| {
-        let author = get_author((&ctx).into());
-        with_scope(|scope| {
-            author != scope.authors.context_author
-                && scope.get_turn().is_some_and(|turn| turn.is_call_unanswered(author))
-        })
-    })?;
     host.define("hasForeignWrite", |author: u32, includes_failures: bool| {
         let is_match =
             |write: &ForeignWrite| write.author == author && (includes_failures || !write.has_failed);

@@ -41,7 +41,11 @@ const SOCKET_MEMBERS: &str = "released = Promise.withResolvers();
       if (message !== 'ping' && !this.readLog().includes('released')) await this.released.promise;
       socket.send(message);
     }
-    undo() { return this.ctx.storage.transaction(async (inner) => { this.append(this.flag = 1); inner.rollback(); }); }
+    undo() {
+      const { promise, resolve } = Promise.withResolvers();
+      promise.then(() => {});
+      return this.ctx.storage.transaction(async (inner) => { this.append(1); resolve(); inner.rollback(); });
+    }
     hasMessage() { return 'message' in this; }
     release() { this.append('released'); this.released.resolve(); }
     fail() { this.append('lost'); throw new Error(); }";
@@ -346,7 +350,7 @@ async fn socket_of_a_durable_object_closes_if_a_rollback_ends_its_handler() {
     let host = start_durable_object(SOCKET_MEMBERS);
     let (input, mut output) = open_socket(&host).await;
     input.deliver_message(create_message("wait")).await.unwrap();
-    call_method(&host, "a", "undo").await.unwrap();
+    call_method(&host, "a", "undo").await.unwrap_err();
     let frame = receive_frame(&mut output).await;
     assert!(matches!(frame, WebSocketFrame::Close { code: 1012, .. }), "{frame:?}");
 }
@@ -412,5 +416,31 @@ async fn close_handler_whose_commit_is_refused_runs_again() {
         tokio::time::sleep(Duration::from_millis(200)).await;
         set_backpressure(&host, false);
         assert_eq!(wait_for_log(&host, 1).await, [json!("tag 1000")], "{kind:?}");
+    }
+}
+
+/// A known issue.
+#[tokio::test]
+#[should_panic(expected = "the flag is stale")]
+async fn flag_of_a_rolled_back_transaction_ends_on_a_busy_instance() {
+    assert!(!has_stale_flag("transactionSync", "setTimeout(() => {}, 1e6)").await, "the flag is stale");
+}
+
+#[tokio::test]
+async fn timer_outlives_a_caught_rollback_whose_callback_has_changed_a_field() {
+    for kind in InstanceKind::SHARED {
+        let host = kind.start_host(
+            "attemptCount = 0;
+            run() {
+              try { this.ctx.storage.transactionSync(() => { this.append(++this.attemptCount); throw new Error(); }); } catch {}
+              setTimeout(() => this.append('timer'), 1);
+            }",
+        );
+        call_method(&host, "a", "run").await.unwrap();
+        let deadline = std::time::Instant::now() + REPLY_TIMEOUT;
+        while read_log(&host).await != json!(["timer"]) {
+            assert!(std::time::Instant::now() < deadline, "{kind:?}: the timer has not run");
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
     }
 }

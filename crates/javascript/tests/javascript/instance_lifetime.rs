@@ -325,8 +325,8 @@ async fn transaction_that_resumes_no_code_undoes_only_storage() {
             let host = kind.start_host(&format!(
                 "{TRANSFER_MEMBERS} count = 0;
                  async run() {{
-                   const fail = () => {{ this.append(this.count); throw new Error(); }};
-                   try {{ await this.ctx.storage.{transaction}; }} catch {{ return ++this.count; }}
+                   const fail = () => {{ this.append(++this.count); throw new Error(); }};
+                   try {{ await this.ctx.storage.{transaction}; }} catch {{ return this.count; }}
                  }}"
             ));
             let results = run_beside_transfer(&host, call_method(&host, "a", "run")).await;

@@ -15,7 +15,6 @@ use super::{ActiveTurn, Savepoint};
 use crate::durable::RESUME_MARKER;
 use crate::idempotency::begin_erasure;
 use crate::instance::OperationKind;
-use crate::job::Job;
 use crate::memory::TransferMemory;
 use crate::read_only::InstanceAccess;
 use crate::{
@@ -23,9 +22,6 @@ use crate::{
     StreamRouter, TaskOutput, TraceContext, Turn, WebSocketFrame, WebSocketId, WebSocketMessage,
     WebSocketState, migrations,
 };
-
-/// How long events wait for the handler of an instance that is closed to them, before any doubling.
-const CLOSING_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl ActiveTurn<'_> {
     /// Fails if the running code may call no entity.
@@ -197,19 +193,6 @@ impl Turn for ActiveTurn<'_> {
 
     fn keep_instance(&mut self) {
         self.activity.is_stale = false;
-    }
-
-    fn close_instance(&mut self) {
-        if self.activity.closing_deadline.is_none() {
-            let deadline = Instant::now()
-                + CLOSING_TIMEOUT * 2u32.pow(self.store.stored.closing_timeout_count.min(16).into());
-            self.activity.closing_deadline = Some(deadline);
-            self.store.slot.enqueue_at(deadline, Job::CheckTimeouts);
-        }
-    }
-
-    fn is_call_unanswered(&self, author: u32) -> bool {
-        self.activity.find_call_by_author(author).is_some()
     }
 
     fn set_job_author(&mut self, author: Option<u32>) {

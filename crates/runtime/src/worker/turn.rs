@@ -200,12 +200,6 @@ impl Turn for Invocation {
 
     fn keep_instance(&mut self) {}
 
-    fn close_instance(&mut self) {}
-
-    fn is_call_unanswered(&self, _: u32) -> bool {
-        false
-    }
-
     fn set_job_author(&mut self, _: Option<u32>) {}
 
     fn publish_new_call(&mut self) {}

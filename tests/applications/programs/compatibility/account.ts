@@ -61,14 +61,11 @@ export class Account extends DurableObject {
   /** Changes a field and the database, and then fails. */
   async fail(failure: Failure): Promise<void> {
     const change = (): void => this.#append(`change ${++this.#changeCount}`);
-    if (failure === "transaction") {
-      // A change inside the callback would end the instance, unlike on workerd.
-      const value = `change ${++this.#changeCount}`;
+    if (failure === "transaction")
       this.ctx.storage.transactionSync(() => {
-        this.#append(value);
+        change();
         throw new Error("failure");
       });
-    }
     if (failure === "block") {
       this.#changeCount++;
       await this.ctx.blockConcurrencyWhile(() => Promise.reject(new Error("failure")));
