@@ -586,7 +586,7 @@ A model that wrote none of these changes read each existing test that they chang
 | Test | Verdict |
 |---|---|
 | `saturated_node_reorders_waiting_call`, deleted | The case was wrong: no promise orders different connections. With nodes that were paused for 50 to 250 ms at a time, it had 140 inversions in 600 calls. It had none in 600 once each call waited until the node had read the previous one. |
-| `supervisor_kills_for_memory_cascade`, deleted | **Weaker.** It passes, but its 40 s end before the first refusal does, after which [the kills go on](quarantine.md#kills-for-lack-of-memory). Its replacement checks only that first refusal. |
+| `supervisor_kills_for_memory_cascade`, deleted | **Weaker.** It passes, but its 40 s end before the first refusal does, after which [the kills go on](quarantine.md#kills-for-lack-of-memory). Its replacement checks only that first refusal. The case and its known issue were then restored. |
 | `full_budget_refuses_calls_only_until_the_burst_has_ended` | Weaker in the code that it accepts, as the manual requires, and stricter in the message. The new test keeps the former assertion. |
 | `random_forced_deletions_…` | Stricter, with 30 seeds and no repeat. **But it was the only mutation of `random_deletions_neither_lose_nor_repeat_a_message`,** and none replaces it. |
 | The four cases of stalled disks and hung reads, deleted | **Weaker in scope:** their replacements run in one process, and none freezes a file system. |
@@ -600,8 +600,12 @@ A model that wrote none of these changes read each existing test that they chang
 | `the_first_change_of_a_manifest_of_version_0_4_0_…`, deleted | Its code is deleted, since 0.4.0 cannot join. The tests that read its data stay. |
 | `each_rule_has_a_mutation_that_random_seeds_catch` | As strict. Two mutations of R2 get other faults, which have a control without a mutation. |
 | `call_in_a_module_level_queue_…_after_a_failover` | Stricter: its replacement runs the job and counts payments. |
-| `a_queued_job_has_the_permission_…`, `socket_with_a_waiting_handler_…`, `delivery_fails_if_…`, `a_deletion_names_a_sender_…`, `random_sql_writes_…`, `a_relay_of_unknown_hosts_…`, `a_saturated_loop_routes_…` | Stricter |
+| `socket_with_a_waiting_handler_…`, `delivery_fails_if_…`, `a_deletion_names_a_sender_…`, `random_sql_writes_…`, `a_relay_of_unknown_hosts_…`, `a_saturated_loop_routes_…` | Stricter |
 | The expected failures of a busy instance's flag, a package's step, a replaced method and a cleared key store | Stricter: they pass, and the first three have a narrower expected failure. |
 | `code_that_outlives_the_callback_…`, `anonymous_http2_handshakes_…`, `an_attempt_names_the_latest_pending_call_…`, the optional moves of `handover.rs` | As strict |
 | The releasing reads of `steps.rs` | As strict. They use another client id, and a new test covers the same id. |
 | `host_that_missed_a_deployment_…` | As strict: only a round with the former answers ends it. |
+| `a_queued_job_has_the_permission_…` | As strict. The row that asserted the bug is now an expected failure, since its fix was undone, and no longer runs in a `DurableObject`. |
+| `read_does_not_wait_for_a_delayed_write_of_its_forwarding_node` | Renamed with the same body. It now covers only visitors, and forwarded reads are a known issue. |
+| `random_requests_and_redirects_leave_a_limited_number_of_connections` | **Weaker:** the bound rose by one connection for each of its eight first servers, with the change to redirects. |
+| `a_statement_cannot_exceed_its_memory_limit` | As strict: an exact count, 30 instead of 22 under the smaller charge, and two new ones. |
