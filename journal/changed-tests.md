@@ -601,7 +601,7 @@ A model that wrote none of these changes read each existing test that they chang
 | `each_rule_has_a_mutation_that_random_seeds_catch` | As strict. Two mutations of R2 get other faults, which have a control without a mutation. |
 | `call_in_a_module_level_queue_…_after_a_failover` | Stricter: its replacement runs the job and counts payments. |
 | `socket_with_a_waiting_handler_…`, `delivery_fails_if_…`, `a_deletion_names_a_sender_…`, `random_sql_writes_…`, `a_relay_of_unknown_hosts_…`, `a_saturated_loop_routes_…` | Stricter |
-| The expected failures of a busy instance's flag, a package's step, a replaced method and a cleared key store | Stricter: they pass, and the first three have a narrower expected failure. |
+| The expected failures of a package's step, a replaced method and a cleared key store | Stricter: they pass, and the first two have a narrower expected failure. |
 | `code_that_outlives_the_callback_…`, `anonymous_http2_handshakes_…`, `an_attempt_names_the_latest_pending_call_…`, the optional moves of `handover.rs` | As strict |
 | The releasing reads of `steps.rs` | As strict. They use another client id, and a new test covers the same id. |
 | `host_that_missed_a_deployment_…` | As strict: only a round with the former answers ends it. |
