@@ -92,7 +92,7 @@ entries and the reviews that they mention. P1 to P5 are the [promises](../docs/g
 | | [test-clock](test-clock.md) | Advancing an application's time in a real cluster |
 | | [field-snapshots](field-snapshots.md) | The earlier design: restoring the fields of an instance after a rollback |
 | | [rollbacks](rollbacks.md) | Ending an instance at a rollback, the cost of an instance per call, and what a node cannot know |
-| | [change-stamps](change-stamps.md) | Finding the fields that a rolled-back transaction has changed |
+| | [change-stamps](change-stamps.md) | A removed design: finding the fields that a rolled-back transaction has changed |
 | | [function-authors](function-authors.md) | Whose job a queue runs |
 | | [call-cost](call-cost.md) | The CPU time of a call by layer, direct calls, the order of functions, and the designs that were removed |
 | | [handler-cost](handler-cost.md) | What a call costs outside its turn |
