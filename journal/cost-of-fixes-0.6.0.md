@@ -40,3 +40,21 @@ The same method, with `d119e66d`. Its runs had more steal time: 6.5 s in each ru
 
 One flight's CPU time and the failovers got worse, for reasons that were not traced. The storm's share did not move, although [a host with two cores](read-queue.md) gained much.
 With 32 cores the loops keep up, so that storm is limited by admission and the flight's worker, which was inferred and not profiled.
+
+## After the fixes at the system's limits
+
+0.5.0 against `9b4aa5ee`, alternately on 32 cores: the median (worst) of five runs, and of ten crashes. No hold failed or was wrong. Two runs of 0.5.0 and one of `9b4aa5ee` had 113 to 180 s of steal time.
+
+| Load | Figure | 0.5.0 | `9b4aa5ee` |
+|---|---|---|---|
+| Peak | Hot p99 above the floor, ms | 2.60 (4.04) | 3.41 (4.19) |
+| | Cold p99 above the floor, ms | 1.98 (2.79) | 1.86 (2.96) |
+| | CPU time per hold, µs | 1,067 (1,072) | 1,068 (1,094) |
+| One flight at saturation | Holds per second | 32,442 (25,737) | 31,894 (27,636) |
+| | CPU time per hold, µs | 74.5 (95.0) | 73.0 (86.3) |
+| 8,000 cold holds/s, owner on 4 cores | CPU time per hold over all servers, µs | 259 (292) | 238 (257) |
+| The owner crashes | Slowest hold, ms | 542 (868) | 618 (750) |
+| It dies silently | The same | 890 (1,034) | 863 (1,362) |
+
+The hot p99 ranges from 1.5 to 4 ms for both, so this series cannot tell them apart. The crash is slower for the third series in a row. An idle cluster with the store at 400 ms needed 1.7 to 2.1 s
+against 0.5.0's 1.8 to 1.9 s (three runs each on a loaded machine), so the failover has no further round trip to the store. The cause is still not traced.
