@@ -609,3 +609,5 @@ A model that wrote none of these changes read each existing test that they chang
 | `read_does_not_wait_for_a_delayed_write_of_its_forwarding_node` | Renamed with the same body. It now covers only visitors, and forwarded reads are a known issue. |
 | `random_requests_and_redirects_leave_a_limited_number_of_connections` | **Weaker:** the bound rose by one connection for each of its eight first servers, with the change to redirects. |
 | `a_statement_cannot_exceed_its_memory_limit` | As strict: an exact count, 30 instead of 22 under the smaller charge, and two new ones. |
+
+The undo of d65a8e49 restores the bound of 20 in `random_requests_and_redirects_leave_a_limited_number_of_connections`.

@@ -170,7 +170,10 @@ impl FetchClient {
             return Ok(client);
         }
         let policy = if follows_redirects {
-            redirects::extend_policy(self.filter.create_redirect_policy())
+            redirects::extend_policy(
+                self.filter.create_redirect_policy(),
+                is_pooled.then(|| self.pool_quota.clone()),
+            )
         } else {
             Policy::none()
         };

@@ -2,8 +2,6 @@
 //!
 //! A server has about one connection for each request that has recently been in progress at once. So a request reserves
 //! one, or takes over the reservation of a finished request. Without a reservation it must not use the pool.
-//!
-//! A redirect cannot leave the pool. So while redirects have overfilled it, the servers that sent them get no reservation.
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
@@ -24,7 +22,7 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 const DESCRIPTOR_DIVISOR: usize = 16;
 /// An idle connection keeps a read buffer of up to 0.4 MiB, which is a tenth of this.
 const HEAP_MIB_PER_CONNECTION: usize = 4;
-/// One server may have this fraction of the pool. Redirects overfill the pool once they exceed it by as much.
+/// One server may have this fraction of the pool. Redirects may exceed the pool by as much.
 const SERVER_DIVISOR: usize = 4;
 
 #[derive(Default)]
@@ -32,8 +30,6 @@ struct Server {
     request_count: usize,
     /// When each reservation without a request was released, in order.
     release_times: VecDeque<Instant>,
-    /// Whether a request began here while the pool was not overfilled, and no redirect has since added to the excess.
-    can_use_overfilled_pool: bool,
 }
 
 impl Server {
@@ -59,8 +55,6 @@ pub(super) struct PoolQuota {
 pub(super) struct PoolReservation {
     quota: Arc<PoolQuota>,
     origin: Origin,
-    /// The server at which the request began, once it has been redirected.
-    first_origin: Option<Origin>,
 }
 
 impl PoolQuota {
@@ -77,32 +71,26 @@ impl PoolQuota {
     pub fn try_reserve_connection(self: &Arc<Self>, url: &Url) -> Option<PoolReservation> {
         let (origin, mut table) = (url.origin(), self.table.lock());
         self.remove_expired_reservations(&mut table);
-        let can_reuse_connection = table.servers.get(&origin).is_some_and(|server| {
-            (!server.release_times.is_empty() || server.request_count >= self.max_count_per_server)
-                && (server.can_use_overfilled_pool || !self.is_overfilled(&table))
+        let has_connection = table.servers.get(&origin).is_some_and(|server| {
+            !server.release_times.is_empty() || server.request_count >= self.max_count_per_server
         });
-        (can_reuse_connection || table.connection_count < self.max_count)
-            .then(|| self.add_request(&mut table, origin, None))
+        let max_count = self.max_count + if has_connection { self.max_count_per_server } else { 0 };
+        (table.connection_count < max_count).then(|| self.add_request(&mut table, origin))
     }
 
-    fn is_overfilled(&self, table: &Table) -> bool {
-        table.connection_count >= self.max_count + self.max_count_per_server
+    /// For a redirect, whose request cannot leave the pool.
+    pub fn reserve_connection(self: &Arc<Self>, url: &Url) -> PoolReservation {
+        self.add_request(&mut self.table.lock(), url.origin())
     }
 
-    fn add_request(
-        self: &Arc<Self>,
-        table: &mut Table,
-        origin: Origin,
-        first_origin: Option<Origin>,
-    ) -> PoolReservation {
+    fn add_request(self: &Arc<Self>, table: &mut Table, origin: Origin) -> PoolReservation {
         let server = table.servers.entry(origin.clone()).or_default();
-        server.can_use_overfilled_pool |= first_origin.is_none();
         // hyper too reuses the latest connection.
         if server.release_times.pop_back().is_none() && server.request_count < self.max_count_per_server {
             table.connection_count += 1;
         }
         server.request_count += 1;
-        PoolReservation { quota: self.clone(), origin, first_origin }
+        PoolReservation { quota: self.clone(), origin }
     }
 
     fn remove_expired_reservations(&self, table: &mut Table) {
@@ -117,25 +105,6 @@ impl PoolQuota {
             table.connection_count += connection_count;
             connection_count > 0
         });
-    }
-}
-
-impl PoolReservation {
-    /// Moves the reservation to the server of `url`, even if the pool is full.
-    pub fn follow_redirect(mut self, url: &Url) -> Self {
-        let quota = self.quota.clone();
-        let first_origin = self.first_origin.take().unwrap_or_else(|| self.origin.clone());
-        drop(self);
-        let mut table = quota.table.lock();
-        let initial_count = table.connection_count;
-        let reservation = quota.add_request(&mut table, url.origin(), Some(first_origin.clone()));
-        if table.connection_count > initial_count
-            && quota.is_overfilled(&table)
-            && let Some(server) = table.servers.get_mut(&first_origin)
-        {
-            server.can_use_overfilled_pool = false;
-        }
-        reservation
     }
 }
 
@@ -159,7 +128,6 @@ mod tests {
     use super::*;
 
     const MAX_COUNT: usize = 16;
-    const FIRST_SERVER_COUNT: usize = 8;
 
     fn create_url(index: usize) -> Url {
         format!("http://server-{index}.test/").parse().unwrap()
@@ -174,22 +142,18 @@ mod tests {
             idle_times
                 .iter_mut()
                 .for_each(|times| times.retain(|time: &Instant| time.elapsed() < RESERVATION_LIFETIME));
-            let index = random.random_range(0..FIRST_SERVER_COUNT);
+            let index = random.random_range(0..8);
             if requests.len() < 6 && random.random_bool(0.5) {
                 let Some(reservation) = quota.try_reserve_connection(&create_url(index)) else { continue };
                 idle_times[index].pop();
+                requests.push((index, Some(reservation)));
                 if random.random_bool(0.2) {
-                    if idle_times[index].len() < quota.max_count_per_server {
-                        idle_times[index].push(Instant::now());
-                    }
                     let index = random.random_range(0..100);
                     idle_times[index].pop();
                     requests.push((
                         index,
-                        (!ignores_redirects).then(|| reservation.follow_redirect(&create_url(index))),
+                        (!ignores_redirects).then(|| quota.reserve_connection(&create_url(index))),
                     ));
-                } else {
-                    requests.push((index, Some(reservation)));
                 }
             } else if !requests.is_empty() {
                 let (index, _reservation) = requests.swap_remove(random.random_range(0..requests.len()));
@@ -204,8 +168,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn random_requests_and_redirects_leave_a_limited_number_of_connections() {
-        // Each server at which requests begin can add one redirect to an overfilled pool.
-        let expected_counts = MAX_COUNT..=MAX_COUNT + MAX_COUNT / SERVER_DIVISOR + FIRST_SERVER_COUNT;
+        let expected_counts = MAX_COUNT..=MAX_COUNT + MAX_COUNT / SERVER_DIVISOR;
         for seed in 0..10 {
             let peak_count = count_peak_connections(seed, false).await;
             assert!(expected_counts.contains(&peak_count), "seed {seed}: {peak_count} connections");
@@ -221,20 +184,5 @@ mod tests {
         assert!(is_pooled(0) && !is_pooled(99));
         tokio::time::advance(RESERVATION_LIFETIME).await;
         assert!(is_pooled(99));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_overfilled_pool_refuses_only_the_servers_whose_redirects_add_connections() {
-        let quota = PoolQuota::new(MAX_COUNT);
-        let reserve_connection = |index| quota.try_reserve_connection(&create_url(index));
-        let reservations = Vec::from_iter((0..MAX_COUNT).map(|index| reserve_connection(index).unwrap()));
-        for (index, reservation) in reservations.into_iter().enumerate().skip(2) {
-            reservation.follow_redirect(&create_url(100 + index));
-        }
-        assert!(reserve_connection(MAX_COUNT - 1).is_none() && reserve_connection(102).is_none());
-        // A redirect to a server with an idle connection adds none.
-        reserve_connection(0).unwrap().follow_redirect(&create_url(0)).follow_redirect(&create_url(102));
-        reserve_connection(1).unwrap().follow_redirect(&create_url(0)).follow_redirect(&create_url(200));
-        assert!(reserve_connection(0).is_some() && reserve_connection(1).is_none());
     }
 }

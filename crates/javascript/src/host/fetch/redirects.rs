@@ -1,12 +1,13 @@
 //! Fails the redirects at which reqwest would drop an upload, or that it would return instead of following.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
 use reqwest::header::LOCATION;
 use reqwest::redirect::Policy;
 use reqwest::{RequestBuilder, Response, StatusCode};
 
-use super::pool_quota::PoolReservation;
+use super::pool_quota::{PoolQuota, PoolReservation};
 
 const STREAM_MESSAGE: &str = "a redirect cannot repeat a streamed request body";
 
@@ -17,8 +18,8 @@ tokio::task_local! {
     static RESERVATION: Cell<Option<PoolReservation>>;
 }
 
-/// Extends `policy` for the requests of `send_request`.
-pub(super) fn extend_policy(policy: Policy) -> Policy {
+/// Extends `policy` for the requests of `send_request`. A client with a pool has a `pool_quota`.
+pub(super) fn extend_policy(policy: Policy, pool_quota: Option<Arc<PoolQuota>>) -> Policy {
     Policy::custom(move |attempt| {
         match attempt.status() {
             StatusCode::SEE_OTHER => POSTS_STREAM.with(|posts_stream| posts_stream.set(false)),
@@ -27,8 +28,12 @@ pub(super) fn extend_policy(policy: Policy) -> Policy {
             }
             _ => {}
         }
-        RESERVATION
-            .with(|cell| cell.set(cell.take().map(|reservation| reservation.follow_redirect(attempt.url()))));
+        if let Some(quota) = &pool_quota {
+            RESERVATION.with(|reservation| {
+                reservation.take();
+                reservation.set(Some(quota.reserve_connection(attempt.url())));
+            });
+        }
         policy.redirect(attempt)
     })
 }
