@@ -11,7 +11,17 @@ Control: the same close without the concurrent call is repeated, and commits onc
 
 import time
 
-from harness import Cluster, Verdict, WebSocketClient, poll_until, read_response, require_condition, retry_request, run_case, start_cluster
+from harness import (
+    Cluster,
+    Verdict,
+    WebSocketClient,
+    poll_until,
+    read_response,
+    require_condition,
+    retry_request,
+    run_case,
+    start_cluster,
+)
 
 MAX_BACKLOG = 40
 SOURCE = """
