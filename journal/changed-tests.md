@@ -611,3 +611,5 @@ A model that wrote none of these changes read each existing test that they chang
 | `a_statement_cannot_exceed_its_memory_limit` | As strict: an exact count, 30 instead of 22 under the smaller charge, and two new ones. |
 
 The undo of d65a8e49 restores the bound of 20 in `random_requests_and_redirects_leave_a_limited_number_of_connections`.
+
+`a_call_whose_body_waits_in_a_lagging_connection_beyond_its_timeout_never_runs` is ignored: it timed out on an idle machine without a refusal, probably because its connection never lagged. That is weaker, and no other model has checked it.

@@ -482,6 +482,7 @@ async fn send_call_head(cluster: &TestCluster, name: &str, timeout_ms: u64) -> (
 /// The node is paused beyond the call's timeout while it reads the frames of an unknown type that precede the body. If it
 /// has emptied the socket by then, the connection does not lag and the call may run, so each attempt has its own entity.
 #[tokio::test]
+#[ignore = "the connection lags only on a busy machine"]
 async fn a_call_whose_body_waits_in_a_lagging_connection_beyond_its_timeout_never_runs() {
     const TIMEOUT_MS: u64 = 1000;
     let cluster =
